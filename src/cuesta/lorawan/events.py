@@ -1,0 +1,65 @@
+"""What a network server tells an application and accepts from it, independent of its dialect.
+
+A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the network server's clock.
+"""
+
+from msgspec import Struct
+
+
+class Reception(Struct, frozen=True, gc=False):
+    """One gateway's copy of an uplink."""
+
+    gateway_id: str
+    rssi_dbm: float
+    snr_db: float
+
+
+class Uplink(Struct, frozen=True, gc=False, tag=True):
+    dev_eui: str
+    queue_address: str  # Identifies the device to the queue API. Only the adapter interprets it.
+    received_at: float
+    frame_counter: int
+    port: int
+    payload: bytes
+    frequency_hz: int
+    spreading_factor: int
+    bandwidth_hz: int
+    receptions: list[Reception]
+
+
+class DownlinkSent(Struct, frozen=True, gc=False, tag=True):
+    """A gateway accepted the queued item. The Things Stack supplies none of the optional fields."""
+
+    dev_eui: str
+    sent_at: float
+    gateway_id: str | None = None
+    frequency_hz: int | None = None
+    spreading_factor: int | None = None
+    bandwidth_hz: int | None = None
+
+
+class DownlinkFailed(Struct, frozen=True, gc=False, tag=True):
+    """The network server or the gateway refused the queued item."""
+
+    dev_eui: str
+    failed_at: float
+    reason: str
+    is_too_large: bool = False
+
+
+class Join(Struct, frozen=True, gc=False, tag=True):
+    """The device has a new session. Its queue may have been flushed."""
+
+    dev_eui: str
+    joined_at: float
+
+
+NetworkEvent = Uplink | DownlinkSent | DownlinkFailed | Join
+
+
+class QueueUpdate(Struct, frozen=True, gc=False):
+    """Replaces a device's whole downlink queue with one item, or empties it if `payload` is None."""
+
+    queue_address: str
+    port: int
+    payload: bytes | None
