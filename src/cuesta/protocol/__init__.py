@@ -1,0 +1,1 @@
+"""The collar protocol, as specified in docs/protocol.md. No I/O."""

@@ -1,0 +1,189 @@
+"""The three lossless encodings of a fence and its activation time.
+
+Raw has fixed-width corners. Compact has Rice-coded offsets between consecutive corners. Delta copies runs
+of corners from a fence that the collar holds; a reference to that fence is a delta of one run.
+"""
+
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from itertools import islice, pairwise
+
+from cuesta.protocol.bits import BitReader, BitWriter, DecodeError, zigzag_encode
+from cuesta.protocol.fence import (
+    HALF_TURN,
+    MAX_LATITUDE,
+    MIN_RING_CORNERS,
+    Fence,
+    Point,
+    subtract_points,
+    wrap_longitude,
+)
+
+_LONGITUDE_BITS = 26
+_LATITUDE_BITS = 25
+_TIME_BITS = 32
+_RING_COUNT_BITS = 4
+_CORNER_INDEX_BITS = 5
+_RICE_PARAMETER_BITS = 5
+_FINGERPRINT_BITS = 32
+
+# A herd's collars share one encoding. A million collars are about 9,000 herds.
+_CACHE_SIZE = 4096
+
+
+def write_point(writer: BitWriter, point: Point) -> None:
+    writer.write(point[0] + HALF_TURN, _LONGITUDE_BITS)
+    writer.write(point[1] + MAX_LATITUDE, _LATITUDE_BITS)
+
+
+def read_point(reader: BitReader) -> Point:
+    longitude = reader.read(_LONGITUDE_BITS) - HALF_TURN
+    latitude = reader.read(_LATITUDE_BITS) - MAX_LATITUDE
+    if longitude >= HALF_TURN or latitude > MAX_LATITUDE:
+        raise DecodeError(f"point ({longitude}, {latitude}) is out of range")
+    return longitude, latitude
+
+
+@lru_cache(_CACHE_SIZE)
+def encode_raw(fence: Fence, activate_at: int | None) -> bytes:
+    writer = _write_preamble(fence, activate_at, is_delta=False)
+    for corner in fence.corners:
+        write_point(writer, corner)
+    return writer.to_bytes()
+
+
+@lru_cache(_CACHE_SIZE)
+def encode_compact(fence: Fence, activate_at: int | None) -> bytes:
+    writer = _write_preamble(fence, activate_at, is_delta=False)
+    if corners := fence.corners:
+        offsets = [subtract_points(corner, previous) for previous, corner in pairwise(corners)]
+        write_point(writer, corners[0])
+        parameters = _write_rice_parameters(writer, offsets)
+        for offset in offsets:
+            _write_offset(writer, offset, parameters)
+    return writer.to_bytes()
+
+
+@lru_cache(_CACHE_SIZE)
+def encode_delta(fence: Fence, activate_at: int | None, base: Fence) -> bytes:
+    """Encode `fence` relative to `base`, which must have corners."""
+    operations = _compute_delta_operations(fence.corners, base.corners)
+    writer = _write_preamble(fence, activate_at, is_delta=True)
+    writer.write(base.fingerprint, _FINGERPRINT_BITS)
+    parameters = _write_rice_parameters(writer, [item for item in operations if isinstance(item, tuple)])
+    for operation in operations:
+        writer.write(isinstance(operation, range), 1)
+        if isinstance(operation, range):
+            writer.write(operation.start, _CORNER_INDEX_BITS)
+            writer.write(len(operation) - 1, _CORNER_INDEX_BITS)
+        else:
+            _write_offset(writer, operation, parameters)
+    return writer.to_bytes()
+
+
+def is_delta(encoded: bytes) -> bool:
+    return encoded >= b"\x80"
+
+
+def decode_fence(encoded: bytes, is_raw: bool, held_fences: Iterable[Fence]) -> tuple[Fence, int | None]:
+    """Return the fence and its activation time, or raise `DecodeError`."""
+    reader = BitReader(encoded)
+    has_base = reader.read(1)
+    activate_at = reader.read(_TIME_BITS) if reader.read(1) else None
+    ring_count = reader.read(_RING_COUNT_BITS)
+    ring_sizes = [reader.read(_CORNER_INDEX_BITS) + MIN_RING_CORNERS for _ in range(ring_count)]
+    corner_count = sum(ring_sizes)
+    if has_base:
+        corners = _read_delta_corners(reader, corner_count, held_fences)
+    elif is_raw or not corner_count:
+        corners = [read_point(reader) for _ in range(corner_count)]
+    else:
+        corners = _read_compact_corners(reader, corner_count)
+    reader.read_padding()
+    remaining_corners = iter(corners)
+    try:
+        return Fence(tuple(tuple(islice(remaining_corners, size)) for size in ring_sizes)), activate_at
+    except ValueError as error:
+        raise DecodeError(str(error)) from error
+
+
+def _write_preamble(fence: Fence, activate_at: int | None, *, is_delta: bool) -> BitWriter:
+    writer = BitWriter()
+    writer.write(is_delta, 1)
+    writer.write(activate_at is not None, 1)
+    if activate_at is not None:
+        writer.write(activate_at, _TIME_BITS)
+    writer.write(len(fence.rings), _RING_COUNT_BITS)
+    for ring in fence.rings:
+        writer.write(len(ring) - MIN_RING_CORNERS, _CORNER_INDEX_BITS)
+    return writer
+
+
+def _choose_rice_parameter(values: Iterable[int]) -> int:
+    unsigned_values = [zigzag_encode(value) for value in values]
+    return min(
+        range(_LONGITUDE_BITS),
+        key=lambda parameter: sum((value >> parameter) + parameter for value in unsigned_values),
+    )
+
+
+def _write_rice_parameters(writer: BitWriter, offsets: Sequence[Point]) -> list[int]:
+    parameters = [_choose_rice_parameter(offset[axis] for offset in offsets) for axis in range(2)]
+    for parameter in parameters:
+        writer.write(parameter, _RICE_PARAMETER_BITS)
+    return parameters
+
+
+def _read_rice_parameters(reader: BitReader) -> list[int]:
+    return [reader.read(_RICE_PARAMETER_BITS) for _ in range(2)]
+
+
+def _write_offset(writer: BitWriter, offset: Point, parameters: list[int]) -> None:
+    for value, parameter in zip(offset, parameters, strict=True):
+        writer.write_rice(value, parameter)
+
+
+def _read_next_corner(reader: BitReader, previous: Point, parameters: list[int]) -> Point:
+    longitude = wrap_longitude(previous[0] + reader.read_rice(parameters[0]))
+    return longitude, previous[1] + reader.read_rice(parameters[1])
+
+
+def _read_compact_corners(reader: BitReader, corner_count: int) -> list[Point]:
+    corners = [read_point(reader)]
+    parameters = _read_rice_parameters(reader)
+    while len(corners) < corner_count:
+        corners.append(_read_next_corner(reader, corners[-1], parameters))
+    return corners
+
+
+def _compute_delta_operations(corners: list[Point], base_corners: list[Point]) -> list[range | Point]:
+    """Express `corners` as ranges of base indices and as offsets from the preceding corner."""
+    base_indices = {corner: index for index, corner in enumerate(base_corners)}
+    operations: list[range | Point] = []
+    for previous, corner in pairwise([base_corners[0], *corners]):
+        index = base_indices.get(corner)
+        if index is None:
+            operations.append(subtract_points(corner, previous))
+        elif operations and isinstance(run := operations[-1], range) and run.stop == index:
+            operations[-1] = range(run.start, index + 1)
+        else:
+            operations.append(range(index, index + 1))
+    return operations
+
+
+def _read_delta_corners(reader: BitReader, corner_count: int, held_fences: Iterable[Fence]) -> list[Point]:
+    fingerprint = reader.read(_FINGERPRINT_BITS)
+    base_corners = next((fence.corners for fence in held_fences if fence.fingerprint == fingerprint), None)
+    if not base_corners:
+        raise DecodeError(f"base fence {fingerprint:08x} is not held")
+    parameters = _read_rice_parameters(reader)
+    corners: list[Point] = []
+    while len(corners) < corner_count:
+        if reader.read(1):
+            start, length = reader.read(_CORNER_INDEX_BITS), reader.read(_CORNER_INDEX_BITS) + 1
+            if start + length > len(base_corners) or len(corners) + length > corner_count:
+                raise DecodeError(f"run of {length} corners from index {start} is out of range")
+            corners += base_corners[start : start + length]
+        else:
+            corners.append(_read_next_corner(reader, corners[-1] if corners else base_corners[0], parameters))
+    return corners

@@ -1,0 +1,80 @@
+"""What the backend knows about a collar: the values that storage and the reconciler exchange.
+
+Times are Unix seconds on the network server's clock.
+"""
+
+from enum import Enum
+
+from msgspec import Struct
+
+from cuesta.protocol.collar import HELD_FENCE_COUNT
+from cuesta.protocol.fence import Assignment, Fence, Point
+from cuesta.protocol.report import Containment
+from cuesta.protocol.tags import ReceiptKind
+
+# The backend relies on half of a collar's fences, so that unacknowledged ones do not evict a delta's base.
+KNOWN_FENCE_COUNT = HELD_FENCE_COUNT // 2
+
+
+class CollarRecord(Struct, frozen=True, gc=False):
+    """A collar's durable state. Collars of one herd should share their `Assignment` and `Fence` objects."""
+
+    dev_eui: str
+    key: bytes
+    confirmed_version: int = 0
+    confirmed_at: float = 0.0  # `received_at` of the receipt of `confirmed_version`.
+    stored_version: int = 0
+    last_seen_at: float = 0.0
+    # Above `confirmed_version` and neither superseded nor cancelled, in ascending version order.
+    assignments: tuple[Assignment, ...] = ()
+    # The last `KNOWN_FENCE_COUNT` distinct fences with a receipt. Needed only if there are assignments.
+    held_fences: tuple[Fence, ...] = ()
+
+
+class ReceiptClaim(Struct, frozen=True, gc=False):
+    """A collar's acknowledgement, not yet verified."""
+
+    dev_eui: str
+    kind: ReceiptKind
+    version: int
+    tag: bytes
+    received_at: float
+    gateway_ids: tuple[str, ...]
+
+
+class ClaimResult(Enum):
+    RECORDED = "recorded"  # Durable, by this claim or an earlier one.
+    INVALID_TAG = "invalid_tag"
+    UNKNOWN_VERSION = "unknown_version"  # Never assigned to this collar: forged, or lost in a restore.
+
+
+class StorageLoss(Struct, frozen=True, gc=False):
+    """An uplink newer than the receipt of `confirmed_version` reported a lower version."""
+
+    dev_eui: str
+    confirmed_version: int
+    received_at: float
+
+
+class Condition(Enum):
+    """Why delivery to a collar that transmits makes no progress."""
+
+    NOT_RECEIVING = "not_receiving"
+    KEY_MISMATCH = "key_mismatch"
+    MALFORMED_REPORT = "malformed_report"
+
+
+class Contact(Struct, frozen=True, gc=False):
+    """A collar's latest uplink. None in the next three fields means unknown: keep the earlier value."""
+
+    dev_eui: str
+    seen_at: float
+    position: Point | None
+    battery_percent: int | None
+    containment: Containment | None
+    reported_version: int | None  # The unverified active version that `containment` refers to.
+    gateway_id: str | None  # The gateway with the strongest signal.
+    rssi_dbm: float | None
+    received_fragment_count: int
+    fragment_count: int  # 0 unless a transfer is in progress.
+    condition: Condition | None
