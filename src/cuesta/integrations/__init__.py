@@ -1,0 +1,1 @@
+"""Adapters between the network servers' wire formats and `cuesta.lorawan.events`."""

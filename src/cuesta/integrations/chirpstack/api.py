@@ -1,0 +1,74 @@
+"""Transport for ChirpStack's gRPC API."""
+
+from typing import Any
+from urllib.parse import urlsplit
+
+import grpc
+from chirpstack_api import api
+
+from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError
+from cuesta.lorawan.events import QueueUpdate
+
+_UNAVAILABLE_CODES = frozenset(
+    {
+        grpc.StatusCode.UNAVAILABLE,
+        grpc.StatusCode.DEADLINE_EXCEEDED,
+        grpc.StatusCode.CANCELLED,  # ChirpStack's own report of an expired deadline.
+        grpc.StatusCode.RESOURCE_EXHAUSTED,
+        grpc.StatusCode.INTERNAL,
+    }
+)
+# gRPC's default reconnection backoff grows to 120 s, which would extend an outage by that much.
+_CHANNEL_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]
+
+
+class ChirpStackApi:
+    """A channel to one server: TLS if `url` is https, else plaintext. Create it inside the event loop."""
+
+    def __init__(self, url: str, key: str, timeout_s: float) -> None:
+        parts = urlsplit(url)
+        if parts.scheme == "https":
+            credentials = grpc.ssl_channel_credentials()
+            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, _CHANNEL_OPTIONS)
+        else:
+            target = parts.netloc if parts.port else f"{parts.netloc}:80"
+            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+        self.devices = api.DeviceServiceStub(self.channel)
+        self._url = url
+        self._metadata = (("authorization", f"Bearer {key}"),)
+        self._timeout_s = timeout_s
+
+    async def send_request(self, method: Any, request: Any) -> Any:
+        """Call `method` of a service stub and return its response message."""
+        try:
+            return await method(request, metadata=self._metadata, timeout=self._timeout_s)
+        except grpc.aio.AioRpcError as error:
+            code = error.code()
+            error_type = NetworkServerUnavailableError if code in _UNAVAILABLE_CODES else NetworkServerError
+            raise error_type(
+                f"{type(request).__name__} to {self._url} returned {code.name}: {error.details()}"
+            ) from error
+
+    async def update_queue(self, update: QueueUpdate) -> None:
+        dev_eui = update.queue_address
+        if update.payload is None:
+            await self.send_request(self.devices.FlushQueue, api.FlushDeviceQueueRequest(dev_eui=dev_eui))
+            return
+        item = api.DeviceQueueItem(
+            id=_get_item_id(dev_eui), dev_eui=dev_eui, f_port=update.port, data=update.payload
+        )
+        request = api.EnqueueDeviceQueueItemRequest(queue_item=item, flush_queue=True)
+        await self.send_request(self.devices.Enqueue, request)
+
+    async def aclose(self) -> None:
+        await self.channel.close()
+
+
+def _get_item_id(dev_eui: str) -> str:
+    """Return the one UUID that all of a device's queue items use.
+
+    Flush and insert are separate statements, so only this primary key keeps concurrent updates from queueing
+    two items. It also lets the transmit acknowledgement of an item that was replaced in flight find a row.
+    Without one, ChirpStack does not advance FCntDown, and the device discards the next downlink as a replay.
+    """
+    return f"c0e57a00-0000-8000-{dev_eui[:4]}-{dev_eui[4:]}"

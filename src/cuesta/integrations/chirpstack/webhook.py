@@ -1,0 +1,204 @@
+"""Parses the events of ChirpStack's HTTP integration, in JSON or Protobuf.
+
+The `event` query parameter names the type. Both encodings decode into the same structs, which declare only
+the fields in use and default the zero values that ChirpStack omits.
+"""
+
+import re
+from collections.abc import Callable
+from datetime import UTC
+from typing import Any, NamedTuple
+
+import msgspec
+from chirpstack_api import integration
+from google.protobuf.message import DecodeError
+from msgspec import Struct
+
+from cuesta.integrations import fields
+from cuesta.integrations.errors import WebhookError
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
+
+_PROTOBUF_CONTENT_TYPE = b"application/octet-stream"
+_TOO_LARGE_CODE = "DOWNLINK_PAYLOAD_SIZE"
+_DOWNLINK_FAILURE_CODES = frozenset({_TOO_LARGE_CODE, "DOWNLINK_GATEWAY", "F_CNT_DOWN", "EXPIRED"})
+_LOG_CODE_NAMES = {number: name for name, number in integration.LogCode.items()}
+_EVENT_PARAMETER = re.compile(rb"(?:^|&)event=([^&]*)")
+
+
+class _Message(Struct, frozen=True, gc=False, rename="camel"):
+    pass
+
+
+class _DeviceInfo(_Message, frozen=True):
+    dev_eui: fields.Eui
+
+
+class _Lora(_Message, frozen=True):
+    spreading_factor: fields.SpreadingFactor
+    bandwidth: fields.Bandwidth
+
+
+class _Modulation(_Message, frozen=True):
+    lora: _Lora = _Lora(fields.FALLBACK_SPREADING_FACTOR, fields.FALLBACK_BANDWIDTH_HZ)
+
+
+class _TxInfo(_Message, frozen=True):
+    frequency: fields.Uint32 = 0
+    modulation: _Modulation = _Modulation()
+
+
+class _RxInfo(_Message, frozen=True):
+    gateway_id: fields.GatewayId
+    ns_time: fields.Timestamp | None = None  # Absent from a roaming partner's reception.
+    rssi: fields.Decibels = 0.0
+    snr: fields.Decibels = 0.0
+
+
+class _UplinkEvent(_Message, frozen=True):
+    device_info: _DeviceInfo
+    rx_info: tuple[_RxInfo, ...] = ()
+    tx_info: _TxInfo = _TxInfo()
+    f_cnt: fields.Uint32 = 0
+    f_port: fields.Port = 0
+    data: bytes = b""
+
+    def to_event(self) -> Uplink:
+        lora = self.tx_info.modulation.lora
+        return Uplink(
+            self.device_info.dev_eui.upper(),
+            self.device_info.dev_eui,
+            self._get_server_time(),
+            self.f_cnt,
+            self.f_port,
+            self.data,
+            self.tx_info.frequency,
+            lora.spreading_factor,
+            lora.bandwidth,
+            [Reception(info.gateway_id, info.rssi, info.snr) for info in self.rx_info],
+        )
+
+    def _get_server_time(self) -> float:
+        """The event's own `time` is a gateway's clock; only `nsTime` is the server's."""
+        for info in self.rx_info:
+            if info.ns_time is not None:
+                return info.ns_time.timestamp()
+        raise ValueError("no `rxInfo` entry has `nsTime`")
+
+
+class _TxAckEvent(_Message, frozen=True):
+    device_info: _DeviceInfo
+    time: fields.Timestamp
+    gateway_id: fields.GatewayId
+    tx_info: _TxInfo
+
+    def to_event(self) -> DownlinkSent:
+        lora = self.tx_info.modulation.lora
+        return DownlinkSent(
+            self.device_info.dev_eui.upper(),
+            self.time.timestamp(),
+            self.gateway_id,
+            self.tx_info.frequency,
+            lora.spreading_factor,
+            lora.bandwidth,
+        )
+
+
+class _LogEvent(_Message, frozen=True):
+    device_info: _DeviceInfo
+    time: fields.Timestamp
+    code: str | None = None
+
+    def to_event(self) -> DownlinkFailed | None:
+        if self.code not in _DOWNLINK_FAILURE_CODES:
+            return None
+        dev_eui = self.device_info.dev_eui.upper()
+        return DownlinkFailed(dev_eui, self.time.timestamp(), self.code, self.code == _TOO_LARGE_CODE)
+
+
+class _JoinEvent(_Message, frozen=True):
+    device_info: _DeviceInfo
+    time: fields.Timestamp  # Can be a gateway's clock: a join event has no other timestamp.
+
+    def to_event(self) -> Join:
+        return Join(self.device_info.dev_eui.upper(), self.time.timestamp())
+
+
+def _read_common_fields(message: Any) -> dict[str, Any]:
+    return {"deviceInfo": {"devEui": message.device_info.dev_eui}, "time": message.time.ToDatetime(UTC)}
+
+
+def _read_tx_info(tx_info: Any) -> dict[str, Any]:
+    lora = tx_info.modulation.lora
+    modulation = {"lora": {"spreadingFactor": lora.spreading_factor, "bandwidth": lora.bandwidth}}
+    return {"frequency": tx_info.frequency, "modulation": modulation if lora.bandwidth else {}}
+
+
+def _read_uplink(body: bytes) -> dict[str, Any]:
+    message = integration.UplinkEvent.FromString(body)
+    return {
+        "deviceInfo": {"devEui": message.device_info.dev_eui},
+        "rxInfo": [
+            {
+                "gatewayId": info.gateway_id,
+                "nsTime": info.ns_time.ToDatetime(UTC) if info.HasField("ns_time") else None,
+                "rssi": info.rssi,
+                "snr": info.snr,
+            }
+            for info in message.rx_info
+        ],
+        "txInfo": _read_tx_info(message.tx_info),
+        "fCnt": message.f_cnt,
+        "fPort": message.f_port,
+        "data": message.data,
+    }
+
+
+def _read_tx_ack(body: bytes) -> dict[str, Any]:
+    message = integration.TxAckEvent.FromString(body)
+    return _read_common_fields(message) | {
+        "gatewayId": message.gateway_id,
+        "txInfo": _read_tx_info(message.tx_info),
+    }
+
+
+def _read_log(body: bytes) -> dict[str, Any]:
+    message = integration.LogEvent.FromString(body)
+    return _read_common_fields(message) | {"code": _LOG_CODE_NAMES.get(message.code)}
+
+
+def _read_join(body: bytes) -> dict[str, Any]:
+    return _read_common_fields(integration.JoinEvent.FromString(body))
+
+
+_Event = _UplinkEvent | _TxAckEvent | _LogEvent | _JoinEvent
+
+
+class _EventCodec(NamedTuple):
+    json_decoder: msgspec.json.Decoder[_Event]
+    read_protobuf: Callable[[bytes], dict[str, Any]]
+
+
+_CODECS = {
+    b"up": _EventCodec(msgspec.json.Decoder(_UplinkEvent), _read_uplink),
+    b"txack": _EventCodec(msgspec.json.Decoder(_TxAckEvent), _read_tx_ack),
+    b"log": _EventCodec(msgspec.json.Decoder(_LogEvent), _read_log),
+    b"join": _EventCodec(msgspec.json.Decoder(_JoinEvent), _read_join),
+}
+
+
+def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEvent | None:
+    """Return the event in `body`, or None for an event type or log code that delivery does not use."""
+    parameter = _EVENT_PARAMETER.search(query)
+    if parameter is None:
+        raise WebhookError("query parameter `event` is missing")
+    codec = _CODECS.get(parameter[1])
+    if codec is None:
+        return None
+    try:
+        if content_type.startswith(_PROTOBUF_CONTENT_TYPE):
+            message: _Event = msgspec.convert(codec.read_protobuf(body), codec.json_decoder.type)
+        else:
+            message = codec.json_decoder.decode(body)
+        return message.to_event()
+    except (ValueError, RecursionError, DecodeError) as error:
+        raise WebhookError(f"body is not a ChirpStack `{parameter[1].decode()}` event: {error}") from None

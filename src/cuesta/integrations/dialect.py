@@ -1,0 +1,61 @@
+"""Selects an adapter. Each is imported on demand, so a node behind The Things Stack never loads gRPC."""
+
+import re
+from collections.abc import Callable
+from enum import StrEnum
+from typing import NamedTuple, Protocol
+from urllib.parse import urlsplit
+
+from cuesta.lorawan.events import NetworkEvent, QueueUpdate
+
+# Takes the request body, Content-Type header and query string as ASGI supplies them. Raises WebhookError.
+WebhookParser = Callable[[bytes, bytes, bytes], NetworkEvent | None]
+
+
+class Dialect(StrEnum):
+    TTS = "tts"
+    CHIRPSTACK = "chirpstack"
+
+
+class QueueApi(Protocol):
+    async def update_queue(self, update: QueueUpdate) -> None: ...
+
+    async def aclose(self) -> None: ...
+
+
+class Adapter(NamedTuple):
+    parse_webhook: WebhookParser
+    open_api: Callable[[str, str, float], QueueApi]  # Takes the URL, the API key and a timeout in seconds.
+
+
+def load_adapter(dialect: Dialect) -> Adapter:
+    if dialect == Dialect.TTS:
+        from cuesta.integrations.tts.api import TtsApi
+        from cuesta.integrations.tts.webhook import parse_webhook
+
+        return Adapter(parse_webhook, TtsApi)
+    from cuesta.integrations.chirpstack.api import ChirpStackApi
+    from cuesta.integrations.chirpstack.webhook import parse_webhook
+
+    return Adapter(parse_webhook, ChirpStackApi)
+
+
+def validate_base_url(url: str) -> str:
+    """Return `url` without a trailing slash, or raise ValueError if a path cannot be appended to it."""
+    parts = urlsplit(url)
+    if "@" in parts.netloc:
+        raise ValueError("URL must not contain a user name or password")
+    if (
+        parts.scheme not in ("http", "https")
+        or not parts.hostname
+        or parts.port == 0
+        or re.search(r"[?#\s]", url)
+    ):
+        raise ValueError(f"URL {url!r} is not of the form http(s)://HOST[:PORT][/PATH]")
+    return url.rstrip("/")
+
+
+def validate_api_key(key: str) -> str:
+    if not re.fullmatch(r"[!-~]+", key):
+        raise ValueError("network server key must be non-empty printable ASCII without whitespace")
+    return key

@@ -1,0 +1,20 @@
+"""Constraints on webhook fields, checked during decoding so that no later stage sees an invalid value."""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+Eui = Annotated[str, Meta(pattern=r"\A[0-9A-Fa-f]{16}\Z")]
+GatewayId = Annotated[str, Meta(pattern=r"\A[0-9A-Za-z_-]{1,64}\Z")]
+Timestamp = Annotated[datetime, Meta(tz=True)]
+Uint32 = Annotated[int, Meta(ge=0, lt=2**32)]
+Port = Annotated[int, Meta(ge=0, le=255)]
+Decibels = Annotated[float, Meta(ge=-1000, le=1000)]  # Wide enough for a faulty gateway; excludes NaN.
+SpreadingFactor = Annotated[int, Meta(ge=5, le=12)]
+Bandwidth = Literal[125_000, 250_000, 500_000]
+
+# An FSK or LR-FHSS uplink has no LoRa parameters, but can carry an acknowledgement. It is reported at the
+# slowest LoRa data rate, so that airtime and payload limits are estimated conservatively.
+FALLBACK_SPREADING_FACTOR: SpreadingFactor = 12
+FALLBACK_BANDWIDTH_HZ: Bandwidth = 125_000

@@ -1,0 +1,130 @@
+"""Parses The Things Stack's `ApplicationUp` messages.
+
+This is the hottest path of a node. The structs declare only the fields in use, so the decoder skips the rest
+without allocating. The server omits zero values, so every numeric field has a default.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from cuesta.integrations import fields
+from cuesta.integrations.errors import WebhookError
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
+
+_TOO_LARGE_ERROR = "application_downlink_too_long"
+
+
+class _Message(Struct, frozen=True, gc=False):
+    pass
+
+
+class _ApplicationIds(_Message, frozen=True):
+    application_id: str
+
+
+class _DeviceIds(_Message, frozen=True):
+    device_id: str
+    application_ids: _ApplicationIds
+    dev_eui: fields.Eui | None = None  # Optional for a device activated by personalisation.
+
+
+class _GatewayIds(_Message, frozen=True):
+    gateway_id: fields.GatewayId
+
+
+class _RxMetadata(_Message, frozen=True):
+    gateway_ids: _GatewayIds
+    rssi: fields.Decibels = 0.0
+    channel_rssi: fields.Decibels = 0.0
+    snr: fields.Decibels = 0.0
+
+
+class _Lora(_Message, frozen=True):
+    spreading_factor: fields.SpreadingFactor
+    bandwidth: fields.Bandwidth
+
+
+class _DataRate(_Message, frozen=True):
+    lora: _Lora = _Lora(fields.FALLBACK_SPREADING_FACTOR, fields.FALLBACK_BANDWIDTH_HZ)
+
+
+class _Settings(_Message, frozen=True):
+    data_rate: _DataRate = _DataRate()
+    frequency: fields.Uint32 = 0
+
+
+class _UplinkMessage(_Message, frozen=True):
+    received_at: fields.Timestamp | None = None
+    f_cnt: fields.Uint32 = 0
+    f_port: fields.Port = 0
+    frm_payload: bytes = b""
+    rx_metadata: tuple[_RxMetadata, ...] = ()
+    settings: _Settings = _Settings()
+
+
+class _Error(_Message, frozen=True):
+    name: str = "unknown"
+
+
+class _DownlinkFailure(_Message, frozen=True):
+    error: _Error = _Error()
+
+
+class _ApplicationUp(_Message, frozen=True):
+    end_device_ids: _DeviceIds
+    received_at: fields.Timestamp | None = None  # The Application Server's clock.
+    uplink_message: _UplinkMessage | None = None
+    downlink_sent: _Message | None = None
+    downlink_failed: _DownlinkFailure | None = None
+    join_accept: _Message | None = None
+
+
+# Not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
+_decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
+
+
+def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEvent | None:
+    """Return the event in `body`, or None for another message type or a device without a DevEUI."""
+    try:
+        message = _decode_message(body)
+    except (ValueError, RecursionError) as error:
+        raise WebhookError(f"body is not a JSON message of The Things Stack: {error}") from None
+    ids = message.end_device_ids
+    if ids.dev_eui is None:
+        return None
+    dev_eui = ids.dev_eui.upper()
+    if (uplink := message.uplink_message) is not None:
+        lora = uplink.settings.data_rate.lora
+        return Uplink(
+            dev_eui,
+            f"{ids.application_ids.application_id}/{ids.device_id}",
+            _get_server_time(uplink.received_at or message.received_at),
+            uplink.f_cnt,
+            uplink.f_port,
+            uplink.frm_payload,
+            uplink.settings.frequency,
+            lora.spreading_factor,
+            lora.bandwidth,
+            [
+                Reception(
+                    metadata.gateway_ids.gateway_id, metadata.channel_rssi or metadata.rssi, metadata.snr
+                )
+                for metadata in uplink.rx_metadata
+            ],
+        )
+    if message.downlink_sent is not None:
+        return DownlinkSent(dev_eui, _get_server_time(message.received_at))
+    if message.downlink_failed is not None:
+        reason = message.downlink_failed.error.name
+        return DownlinkFailed(
+            dev_eui, _get_server_time(message.received_at), reason, reason == _TOO_LARGE_ERROR
+        )
+    if message.join_accept is not None:
+        return Join(dev_eui, _get_server_time(message.received_at))
+    return None
+
+
+def _get_server_time(received_at: fields.Timestamp | None) -> float:
+    if received_at is None:
+        raise WebhookError("message has no `received_at`")
+    return received_at.timestamp()
