@@ -1,0 +1,47 @@
+"""Terminal output. Results go to standard output; progress and warnings go to standard error.
+
+Rich markup is disabled, so that text from users is printed literally.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+import typer
+from pydantic_core import to_json
+from rich.console import Console
+from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
+from rich.table import Table
+
+JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+
+stdout = Console(markup=False, emoji=False, highlight=False)
+stderr = Console(markup=False, emoji=False, highlight=False, stderr=True)
+
+
+def print_json(value: object) -> None:
+    """Print models, dataclasses and built-in values as indented JSON."""
+    print(to_json(value, indent=2).decode())
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = Table(box=None, pad_edge=False)
+    for header in headers:
+        table.add_column(header, overflow="fold")
+    for row in rows:
+        table.add_row(*("-" if cell is None else str(cell) for cell in row))
+    stdout.print(table)
+
+
+def print_warning(message: str) -> None:
+    stderr.print(f"warning: {message}", style="yellow", soft_wrap=True)
+
+
+def create_progress() -> Progress:
+    """Create a progress display on standard error: description, bar, count and elapsed time."""
+    return Progress(
+        TextColumn("{task.description}", markup=False),
+        BarColumn(),
+        MofNCompleteColumn(),
+        TimeElapsedColumn(),
+        console=stderr,
+    )

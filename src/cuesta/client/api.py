@@ -1,0 +1,58 @@
+"""The typed asyncio client.
+
+::
+
+    async with CuestaClient(["https://a.example", "https://b.example"], token) as client:
+        ranch = client.select_ranch("la-loma")
+        edit = await ranch.save_edit(EditRequest(herd_id="heifers", paddock_id="river"))
+"""
+
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Self
+
+from cuesta.client.ranch import RanchClient
+from cuesta.client.resource import Resource
+from cuesta.client.transport import Attempt, RetryPolicy, Transport
+from cuesta.schema.base import Page
+from cuesta.schema.ranches import GatewayLoad, Identity, Node, Ranch
+
+
+class CuestaClient:
+    """A client of one deployment. ``on_attempt`` is called after every HTTP exchange, failed or not."""
+
+    def __init__(
+        self,
+        base_urls: str | Sequence[str],
+        token: str,
+        *,
+        retry: RetryPolicy | None = None,
+        on_attempt: Callable[[Attempt], None] | None = None,
+    ) -> None:
+        urls = [base_urls] if isinstance(base_urls, str) else base_urls
+        self._transport = Transport(urls, token, retry or RetryPolicy(), on_attempt)
+        self._root = Resource(self._transport, "/v1")
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    def select_ranch(self, ranch_id: str) -> RanchClient:
+        """Return the operations on one ranch. Sends no request."""
+        return RanchClient(self._root / "ranches" / ranch_id)
+
+    async def get_identity(self) -> Identity:
+        return await (self._root / "identity").get(Identity)
+
+    def list_ranches(self) -> AsyncIterator[Ranch]:
+        return (self._root / "ranches").iterate(Page[Ranch])
+
+    def list_gateways(self) -> AsyncIterator[GatewayLoad]:
+        return (self._root / "gateways").iterate(Page[GatewayLoad])
+
+    def list_nodes(self) -> AsyncIterator[Node]:
+        return (self._root / "nodes").iterate(Page[Node])

@@ -1,0 +1,182 @@
+"""The API's operations on one ranch. A ``list_`` method iterates over all pages."""
+
+from collections.abc import AsyncIterator, Iterable
+
+from cuesta.client.resource import Resource
+from cuesta.schema.base import MAX_PAGE_SIZE, Page
+from cuesta.schema.collars import (
+    Collar,
+    CollarKey,
+    CollarRegistration,
+    CollarUpdate,
+    RegistrationRequest,
+    RegistrationResult,
+)
+from cuesta.schema.edits import (
+    CollarProgress,
+    Edit,
+    EditPreview,
+    EditRequest,
+    SavedEdit,
+    TransitMove,
+    TransitMovePreview,
+    TransitMoveRequest,
+)
+from cuesta.schema.features import (
+    COLLECTION_PATHS,
+    ExportFormat,
+    Feature,
+    FeatureKind,
+    FeatureRequest,
+    ImportResult,
+)
+from cuesta.schema.herds import Herd
+from cuesta.schema.ranches import (
+    CreatedToken,
+    Event,
+    GatewayLoad,
+    Ranch,
+    RanchDetail,
+    RanchRequest,
+    Token,
+    TokenRequest,
+)
+
+
+class RanchClient:
+    def __init__(self, root: Resource) -> None:
+        self._root = root
+
+    async def put_ranch(self, request: RanchRequest) -> Ranch:
+        return await self._root.write("PUT", request, Ranch)
+
+    async def get_ranch(self) -> RanchDetail:
+        return await self._root.get(RanchDetail)
+
+    def list_gateways(self) -> AsyncIterator[GatewayLoad]:
+        return (self._root / "gateways").iterate(Page[GatewayLoad])
+
+    def list_events(self, after: int = 0) -> AsyncIterator[Event]:
+        return (self._root / "events").iterate(Page[Event], after=after, limit=MAX_PAGE_SIZE)
+
+    # Tokens
+
+    async def create_token(self, name: str) -> CreatedToken:
+        return await (self._root / "tokens").write("POST", TokenRequest(name=name), CreatedToken)
+
+    def list_tokens(self) -> AsyncIterator[Token]:
+        return (self._root / "tokens").iterate(Page[Token])
+
+    async def revoke_token(self, token_id: str) -> None:
+        await (self._root / "tokens" / token_id).delete()
+
+    # Collars and herds
+
+    async def register_collars(self, collars: Iterable[CollarRegistration]) -> RegistrationResult:
+        request = RegistrationRequest(collars=list(collars))
+        return await (self._root / "collars").write("POST", request, RegistrationResult)
+
+    async def import_collars(self, csv_content: bytes, *, herd_id: str | None = None) -> RegistrationResult:
+        """Register all collars of a CSV file, or none. ``herd_id`` applies to rows without a herd."""
+        return await (self._root / "imports" / "collars").upload(
+            csv_content, RegistrationResult, herd_id=herd_id
+        )
+
+    async def get_collar(self, dev_eui: str) -> Collar:
+        return await (self._root / "collars" / dev_eui).get(Collar)
+
+    def list_collars(
+        self, *, herd_id: str | None = None, search: str | None = None, unconfirmed: bool = False
+    ) -> AsyncIterator[Collar]:
+        return (self._root / "collars").iterate(
+            Page[Collar], herd_id=herd_id, search=search, unconfirmed=unconfirmed, limit=MAX_PAGE_SIZE
+        )
+
+    async def update_collar(self, dev_eui: str, update: CollarUpdate) -> Collar:
+        return await (self._root / "collars" / dev_eui).write("PATCH", update, Collar)
+
+    async def retire_collar(self, dev_eui: str) -> None:
+        await (self._root / "collars" / dev_eui).delete()
+
+    def list_collar_keys(self) -> AsyncIterator[CollarKey]:
+        return (self._root / "collar-keys").iterate(Page[CollarKey], limit=MAX_PAGE_SIZE)
+
+    async def export_status(self) -> bytes:
+        return await (self._root / "exports" / "status.csv").download()
+
+    async def get_herd(self, herd_id: str) -> Herd:
+        return await (self._root / "herds" / herd_id).get(Herd)
+
+    def list_herds(self) -> AsyncIterator[Herd]:
+        return (self._root / "herds").iterate(Page[Herd])
+
+    # Edits
+
+    async def save_edit(self, request: EditRequest, *, idempotency_key: str | None = None) -> SavedEdit:
+        """Save an edit exactly once. A random key is used unless ``idempotency_key`` is given."""
+        return await (self._root / "edits").write("POST", request, SavedEdit, idempotency_key)
+
+    async def preview_edit(self, request: EditRequest) -> EditPreview:
+        return await (self._root / "edits" / "dry-run").write("POST", request, EditPreview)
+
+    async def save_transit_move(
+        self, request: TransitMoveRequest, *, idempotency_key: str | None = None
+    ) -> TransitMove:
+        return await (self._root / "transit-moves").write("POST", request, TransitMove, idempotency_key)
+
+    async def preview_transit_move(self, request: TransitMoveRequest) -> TransitMovePreview:
+        return await (self._root / "transit-moves" / "dry-run").write("POST", request, TransitMovePreview)
+
+    async def undo_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> SavedEdit:
+        """Save a new edit that restores the fence that ``edit_id`` replaced."""
+        return await (self._root / "edits" / edit_id / "undo").write("POST", None, SavedEdit, idempotency_key)
+
+    async def cancel_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> SavedEdit:
+        """Save a new edit that cancels the scheduled move ``edit_id``."""
+        return await (self._root / "edits" / edit_id / "cancel").write(
+            "POST", None, SavedEdit, idempotency_key
+        )
+
+    async def get_edit(self, edit_id: str) -> Edit:
+        return await (self._root / "edits" / edit_id).get(Edit)
+
+    def list_edits(self, *, herd_id: str | None = None) -> AsyncIterator[Edit]:
+        """Iterate over the edit history, newest first."""
+        return (self._root / "edits").iterate(Page[Edit], herd_id=herd_id)
+
+    def list_edit_collars(self, edit_id: str) -> AsyncIterator[CollarProgress]:
+        return (self._root / "edits" / edit_id / "collars").iterate(Page[CollarProgress], limit=MAX_PAGE_SIZE)
+
+    # Paddocks, hazards and water points
+
+    async def put_feature(self, kind: FeatureKind, feature_id: str, request: FeatureRequest) -> Feature:
+        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write("PUT", request, Feature)
+
+    def list_features(self, kind: FeatureKind) -> AsyncIterator[Feature]:
+        return (self._root / COLLECTION_PATHS[kind]).iterate(Page[Feature], limit=MAX_PAGE_SIZE)
+
+    async def delete_feature(self, kind: FeatureKind, feature_id: str) -> None:
+        await (self._root / COLLECTION_PATHS[kind] / feature_id).delete()
+
+    async def import_features(
+        self,
+        kind: FeatureKind,
+        filename: str,
+        content: bytes,
+        *,
+        dry_run: bool = False,
+        approve_simplification: bool = False,
+        replace: bool = False,
+    ) -> ImportResult:
+        """Import all features of ``kind`` in a file, or none."""
+        return await (self._root / "imports" / COLLECTION_PATHS[kind]).upload(
+            content,
+            ImportResult,
+            filename=filename,
+            dry_run=dry_run,
+            approve_simplification=approve_simplification,
+            replace=replace,
+        )
+
+    async def export_paddocks(self, file_format: ExportFormat) -> bytes:
+        return await (self._root / "exports" / f"paddocks.{file_format}").download()

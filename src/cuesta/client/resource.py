@@ -1,0 +1,66 @@
+"""A URL path of the API, with the encoding of requests to it and the decoding of their responses."""
+
+from collections.abc import AsyncIterator, Mapping
+from dataclasses import dataclass
+from typing import TypeVar
+from urllib.parse import quote
+
+from cuesta.client.transport import Request, Transport
+from cuesta.schema.base import ItemT, Page, RequestModel, ResponseModel
+
+ResponseT = TypeVar("ResponseT", bound=ResponseModel)
+
+
+@dataclass(frozen=True, slots=True)
+class Resource:
+    transport: Transport
+    path: str
+
+    def __truediv__(self, segment: str) -> "Resource":
+        # URL normalization would resolve these to the parent resource.
+        if segment in ("", ".", ".."):
+            raise ValueError(f"{segment!r} is not a valid id")
+        return Resource(self.transport, f"{self.path}/{quote(segment, safe='')}")
+
+    async def download(self, **query: object) -> bytes:
+        return await self.transport.send_request(Request("GET", self.path, _encode_query(query)))
+
+    async def get(self, response_type: type[ResponseT], **query: object) -> ResponseT:
+        return response_type.model_validate_json(await self.download(**query))
+
+    async def iterate(self, page_type: type[Page[ItemT]], **query: object) -> AsyncIterator[ItemT]:
+        """Yield the items of every page, requesting each page when it is needed."""
+        cursor = None
+        while True:
+            page = await self.get(page_type, cursor=cursor, **query)
+            for item in page.items:
+                yield item
+            if (cursor := page.next_cursor) is None:
+                return
+
+    async def write(
+        self,
+        method: str,
+        body: RequestModel | None,
+        response_type: type[ResponseT],
+        idempotency_key: str | None = None,
+    ) -> ResponseT:
+        # Unset fields are omitted because an explicit null geometry removes a fence.
+        content = None if body is None else body.model_dump_json(exclude_unset=True).encode()
+        request = Request(method, self.path, body=content, idempotency_key=idempotency_key)
+        return response_type.model_validate_json(await self.transport.send_request(request))
+
+    async def upload(self, content: bytes, response_type: type[ResponseT], **query: object) -> ResponseT:
+        request = Request("POST", self.path, _encode_query(query), content, "application/octet-stream")
+        return response_type.model_validate_json(await self.transport.send_request(request))
+
+    async def delete(self) -> None:
+        await self.transport.send_request(Request("DELETE", self.path))
+
+
+def _encode_query(query: Mapping[str, object]) -> dict[str, str]:
+    return {
+        name: str(value).lower() if isinstance(value, bool) else str(value)
+        for name, value in query.items()
+        if value is not None
+    }

@@ -1,0 +1,177 @@
+"""HTTP requests with retries and failover.
+
+Every write carries an ``Idempotency-Key``, so it can be repeated safely. A request that ends without a
+definite answer (no connection, a timeout, 502, 503 or 504) is repeated on the next base URL until the
+server answers or ``RetryPolicy.timeout_s`` elapses.
+"""
+
+import asyncio
+import random
+import time
+import uuid
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from datetime import timedelta
+from http import HTTPStatus
+
+from pydantic import ValidationError
+from pyreqwest.client import ClientBuilder
+from pyreqwest.exceptions import RequestError
+
+from cuesta.schema.base import Problem
+
+_INDEFINITE_STATUSES = {
+    None,
+    HTTPStatus.BAD_GATEWAY,
+    HTTPStatus.SERVICE_UNAVAILABLE,
+    HTTPStatus.GATEWAY_TIMEOUT,
+}
+_INITIAL_BACKOFF_S = 0.1
+_MAX_BACKOFF_DOUBLINGS = 5
+# A partitioned host drops packets silently; fail over long before the request timeout.
+_CONNECT_TIMEOUT = timedelta(seconds=3)
+
+
+@dataclass(frozen=True, slots=True)
+class RetryPolicy:
+    # Retries end after this time; 0 allows one attempt. The default outlasts a database failover.
+    timeout_s: float = 90.0
+    attempt_timeout_s: float = 30.0
+    # Whether a 429 response is repeated after its Retry-After, instead of raised.
+    wait_for_queue: bool = False
+    sleep: Callable[[float], Awaitable[object]] = asyncio.sleep
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    method: str
+    path: str
+    query: Mapping[str, str] = field(default_factory=dict)
+    body: bytes | None = None
+    content_type: str = "application/json"
+    idempotency_key: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Attempt:
+    """One HTTP exchange. Without a response, ``status`` is None and ``error`` names the cause."""
+
+    request: Request
+    base_url: str
+    started_at: float  # time.monotonic()
+    finished_at: float
+    status: int | None = None
+    body: bytes = b""
+    retry_after_s: float | None = None
+    error: str | None = None
+
+    def parse_problem(self) -> Problem:
+        """Return the response's problem details, or equivalent ones if the API did not produce it."""
+        try:
+            return Problem.model_validate_json(self.body)
+        except ValidationError:
+            detail = f"{self.base_url}: {self.error or f'HTTP status {self.status}'}"
+            return Problem(
+                title="Request failed", status=self.status or 0, detail=detail, code="no_api_response"
+            )
+
+
+class ClientError(Exception):
+    """A failed request. ``attempt`` is its last attempt."""
+
+    def __init__(self, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self.problem = attempt.parse_problem()
+        super().__init__(self.problem.detail)
+
+
+class ApiError(ClientError):
+    """The server refused the request."""
+
+
+class UnavailableError(ClientError):
+    """No server gave a definite answer in time. A write may have been saved: repeat it with the same key."""
+
+
+class Transport:
+    """A connection pool for equivalent base URLs. It keeps using the one that answered last."""
+
+    def __init__(
+        self,
+        base_urls: Sequence[str],
+        token: str,
+        retry: RetryPolicy,
+        on_attempt: Callable[[Attempt], None] | None,
+    ) -> None:
+        if not base_urls:
+            raise ValueError("base_urls is empty")
+        self._base_urls = [url.rstrip("/") for url in base_urls]
+        self._url_index = 0
+        self._token = token
+        self._retry = retry
+        self._on_attempt = on_attempt
+        self._client = (
+            ClientBuilder()
+            .follow_redirects(False)
+            .connect_timeout(_CONNECT_TIMEOUT)
+            .timeout(timedelta(seconds=retry.attempt_timeout_s))
+            .build()
+        )
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def send_request(self, request: Request) -> bytes:
+        """Return the body of a 2xx response, or raise ApiError or UnavailableError."""
+        if request.method != "GET" and request.idempotency_key is None:
+            request = replace(request, idempotency_key=str(uuid.uuid4()))
+        deadline = time.monotonic() + self._retry.timeout_s
+        attempt_count = 0
+        while True:
+            attempt = await self._send_with_failover(request)
+            attempt_count += 1
+            if attempt.status is not None and attempt.status < HTTPStatus.MULTIPLE_CHOICES:
+                return attempt.body
+            is_indefinite = attempt.status in _INDEFINITE_STATUSES
+            is_queued = attempt.status == HTTPStatus.TOO_MANY_REQUESTS and self._retry.wait_for_queue
+            if not (is_indefinite or is_queued) or time.monotonic() >= deadline:
+                raise UnavailableError(attempt) if is_indefinite else ApiError(attempt)
+            await self._retry.sleep(attempt.retry_after_s or self._compute_backoff(attempt_count))
+
+    def _compute_backoff(self, attempt_count: int) -> float:
+        """Return a jittered delay that doubles each time that every base URL has failed."""
+        doublings = min(attempt_count // len(self._base_urls), _MAX_BACKOFF_DOUBLINGS)
+        return random.uniform(0.5, 1.0) * _INITIAL_BACKOFF_S * 2.0**doublings
+
+    async def _send_with_failover(self, request: Request) -> Attempt:
+        url_index = self._url_index
+        attempt = await self._send_once(request, self._base_urls[url_index])
+        if attempt.status in _INDEFINITE_STATUSES:
+            self._url_index = (url_index + 1) % len(self._base_urls)
+        if self._on_attempt is not None:
+            self._on_attempt(attempt)
+        return attempt
+
+    async def _send_once(self, request: Request, base_url: str) -> Attempt:
+        builder = self._client.request(request.method, base_url + request.path).bearer_auth(self._token)
+        if request.query:
+            builder = builder.query(request.query)
+        if request.idempotency_key is not None:
+            builder = builder.header("Idempotency-Key", request.idempotency_key)
+        if request.body is not None:
+            builder = builder.header("Content-Type", request.content_type).body_bytes(request.body)
+        started_at = time.monotonic()
+        try:
+            response = await builder.build().send()
+            body = bytes(await response.bytes())
+        except RequestError as error:
+            return Attempt(request, base_url, started_at, time.monotonic(), error=_describe_error(error))
+        retry_after = response.get_header("Retry-After") or ""
+        retry_after_s = float(retry_after) if retry_after.isdecimal() else None
+        return Attempt(request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s)
+
+
+def _describe_error(error: RequestError) -> str:
+    """Return the innermost cause, such as "Connection refused"."""
+    causes = (error.details or {}).get("causes")
+    return str(causes[-1]["message"]) if causes else error.message

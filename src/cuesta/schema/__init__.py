@@ -1,0 +1,1 @@
+"""Request and response models of the public API, shared by the server and the client."""

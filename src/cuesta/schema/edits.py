@@ -1,0 +1,147 @@
+"""Edits: requests, warnings and rollout progress."""
+
+from datetime import datetime
+from typing import Annotated, Literal, Self
+
+from pydantic import AwareDatetime, Field, NaiveDatetime, StrictBool, model_validator
+
+from cuesta.schema.base import (
+    REQUIRE_DATE_TIME_TEXT,
+    REQUIRE_SUPPORTED_YEAR,
+    DevEui,
+    Geometry,
+    RequestModel,
+    ResourceId,
+    ResponseModel,
+)
+from cuesta.schema.collars import Position, ProbableCause
+
+Instant = Annotated[AwareDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
+LocalTime = Annotated[NaiveDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
+
+EditKind = Literal["fence", "removal", "undo", "cancellation", "transit"]
+AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
+
+
+class EditRequest(RequestModel):
+    """A fence (``geometry`` or ``paddock_id``) for a target (``herd_id`` or ``dev_euis``)."""
+
+    herd_id: ResourceId | None = None
+    dev_euis: Annotated[list[DevEui], Field(min_length=1, fail_fast=True)] | None = None
+    geometry: Geometry | None = Field(
+        default=None, description="A Polygon; an explicit null removes the fence."
+    )
+    paddock_id: ResourceId | None = None
+    expected_version: Annotated[int, Field(strict=True, ge=0, lt=2**31)] | None = None
+    urgent: StrictBool = False
+    activate_at: Instant | None = None
+    activate_at_local: LocalTime | None = Field(
+        default=None, description="`activate_at` without an offset, in the ranch's time zone."
+    )
+    scheduled_moves: Literal["cancel", "keep"] | None = Field(
+        default=None, description="What happens to pending moves that would activate after this edit."
+    )
+    confirm_far_fence: StrictBool = Field(
+        default=False, description="Accept a fence far from the last known positions of the animals."
+    )
+
+    @model_validator(mode="after")
+    def check_exclusive_fields(self) -> Self:
+        if (self.herd_id is None) == (self.dev_euis is None):
+            raise ValueError("exactly one of herd_id and dev_euis is required")
+        if ("geometry" in self.model_fields_set) == (self.paddock_id is not None):
+            raise ValueError("exactly one of geometry (null removes the fence) and paddock_id is required")
+        if self.activate_at is not None and self.activate_at_local is not None:
+            raise ValueError("activate_at and activate_at_local are mutually exclusive")
+        return self
+
+
+class TransitMoveRequest(EditRequest):
+    """The destination of a herd. A fence that covers both paddocks applies from now until its activation."""
+
+    @model_validator(mode="after")
+    def check_required_fields(self) -> Self:
+        if self.herd_id is None:
+            raise ValueError("a transit move requires herd_id")
+        if self.geometry is None and self.paddock_id is None:
+            raise ValueError("a transit move requires a destination, but geometry is null")
+        if self.activate_at is None and self.activate_at_local is None:
+            raise ValueError(
+                "a transit move requires activate_at or activate_at_local: when the transit ends"
+            )
+        return self
+
+
+class EditWarning(ResponseModel):
+    code: str
+    message: str
+    dev_euis: list[str] = Field(default=[], description="The collars that the warning is about.")
+    locations: list[tuple[float, float]] = Field(default=[], description="(longitude, latitude) to mark.")
+
+
+class EditPreview(ResponseModel):
+    """What saving an edit would do."""
+
+    geometry: Geometry | None = Field(description="Exactly what collars enforce; null for no fence.")
+    area_ha: float | None
+    activate_at: datetime | None
+    collar_count: int
+    warnings: list[EditWarning]
+
+
+class SavedEdit(EditPreview):
+    """The immutable fields of an edit."""
+
+    id: str
+    version: int
+    kind: EditKind
+    herd_id: str | None
+    paddock_name: str | None
+    urgent: bool
+    author: str
+    created_at: datetime
+
+
+class Progress(ResponseModel):
+    """The edit's collars, each counted in exactly one state."""
+
+    confirmed: int
+    stored: int
+    superseded: int
+    pending: int
+    unreachable: int
+
+
+class Edit(SavedEdit):
+    progress: Progress
+    estimated_completion_at: datetime | None = Field(
+        description="When the pending collars should hold the fence; null if none or unknown."
+    )
+    estimated_remaining_s: float | None = Field(description="The same estimate, relative to the ranch clock.")
+
+
+class TransitMove(ResponseModel):
+    transit: SavedEdit
+    destination: SavedEdit
+
+
+class TransitMovePreview(ResponseModel):
+    transit: EditPreview
+    destination: EditPreview
+
+
+class CollarProgress(ResponseModel):
+    """The state of one collar in one edit."""
+
+    dev_eui: str
+    animal_id: str | None
+    version: int
+    state: AssignmentState
+    stored_at: datetime | None
+    confirmed_at: datetime | None
+    may_still_switch: bool = Field(
+        description="The move is cancelled, but this collar has not confirmed that."
+    )
+    probable_cause: ProbableCause | None
+    last_contact_at: datetime | None
+    position: Position | None

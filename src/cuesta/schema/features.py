@@ -1,0 +1,46 @@
+"""A ranch's map: named paddocks, hazards and water points, and their import from files."""
+
+from typing import Literal
+
+from pydantic import Field
+
+from cuesta.schema.base import Geometry, Name, RequestModel, ResponseModel
+
+FeatureKind = Literal["paddock", "hazard", "water_point"]
+ExportFormat = Literal["geojson", "kml"]
+
+COLLECTION_PATHS: dict[FeatureKind, str] = {
+    "paddock": "paddocks",
+    "hazard": "hazards",
+    "water_point": "water-points",
+}
+
+
+class FeatureRequest(RequestModel):
+    name: Name
+    geometry: Geometry
+
+
+class Feature(ResponseModel):
+    id: str
+    kind: FeatureKind
+    name: str
+    geometry: Geometry
+    area_ha: float | None = Field(description="Null unless the feature is a paddock.")
+
+
+class Simplification(ResponseModel):
+    """How a boundary with too many corners was reduced. The result lies inside the original."""
+
+    original_geometry: Geometry
+    original_corner_count: int
+    lost_area_ha: float
+
+
+class ImportedFeature(Feature):
+    simplification: Simplification | None
+
+
+class ImportResult(ResponseModel):
+    features: list[ImportedFeature]
+    notes: list[str] = Field(description="What the file contains that was not imported, and why.")

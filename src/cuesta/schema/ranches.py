@@ -1,0 +1,85 @@
+"""Ranches, tokens, events and the cooperative view."""
+
+from datetime import datetime
+from functools import cache
+from typing import Annotated, Literal
+from zoneinfo import available_timezones
+
+from pydantic import AfterValidator, Field
+
+from cuesta.schema.base import Name, RequestModel, ResponseModel
+
+_get_time_zone_names = cache(available_timezones)
+
+
+def _require_known_time_zone(name: str) -> str:
+    if name not in _get_time_zone_names():
+        raise ValueError(f"{name!r} is not an IANA time zone such as 'Europe/Madrid'")
+    return name
+
+
+class RanchRequest(RequestModel):
+    """An omitted field keeps its value, or takes the default in a new ranch."""
+
+    name: Name
+    queue_limit: Annotated[int, Field(strict=True, ge=1, le=10_000_000)] | None = None
+    time_zone: Annotated[Name, AfterValidator(_require_known_time_zone)] | None = None
+
+
+class Ranch(ResponseModel):
+    id: str
+    name: str
+    time_zone: str
+    queue_limit: int
+    queue_length: int = Field(description="Collars that count against `queue_limit`.")
+    collar_count: int
+
+
+class RanchDetail(Ranch):
+    time: datetime = Field(description="The ranch clock, which follows the network server's timestamps.")
+    owner: str | None = Field(description="The node that delivers the ranch's fences, if it answered.")
+
+
+class TokenRequest(RequestModel):
+    name: Name = Field(description="Recorded as the author of every edit saved with the token.")
+
+
+class Token(ResponseModel):
+    id: str
+    name: str
+    created_at: datetime
+    revoked_at: datetime | None
+
+
+class CreatedToken(Token):
+    token: str = Field(description="The secret. The server stores only its hash.")
+
+
+class Identity(ResponseModel):
+    """The holder of a token."""
+
+    name: str
+    ranch_id: str | None = Field(description="Null for the administrator, who may access every ranch.")
+
+
+class Event(ResponseModel):
+    sequence: int = Field(description="Increases within a ranch. Pass it as `after` to resume.")
+    type: Literal["edit_complete", "collar_overdue", "animal_outside"]
+    occurred_at: datetime
+    dev_eui: str | None
+    edit_id: str | None
+
+
+class GatewayLoad(ResponseModel):
+    ranch_id: str
+    gateway_id: str
+    downlinks_per_minute: float
+    utilization: float = Field(description="The used fraction of the gateway's downlink capacity.")
+    pending_collar_count: int = Field(description="Collars that wait for fragments through this gateway.")
+
+
+class Node(ResponseModel):
+    address: str
+    is_live: bool
+    ranch_count: int
+    collar_count: int
