@@ -122,4 +122,6 @@ class Assignment:
     version: int
     fence: Fence
     activate_at: int | None = None  # Unix seconds; None activates on arrival.
-    urgent: bool = False  # Affects scheduling only, and is not transmitted.
+    # These affect scheduling only, and are not transmitted.
+    urgent: bool = False
+    assigned_at: float = 0.0  # On the ranch's clock.
