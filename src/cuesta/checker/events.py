@@ -1,0 +1,149 @@
+"""The events of a history: what clients sent and got back, and what collars enforced.
+
+`time` and `started_at` are wall-clock seconds on one monotonic clock that all recorders share. A request is
+recorded before it is sent and a response after it has arrived, so the checker treats one operation as
+preceding another only if it really did. `simulated_s` is the time on the ranch's own clock.
+"""
+
+from typing import Any
+
+from msgspec import Struct
+
+FORMAT_VERSION = 1
+
+Geometry = dict[str, Any] | None  # A GeoJSON Polygon, or None for "no fence".
+
+
+class _Record(Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True, tag=True):
+    """One line of a history. The `type` field holds the class name."""
+
+
+class Header(_Record, frozen=True):
+    format_version: int
+    scenario: str
+    seed: int
+
+
+class Footer(_Record, frozen=True):
+    event_count: int
+
+
+class _RanchEvent(_Record, frozen=True):
+    time: float
+    ranch_id: str
+
+
+class RanchCreation(_RanchEvent, frozen=True):
+    queue_limit: int | None  # None if the ranch has no fixed limit.
+
+
+class Registration(_RanchEvent, frozen=True):
+    """Collars joined a herd, and so inherit its fence."""
+
+    herd_id: str
+    dev_euis: list[str]
+
+
+class Exclusion(_RanchEvent, frozen=True):
+    """P4 does not apply to this collar, because it is silent, deaf or retired."""
+
+    dev_eui: str
+
+
+class EditRequest(_RanchEvent, frozen=True):
+    """A farmer's first attempt to save an edit. Every retry has the same key and body."""
+
+    idempotency_key: str
+    herd_id: str
+    dev_euis: list[str]
+    geometry: Geometry
+    simulated_s: float
+    urgent: bool = False
+    activate_at_s: float | None = None
+
+
+class SavedEdit(Struct, frozen=True, forbid_unknown_fields=True):
+    """An edit as the API returns it."""
+
+    id: str
+    version: int
+    geometry: Geometry
+
+
+class EditResponse(_RanchEvent, frozen=True):
+    idempotency_key: str
+    started_at: float
+    simulated_s: float
+    status: int | None  # None if no response arrived.
+    retry_after_s: float | None = None
+    edit: SavedEdit | None = None
+
+
+class EditListing(_RanchEvent, frozen=True):
+    """All edits that the API holds for the ranch at the end of the run."""
+
+    edits: list[SavedEdit]
+
+
+class Enforcement(_RanchEvent, frozen=True):
+    """A collar started to enforce a fence."""
+
+    dev_eui: str
+    version: int
+    geometry: Geometry
+
+
+class StorageLoss(_RanchEvent, frozen=True):
+    """A collar lost its fences."""
+
+    dev_eui: str
+
+
+class Acknowledgement(_RanchEvent, frozen=True):
+    """The network server is about to deliver a collar's acknowledgement of `version` for the first time."""
+
+    dev_eui: str
+    version: int
+    is_stored_only: bool = False  # The fence is scheduled and not yet enforced.
+
+
+class WebhookResponse(_RanchEvent, frozen=True):
+    dev_eui: str
+    kind: str
+    status: int | None
+    confirmed_version: int = 0  # The version that the payload acknowledges as enforced.
+
+
+class StatusRead(_RanchEvent, frozen=True):
+    dev_eui: str
+    started_at: float
+    server: str
+    desired_version: int
+    confirmed_version: int
+    status: str
+    stored_version: int = 0
+
+
+Event = (
+    RanchCreation
+    | Registration
+    | Exclusion
+    | EditRequest
+    | EditResponse
+    | EditListing
+    | Enforcement
+    | StorageLoss
+    | Acknowledgement
+    | WebhookResponse
+    | StatusRead
+)
+
+
+class Violation(Struct, frozen=True):
+    promise: str
+    message: str
+    events: list[Event]  # The evidence.
+
+
+class HistoryError(ValueError):
+    """The history is unreadable or incomplete, so it proves nothing."""

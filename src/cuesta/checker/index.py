@@ -1,0 +1,162 @@
+"""Groups a stream of events by ranch, edit and collar.
+
+Webhook responses are nearly all of a history. Only the first success of each acknowledgement is kept, so
+memory grows with the assignments and status reads, not with the length of the run.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from cuesta.checker import events
+from cuesta.checker.events import Event, Geometry, HistoryError
+from cuesta.checker.polygons import compute_fingerprint
+
+
+@dataclass(slots=True, eq=False)
+class EditHistory:
+    request: events.EditRequest
+    responses: list[events.EditResponse] = field(default_factory=list)
+    success: events.EditResponse | None = None  # The first response that returned an id and a version.
+
+    @property
+    def saved(self) -> events.SavedEdit | None:
+        return self.success.edit if self.success else None
+
+    @property
+    def is_scheduled(self) -> bool:
+        return self.request.activate_at_s is not None
+
+
+@dataclass(slots=True)
+class CollarHistory:
+    dev_eui: str
+    edits: list[EditHistory]  # Those that targeted it or that it inherited from its herd.
+    # How many versions the backend may assign without an edit: after a registration or a storage loss, and
+    # to keep a scheduled move behind a later edit.
+    reassignment_limit: int = 0
+    is_excluded: bool = False
+    fence_changes: list[events.Enforcement | events.StorageLoss] = field(default_factory=list)
+    acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
+    ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)  # By confirmed version.
+    reads: list[events.StatusRead] = field(default_factory=list)
+
+    def count_scheduled_edits(self) -> int:
+        return sum(edit.is_scheduled for edit in self.edits)
+
+    def allow_reassignment(self) -> None:
+        """Allows a new version for the current fence and for each scheduled one."""
+        if self.edits:
+            self.reassignment_limit += 1 + self.count_scheduled_edits()
+
+
+class RanchHistory:
+    def __init__(self, creation: events.RanchCreation) -> None:
+        self.creation = creation
+        self.edits: dict[str, EditHistory] = {}
+        self.collars: dict[str, CollarHistory] = {}
+        self._listing: events.EditListing | None = None
+        self._herd_edits: defaultdict[str, list[EditHistory]] = defaultdict(list)
+        self._geometries: dict[int, Geometry] = {}
+        self._fingerprints: dict[int, tuple[bytes, ...]] = {}
+        self._time = creation.time
+
+    @property
+    def listing(self) -> events.EditListing:
+        if self._listing is None:
+            raise HistoryError(
+                f"ranch {self.creation.ranch_id} has no EditListing: its edits were not read back"
+            )
+        return self._listing
+
+    def get_fingerprint(self, geometry: Geometry) -> tuple[bytes, ...]:
+        """Returns the cached fingerprint of a geometry that this history holds."""
+        if id(geometry) not in self._fingerprints:
+            self._fingerprints[id(geometry)] = compute_fingerprint(geometry)
+        return self._fingerprints[id(geometry)]
+
+    def add_event(self, event: Event) -> None:
+        if event.time < self._time:
+            raise HistoryError(
+                f"ranch {event.ranch_id} has an event at {event.time} after one at {self._time}"
+            )
+        self._time = event.time
+        match event:
+            case events.WebhookResponse():
+                if event.confirmed_version and event.status is not None and 200 <= event.status < 300:
+                    self._get_collar(event.dev_eui).ingestions.setdefault(event.confirmed_version, event)
+            case events.RanchCreation():
+                raise HistoryError(f"ranch {event.ranch_id} has a second RanchCreation")
+            case events.Registration():
+                self._add_collars(event)
+            case events.EditRequest():
+                self._add_edit_request(event)
+            case events.EditResponse():
+                self._add_edit_response(event)
+            case events.EditListing():
+                self._listing = event
+            case _:
+                self._add_collar_event(self._get_collar(event.dev_eui), event)
+
+    def _add_collar_event(self, collar: CollarHistory, event: Event) -> None:
+        match event:
+            case events.StatusRead():
+                collar.reads.append(event)
+            case events.Acknowledgement():
+                collar.acknowledgements.append(event)
+            case events.Enforcement():
+                shared = self._geometries.setdefault(event.version, event.geometry)  # One copy per herd.
+                collar.fence_changes.append(
+                    replace(event, geometry=shared) if shared == event.geometry else event
+                )
+            case events.StorageLoss():
+                collar.fence_changes.append(event)
+                collar.allow_reassignment()
+            case events.Exclusion():
+                collar.is_excluded = True
+
+    def _add_collars(self, registration: events.Registration) -> None:
+        for dev_eui in registration.dev_euis:
+            collar = self.collars.setdefault(dev_eui, CollarHistory(dev_eui, []))
+            collar.edits += self._herd_edits[registration.herd_id]
+            collar.allow_reassignment()
+
+    def _add_edit_request(self, request: events.EditRequest) -> None:
+        if request.idempotency_key in self.edits:
+            raise HistoryError(f"idempotency_key {request.idempotency_key} has a second EditRequest")
+        edit = self.edits[request.idempotency_key] = EditHistory(request)
+        self._herd_edits[request.herd_id].append(edit)
+        for collar in map(self._get_collar, request.dev_euis):
+            collar.reassignment_limit += collar.count_scheduled_edits()
+            collar.edits.append(edit)
+
+    def _add_edit_response(self, response: events.EditResponse) -> None:
+        edit = self.edits.get(response.idempotency_key)
+        if edit is None:
+            raise HistoryError(
+                f"idempotency_key {response.idempotency_key} has a response but no EditRequest"
+            )
+        edit.responses.append(response)
+        if response.edit is not None and edit.success is None:
+            edit.success = response
+
+    def _get_collar(self, dev_eui: str) -> CollarHistory:
+        if dev_eui not in self.collars:
+            raise HistoryError(f"collar {dev_eui} has no Registration in ranch {self.creation.ranch_id}")
+        return self.collars[dev_eui]
+
+
+def index_events(history: Iterable[Event]) -> list[RanchHistory]:
+    ranches: dict[str, RanchHistory] = {}
+    for event in history:
+        if ranch := ranches.get(event.ranch_id):
+            ranch.add_event(event)
+        elif isinstance(event, events.RanchCreation):
+            ranches[event.ranch_id] = RanchHistory(event)
+        else:
+            raise HistoryError(f"ranch {event.ranch_id} has an event before its RanchCreation")
+    if not ranches:
+        raise HistoryError("the history has no events")
+    return list(ranches.values())

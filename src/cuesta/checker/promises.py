@@ -1,0 +1,19 @@
+"""Runs the checks of all promises."""
+
+from collections.abc import Iterable
+
+from cuesta.checker.backpressure import check_backpressure
+from cuesta.checker.convergence import check_convergence
+from cuesta.checker.durability import check_durability
+from cuesta.checker.events import Event, Violation
+from cuesta.checker.index import index_events
+from cuesta.checker.safety import check_safety
+from cuesta.checker.status import check_status
+
+_CHECKS = (check_durability, check_safety, check_status, check_convergence, check_backpressure)
+
+
+def find_violations(history: Iterable[Event]) -> list[Violation]:
+    """Returns the violations in order of promise. Raises `HistoryError` if `history` is incomplete."""
+    ranches = index_events(history)
+    return [violation for check in _CHECKS for ranch in ranches for violation in check(ranch)]

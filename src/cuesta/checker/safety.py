@@ -1,0 +1,60 @@
+"""P2: a collar enforces only a complete version assigned to it, and never falls back."""
+
+from collections.abc import Iterator
+
+from cuesta.checker.events import Enforcement, Event, SavedEdit, StorageLoss, Violation
+from cuesta.checker.index import CollarHistory, RanchHistory
+
+
+def check_safety(ranch: RanchHistory) -> Iterator[Violation]:
+    edit_versions = {edit.saved.version for edit in ranch.edits.values() if edit.saved}
+    for collar in ranch.collars.values():
+        yield from _check_fences(ranch, collar, edit_versions)
+        yield from _check_version_order(collar)
+
+
+def _check_fences(ranch: RanchHistory, collar: CollarHistory, edit_versions: set[int]) -> Iterator[Violation]:
+    for change in collar.fence_changes:
+        if isinstance(change, StorageLoss):
+            continue
+        if change.version in edit_versions:
+            sources = [
+                edit.saved for edit in collar.edits if edit.saved and edit.saved.version == change.version
+            ]
+        else:
+            sources = _list_reassignable_edits(collar, change.version)
+        subject = f"collar {collar.dev_eui} enforced version {change.version}"
+        if not sources:
+            yield Violation("P2", f"{subject}, which was not assigned to it", [change])
+        elif ranch.get_fingerprint(change.geometry) not in [
+            ranch.get_fingerprint(s.geometry) for s in sources
+        ]:
+            responses = [edit.success for edit in collar.edits if edit.success and edit.saved in sources]
+            yield Violation("P2", f"{subject} with another geometry than the saved one", [*responses, change])
+
+
+def _list_reassignable_edits(collar: CollarHistory, version: int) -> list[SavedEdit]:
+    """Returns the edits whose fence may be assigned again as `version`: the current and the scheduled ones."""
+    if not collar.reassignment_limit:
+        return []
+    immediate: list[SavedEdit] = []
+    scheduled: list[SavedEdit] = []
+    for edit in collar.edits:
+        if edit.saved and edit.saved.version < version:
+            (scheduled if edit.is_scheduled else immediate).append(edit.saved)
+    return sorted(immediate, key=lambda saved: saved.version)[-1:] + scheduled
+
+
+def _check_version_order(collar: CollarHistory) -> Iterator[Violation]:
+    previous: list[Enforcement] = []
+    for change in collar.fence_changes:
+        if isinstance(change, StorageLoss):
+            previous = []
+            continue
+        confirmations = [a for a in collar.acknowledgements if a.time < change.time and not a.is_stored_only]
+        higher: list[Event] = [event for event in previous if event.version > change.version]
+        higher += [event for event in confirmations if event.version > change.version]
+        if higher:
+            message = f"collar {collar.dev_eui} fell back to version {change.version}"
+            yield Violation("P2", message, [higher[0], change])
+        previous = [change]
