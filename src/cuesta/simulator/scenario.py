@@ -1,0 +1,322 @@
+"""The scenario format: its keys, defaults and limits, and loading with `table.key=value` overrides.
+
+Unknown keys are errors. Times are simulated seconds. docs/scenarios.md describes every key.
+"""
+
+import re
+import tomllib
+from collections.abc import Sequence
+from importlib.resources import files
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from cuesta.lorawan.duty_cycle import DutyCycleModel
+from cuesta.lorawan.regions import REGIONS, RegionName
+
+MAX_FILE_BYTES = 1 << 20  # Several hundred times the size of the largest packaged scenario.
+PACKAGED_SCENARIOS = files("cuesta.simulator") / "scenarios"
+REQUIRED_FENCE_COUNTS = {"new": 0, "strip": 1, "return": 2}  # The earlier fences that each shape needs.
+
+# Every float has an upper bound, which also refuses TOML's inf and nan.
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+Seconds = Annotated[float, Meta(ge=0, le=1e8)]
+PositiveSeconds = Annotated[float, Meta(gt=0, le=1e8)]
+Interval = Annotated[float, Meta(ge=1, le=86_400)]
+Decibels = Annotated[float, Meta(ge=0, le=200)]
+DailyRate = Annotated[float, Meta(ge=0, le=1440)]
+SpreadingFactor = Annotated[int, Meta(ge=7, le=12)]
+CornerCount = Annotated[int, Meta(ge=3, le=32)]
+Hectares = Annotated[float, Meta(ge=0.1, le=100_000)]
+FaultAction = Literal["kill", "pause", "partition", "wipe"]
+FaultTarget = Literal[
+    "backend", "database_primary", "database_replica", "machine", "network_server", "gateway"
+]
+
+
+class ScenarioError(ValueError):
+    """A scenario file or an override is invalid. The message names the key and the cause."""
+
+
+class _Table(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class FleetSettings(_Table, frozen=True):
+    ranch_count: Annotated[int, Meta(ge=1, le=10_000)] = 140
+    collar_count: Annotated[int, Meta(ge=1, le=2_000_000)] = 60_000
+    gateway_count: Annotated[int, Meta(ge=1, le=50_000)] = 420
+    ranch_size_sigma: Annotated[float, Meta(ge=0, le=5)] = 0.7
+    gateway_allocation: Literal["proportional", "equal"] = "proportional"
+    ranches_per_cell: Annotated[int, Meta(ge=1)] = 1
+    area_per_gateway_km2: Annotated[float, Meta(gt=0, le=1000)] = 12.5
+    herd_size: Annotated[int, Meta(ge=1)] = 110
+    herd_radius_m: Annotated[float, Meta(gt=0, le=10_000)] = 300.0
+    extra_gateways: dict[str, Annotated[int, Meta(ge=0, le=100)]] = field(default_factory=dict)
+    only_ranches: tuple[str, ...] = ()
+    unregistered_devices_per_ranch: Annotated[int, Meta(ge=0, le=10_000)] = 0
+
+    def __post_init__(self) -> None:
+        for key, count in (("collar_count", self.collar_count), ("gateway_count", self.gateway_count)):
+            if count < self.ranch_count:
+                raise ValueError(f"{key} ({count}) must be at least ranch_count ({self.ranch_count})")
+        ranch_ids = self.list_ranch_ids()
+        if unknown_ids := {*self.extra_gateways, *self.only_ranches}.difference(ranch_ids):
+            raise ValueError(f"unknown ranch {min(unknown_ids)!r}; ids are {ranch_ids[0]} to {ranch_ids[-1]}")
+
+    def list_ranch_ids(self) -> list[str]:
+        return [f"ranch-{number:03}" for number in range(1, self.ranch_count + 1)]
+
+
+class RadioSettings(_Table, frozen=True):
+    region: RegionName = "EU868"
+    channel_count: Annotated[int, Meta(ge=1)] = 8
+    min_spreading_factor: SpreadingFactor = 7
+    link_margin_db: Decibels = 8.0
+    rx2_spreading_factor: SpreadingFactor = 9
+    max_downlinks_per_minute: Annotated[int, Meta(ge=0, le=10_000)] = 6
+    duty_cycle_model: DutyCycleModel = "sliding_hour"
+    path_loss_1km_db: Decibels = 123.0
+    path_loss_exponent: Annotated[float, Meta(ge=0, le=10)] = 2.7
+    shadowing_sigma_db: Decibels = 4.0
+    fading_sigma_db: Decibels = 3.0
+    frame_loss_probability: Annotated[float, Meta(ge=0, lt=1)] = 0.05
+    loss_burst_frames: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
+
+    def __post_init__(self) -> None:
+        region = REGIONS[self.region]
+        if self.channel_count > (limit := len(region.uplink_frequencies_hz)):
+            raise ValueError(f"channel_count ({self.channel_count}) must be at most {limit} in {self.region}")
+        if self.min_spreading_factor > (limit := region.max_uplink_spreading_factor):
+            raise ValueError(
+                f"min_spreading_factor ({self.min_spreading_factor}) must be at most {limit} "
+                f"in {self.region}, where the uplink dwell time is {region.uplink_dwell_time_s} s"
+            )
+        burst_frames = self.loss_burst_frames
+        if burst_frames > 1 and self.frame_loss_probability > burst_frames / (burst_frames + 1):
+            raise ValueError(
+                f"frame_loss_probability ({self.frame_loss_probability}) requires longer bursts than "
+                f"loss_burst_frames ({burst_frames})"
+            )
+
+
+class CollarSettings(_Table, frozen=True):
+    idle_interval_s: Interval = 300.0
+    transfer_interval_s: Interval = 30.0
+    interval_jitter: Annotated[float, Meta(ge=0, lt=1)] = 0.1
+    enforce_duty_cycle: bool = True
+    silent_fraction: Fraction = 0.0
+    deaf_fraction: Fraction = 0.0
+    replaced_fraction: Fraction = 0.0
+    storage_loss_fraction: Fraction = 0.0
+    reboots_per_day: DailyRate = 0.0
+    rejoins_per_day: DailyRate = 0.0
+    malformed_report_probability: Fraction = 0.0
+    forged_report_probability: Fraction = 0.0
+    empty_uplink_probability: Fraction = 0.0
+    other_port_probability: Fraction = 0.0
+    data_rate_drop_probability: Fraction = 0.0
+
+    def __post_init__(self) -> None:
+        if (
+            self.silent_fraction + self.deaf_fraction + self.replaced_fraction + self.storage_loss_fraction
+            > 1
+        ):
+            raise ValueError(
+                "silent_fraction, deaf_fraction, replaced_fraction and storage_loss_fraction sum to over 1"
+            )
+
+
+class NetworkServerSettings(_Table, frozen=True):
+    dialect: Literal["tts", "chirpstack"] = "tts"
+    webhook_format: Literal["json", "protobuf"] = "json"
+    deduplicate: bool = True
+    retry_delays_s: tuple[Seconds, ...] = (1.0, 5.0, 30.0, 240.0)
+    duplicate_probability: Fraction = 0.01
+    reorder_probability: Fraction = 0.01
+    max_replay_delay_s: Seconds = 600.0
+    webhook_timeout_s: PositiveSeconds = 5.0
+    disable_after_failures: Annotated[int, Meta(ge=0)] = 0
+    disabled_interval_s: PositiveSeconds = 60.0
+    unknown_event_probability: Fraction = 0.0
+    rx1_delay_s: Annotated[int, Meta(ge=1, le=15)] | None = None  # None selects the dialect's default.
+    flush_queue_on_join: bool | None = None  # None selects the dialect's default.
+    enforce_duty_cycle: bool = True
+    mac_command_probability: Fraction = 0.0
+    tx_ack_loss_probability: Fraction = 0.0
+    tx_failure_probability: Fraction = 0.0
+    queue_api_delay_s: Seconds = 0.0
+    queue_api_error_probability: Fraction = 0.0
+    queue_api_rate_limit_probability: Fraction = 0.0
+    queue_api_outage_s: tuple[Seconds, Seconds] = (0.0, 0.0)
+
+    def __post_init__(self) -> None:
+        _check_range("queue_api_outage_s", self.queue_api_outage_s)
+        if self.webhook_format == "protobuf" and self.dialect != "chirpstack":
+            raise ValueError('webhook_format "protobuf" requires dialect "chirpstack"')
+
+
+class BackendSettings(_Table, frozen=True):
+    node_count: Annotated[int, Meta(ge=1, le=64)] = 3
+    database_node_count: Literal[1, 3] = 1
+    ranch_queue_limit: Annotated[int, Meta(ge=1)] | None = None
+
+
+class EditWave(_Table, frozen=True):
+    start_s: Seconds = 0.0
+    spread_s: Seconds = 1800.0
+    herd_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5
+    candidates: Literal["all", "previous"] = "all"
+    shape: Literal["new", "strip", "return"] = "new"
+    corner_count: tuple[CornerCount, CornerCount] = (32, 32)
+    area_ha: tuple[Hectares, Hectares] = (2.0, 200.0)
+    urgent: bool = False
+    activate_at_s: Seconds | None = None
+    measured: bool = True
+
+    def __post_init__(self) -> None:
+        _check_range("corner_count", self.corner_count)
+        _check_range("area_ha", self.area_ha)
+        if self.activate_at_s is not None and self.activate_at_s <= self.start_s + self.spread_s:
+            raise ValueError(f"activate_at_s ({self.activate_at_s:g}) must be after start_s + spread_s")
+
+
+class Fault(_Table, frozen=True):
+    at_s: Seconds
+    action: FaultAction
+    target: FaultTarget
+    duration_s: PositiveSeconds | None = None  # None means that the target never recovers.
+    count: Annotated[int, Meta(ge=1)] = 1
+
+    def __post_init__(self) -> None:
+        if self.target in ("network_server", "gateway") and self.action != "kill":
+            raise ValueError(f'target "{self.target}" supports only action "kill", not "{self.action}"')
+
+
+class Scenario(_Table, frozen=True):
+    name: Annotated[str, Meta(min_length=1, max_length=200)]
+    seed: Annotated[int, Meta(ge=0)] = 1
+    max_duration_s: PositiveSeconds = 43_200.0
+    fleet: FleetSettings = field(default_factory=FleetSettings)
+    radio: RadioSettings = field(default_factory=RadioSettings)
+    collar: CollarSettings = field(default_factory=CollarSettings)
+    network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
+    backend: BackendSettings = field(default_factory=BackendSettings)
+    edits: tuple[EditWave, ...] = ()
+    faults: tuple[Fault, ...] = ()
+
+    def __post_init__(self) -> None:
+        for index, wave in enumerate(self.edits):
+            self._check_wave(index, wave)
+        for index, fault in enumerate(self.faults):
+            self._check_fault(index, fault)
+
+    def _check_wave(self, index: int, wave: EditWave) -> None:
+        self._check_time(f"edits[{index}].start_s", wave.start_s)
+        if index == 0 and wave.candidates == "previous":
+            raise ValueError('edits[0]: candidates "previous" requires a preceding wave')
+        if index < (required_count := REQUIRED_FENCE_COUNTS[wave.shape]):
+            raise ValueError(
+                f'edits[{index}]: shape "{wave.shape}" requires {required_count} earlier wave(s)'
+            )
+
+    def _check_fault(self, index: int, fault: Fault) -> None:
+        self._check_time(f"faults[{index}].at_s", fault.at_s)
+        target_count = {
+            "backend": self.backend.node_count,
+            "machine": self.backend.node_count,
+            "database_primary": 1,
+            "database_replica": self.backend.database_node_count - 1,
+            "network_server": 1,
+            "gateway": self.fleet.gateway_count,
+        }[fault.target]
+        if fault.count > target_count:
+            raise ValueError(
+                f"faults[{index}]: count is {fault.count}, "
+                f'but the scenario has {target_count} of target "{fault.target}"'
+            )
+
+    def _check_time(self, key: str, time_s: float) -> None:
+        if time_s >= self.max_duration_s:
+            raise ValueError(f"{key} ({time_s:g}) must be less than max_duration_s ({self.max_duration_s:g})")
+
+
+def _check_range(key: str, bounds: tuple[float, float]) -> None:
+    if bounds[0] > bounds[1]:
+        raise ValueError(f"{key} must be [minimum, maximum], not {list(bounds)}")
+
+
+def list_packaged_scenarios() -> list[str]:
+    return sorted(file.name.removesuffix(".toml") for file in PACKAGED_SCENARIOS.iterdir())
+
+
+def load_scenario(source: str | Path, overrides: Sequence[str] = (), seed: int | None = None) -> Scenario:
+    """Load a packaged scenario by name, or a TOML file, and apply `overrides` and `seed`."""
+    document = _read_document(source)
+    document.setdefault("name", Path(source).stem)
+    for override in overrides:
+        _apply_override(document, override)
+    if seed is not None:
+        document["seed"] = seed
+    try:
+        return msgspec.convert(document, Scenario)
+    except msgspec.ValidationError as error:
+        message = re.sub(r"(.*) - at `\$\.(.*)`", r"\2: \1", str(error))
+        message = message.replace("Object contains unknown field", "unknown key")
+        raise ScenarioError(f"invalid scenario {source}: {message}") from error
+
+
+def _read_document(source: str | Path) -> dict[str, Any]:
+    names = list_packaged_scenarios()
+    file = PACKAGED_SCENARIOS / f"{source}.toml" if source in names else Path(source)
+    try:
+        with file.open("rb") as stream:
+            content = stream.read(MAX_FILE_BYTES + 1)
+    except OSError as error:
+        raise ScenarioError(
+            f"cannot read scenario {source}: {error.strerror}. Packaged scenarios: {', '.join(names)}"
+        ) from error
+    if len(content) > MAX_FILE_BYTES:
+        raise ScenarioError(f"scenario {source} is larger than {MAX_FILE_BYTES} bytes")
+    try:
+        return tomllib.loads(content.decode("utf-8-sig"))
+    except (ValueError, RecursionError) as error:
+        raise ScenarioError(f"scenario {source} is not valid TOML: {error}") from error
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    path, separator, text = override.partition("=")
+    *table_names, key = re.sub(r"\[(\d+)]", r".\1", path.strip()).split(".")
+    if not separator or not key:
+        raise ScenarioError(f"override {override!r} must have the form table.key=value")
+    node: Any = document
+    for name in table_names:
+        node = _select_child(node, name, override)
+    tables = node if isinstance(node, list) else [node]
+    if not tables or not all(isinstance(table, dict) for table in tables):
+        raise ScenarioError(f"override {override!r}: the scenario has no table {'.'.join(table_names)}")
+    for table in tables:
+        table[key] = _parse_value(text.strip())
+
+
+def _select_child(node: Any, name: str, override: str) -> Any:
+    """Return the table or array `name` of `node`. A missing table, or the next array index, is created."""
+    if isinstance(node, dict):
+        return node.setdefault(name, [] if name in ("edits", "faults") else {})
+    if not isinstance(node, list):
+        raise ScenarioError(f"override {override!r}: the parent of {name!r} is not a table")
+    if not name.isdecimal() or int(name) > len(node):
+        raise ScenarioError(f"override {override!r}: index {name!r} must be between 0 and {len(node)}")
+    if int(name) == len(node):
+        node.append({})
+    return node[int(name)]
+
+
+def _parse_value(text: str) -> Any:
+    """Parse a TOML value. Other text is a string, so that `radio.region=US915` needs no quotes."""
+    try:
+        return tomllib.loads(f"value = {text}")["value"]
+    except (ValueError, RecursionError):
+        return text
