@@ -1,0 +1,1 @@
+"""Computes report.json from the results of a run, and renders report.html."""

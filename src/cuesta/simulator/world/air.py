@@ -1,0 +1,135 @@
+"""The shared spectrum of one cell: which gateways decode an uplink, and whether a collar decodes a downlink.
+
+Downlinks use inverted IQ, so they interfere with each other but not with uplinks. A transmitting gateway
+loses every uplink that overlaps its transmission, on any channel.
+"""
+
+from msgspec import Struct, field
+
+from cuesta.lorawan.sensitivity import (
+    get_device_sensitivity_dbm,
+    get_gateway_noise_floor_dbm,
+    get_gateway_sensitivity_dbm,
+)
+from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.interference import CollisionModel, Signal
+from cuesta.simulator.world.propagation import Links
+from cuesta.simulator.world.results import LossCause
+
+MAX_REPORTED_SNR_DB = 13.5  # A concentrator's SNR estimate saturates near this value.
+
+
+class GatewayReception(Struct, frozen=True, gc=False):
+    gateway: Gateway
+    rssi_dbm: int
+    snr_db: float
+
+
+class UplinkSignal(Signal, eq=False):
+    links: Links
+    eirp_dbm: float
+    powers_dbm: list[float] = field(default_factory=list)  # By gateway index.
+    loss_causes: list[LossCause | None] = field(default_factory=list)  # By gateway index.
+    interferers: list[tuple[int, list[float]]] = field(
+        default_factory=list
+    )  # The spreading factor and `powers_dbm` of each.
+
+    def get_loss_cause(self) -> LossCause | None:
+        """Return None if any gateway decoded the frame, otherwise the cause at the strongest gateway."""
+        if None in self.loss_causes:
+            return None
+        return self.loss_causes[self.powers_dbm.index(max(self.powers_dbm))]
+
+
+class DownlinkSignal(Signal, eq=False):
+    gateway: Gateway
+    eirp_dbm: float
+    interferers: list["DownlinkSignal"] = field(default_factory=list)
+
+
+class Air:
+    """The caller starts and finishes each signal at its `start_s` and `end_s`, in order of time."""
+
+    def __init__(self, gateways: list[Gateway], collision_model: CollisionModel) -> None:
+        self._gateways = gateways
+        self._model = collision_model
+        self._uplinks: list[UplinkSignal] = []
+        self._downlinks: list[DownlinkSignal] = []
+
+    def start_uplink(self, signal: UplinkSignal) -> None:
+        for gateway in self._gateways:
+            power_dbm = signal.links.draw_received_power_dbm(gateway.index, signal.eirp_dbm)
+            signal.powers_dbm.append(power_dbm)
+            signal.loss_causes.append(self._detect_preamble(signal, gateway, power_dbm))
+        for other in self._uplinks:
+            if self._model.is_interferer(signal, other):
+                signal.interferers.append((other.data_rate.spreading_factor, other.powers_dbm))
+            if self._model.is_interferer(other, signal):
+                other.interferers.append((signal.data_rate.spreading_factor, signal.powers_dbm))
+        self._uplinks.append(signal)
+
+    def finish_uplink(self, signal: UplinkSignal) -> list[GatewayReception]:
+        self._uplinks.remove(signal)
+        receptions = []
+        for index, power_dbm in enumerate(signal.powers_dbm):
+            if signal.loss_causes[index]:
+                continue
+            interferers = [(factor, powers_dbm[index]) for factor, powers_dbm in signal.interferers]
+            if not self._model.is_decodable(signal.data_rate.spreading_factor, power_dbm, interferers):
+                signal.loss_causes[index] = "collision"
+                continue
+            snr_db = min(power_dbm - get_gateway_noise_floor_dbm(signal.data_rate), MAX_REPORTED_SNR_DB)
+            # A gateway reports RSSI in whole dB, and SNR in steps of 0.25 dB.
+            receptions.append(
+                GatewayReception(self._gateways[index], round(power_dbm), round(4 * snr_db) / 4)
+            )
+        return receptions
+
+    def start_downlink(self, signal: DownlinkSignal) -> None:
+        signal.gateway.transmitting_until_s = signal.end_s
+        self.abort_receptions(signal.gateway, "half_duplex")
+        for other in self._downlinks:
+            if self._model.is_interferer(signal, other):
+                signal.interferers.append(other)
+            if self._model.is_interferer(other, signal):
+                other.interferers.append(signal)
+        self._downlinks.append(signal)
+
+    def finish_downlink(self, signal: DownlinkSignal, links: Links) -> bool:
+        """Return whether the collar with `links` decodes the frame."""
+        self._downlinks.remove(signal)
+        is_lost = links.downlink_loss.draw_loss(signal.gateway.index)
+        power_dbm = links.draw_received_power_dbm(signal.gateway.index, signal.eirp_dbm)
+        if (
+            is_lost
+            or not signal.gateway.is_online
+            or power_dbm < get_device_sensitivity_dbm(signal.data_rate)
+        ):
+            return False
+        interferers = [
+            (
+                other.data_rate.spreading_factor,
+                links.draw_received_power_dbm(other.gateway.index, other.eirp_dbm),
+            )
+            for other in signal.interferers
+        ]
+        return self._model.is_decodable(signal.data_rate.spreading_factor, power_dbm, interferers)
+
+    def abort_receptions(self, gateway: Gateway, cause: LossCause) -> None:
+        gateway.release_demodulators()
+        for signal in self._uplinks:
+            signal.loss_causes[gateway.index] = signal.loss_causes[gateway.index] or cause
+
+    @staticmethod
+    def _detect_preamble(signal: UplinkSignal, gateway: Gateway, power_dbm: float) -> LossCause | None:
+        """Assign a demodulator to the frame, or return the reason why it gets none."""
+        is_lost = signal.links.uplink_loss.draw_loss(gateway.index)
+        if not gateway.is_online:
+            return "gateway_offline"
+        if power_dbm < get_gateway_sensitivity_dbm(signal.data_rate):
+            return "below_sensitivity"
+        if is_lost:
+            return "frame_loss"
+        if signal.start_s < gateway.transmitting_until_s:
+            return "half_duplex"
+        return None if gateway.acquire_demodulator(signal.start_s, signal.end_s) else "no_demodulator"

@@ -1,0 +1,123 @@
+"""Expands a scenario's waves into single edits.
+
+The plan depends only on the scenario and its seed, so all delivery policies get the same fences at the same
+times. It is drawn for the whole fleet, and then restricted to `fleet.only_ranches`.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from cuesta.protocol.fence import Ring, convert_to_degrees
+from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, Scenario, ScenarioError
+from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_strip_ring
+from cuesta.simulator.world.layout import HerdLayout, build_layout
+from cuesta.simulator.world.projection import Projection
+from cuesta.simulator.world.randomness import create_stream
+
+
+class PlannedEdit(Struct, frozen=True):
+    index: int
+    cell_index: int
+    ranch_id: str
+    herd_id: str
+    at_s: float  # The time of the farmer's first attempt.
+    ring: Ring
+    urgent: bool
+    activate_at_s: float | None
+    measured: bool
+
+    def to_geojson(self) -> dict[str, Any]:
+        coordinates = [list(convert_to_degrees(corner)) for corner in (*self.ring, self.ring[0])]
+        return {"type": "Polygon", "coordinates": [coordinates]}
+
+
+@dataclass(eq=False)
+class _HerdPlan:
+    ranch_id: str
+    layout: HerdLayout
+    projection: Projection
+    calls: list[tuple[float, int]] = field(default_factory=list)  # Time and wave index.
+
+
+def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
+    """Return the edits in order of time. Raise ScenarioError if a wave has no eligible herd."""
+    all_cells = build_layout(replace(scenario, fleet=replace(scenario.fleet, only_ranches=())))
+    herds = [
+        _HerdPlan(ranch.ranch_id, herd, cell.projection)
+        for cell in all_cells
+        for ranch in cell.ranches
+        for herd in ranch.herds
+    ]
+    selected: list[_HerdPlan] = []
+    selected_by_start: dict[float, set[_HerdPlan]] = defaultdict(set)
+    for wave_index, wave in enumerate(scenario.edits):
+        candidates = selected if wave.candidates == "previous" else herds
+        selected = _schedule_wave(scenario, wave_index, candidates, selected_by_start[wave.start_s])
+        selected_by_start[wave.start_s].update(selected)
+    cells = build_layout(scenario) if scenario.fleet.only_ranches else all_cells
+    cell_indexes = {ranch.ranch_id: cell.index for cell in cells for ranch in cell.ranches}
+    edits = [
+        edit
+        for herd in herds
+        if herd.ranch_id in cell_indexes
+        for edit in _draw_herd_edits(scenario, herd, cell_indexes[herd.ranch_id])
+    ]
+    edits.sort(key=lambda edit: edit.at_s)
+    return [replace(edit, index=index) for index, edit in enumerate(edits)]
+
+
+def _schedule_wave(
+    scenario: Scenario, wave_index: int, candidates: list[_HerdPlan], excluded: set[_HerdPlan]
+) -> list[_HerdPlan]:
+    """Add one call to each herd that the wave selects, and return those herds."""
+    wave = scenario.edits[wave_index]
+    stream = create_stream(scenario.seed, "wave", wave_index)
+    remaining_collar_count = wave.herd_fraction * sum(len(herd.layout.collars) for herd in candidates)
+    selected: list[_HerdPlan] = []
+    for herd in stream.sample(candidates, len(candidates)):
+        at_s = wave.start_s + stream.uniform(0, wave.spread_s)
+        fence_count = sum(time_s <= at_s for time_s, _ in herd.calls)
+        if herd in excluded or fence_count < REQUIRED_FENCE_COUNTS[wave.shape]:
+            continue
+        remaining_collar_count -= len(herd.layout.collars)
+        if selected and remaining_collar_count < 0:
+            break
+        herd.calls.append((at_s, wave_index))
+        selected.append(herd)
+    if not selected:
+        raise ScenarioError(
+            f"edits[{wave_index}] selects no herd: each candidate belongs to another wave with the same "
+            f'start_s, or has too few earlier fences for shape "{wave.shape}"'
+        )
+    return selected
+
+
+def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> list[PlannedEdit]:
+    edits: list[PlannedEdit] = []
+    for at_s, wave_index in sorted(herd.calls):
+        wave = scenario.edits[wave_index]
+        stream = create_stream(scenario.seed, "shape", wave_index, herd.ranch_id, herd.layout.herd_id)
+        if wave.shape == "new":
+            ring = draw_new_ring(wave, herd.layout.center, herd.projection, stream)
+        elif wave.shape == "strip":
+            ring = draw_strip_ring(edits[-1].ring, herd.projection, stream)
+        else:
+            ring = edits[-2].ring
+        edits.append(
+            PlannedEdit(
+                index=len(edits),
+                cell_index=cell_index,
+                ranch_id=herd.ranch_id,
+                herd_id=herd.layout.herd_id,
+                at_s=at_s,
+                ring=ring,
+                urgent=wave.urgent,
+                activate_at_s=wave.activate_at_s,
+                measured=wave.measured,
+            )
+        )
+    return edits

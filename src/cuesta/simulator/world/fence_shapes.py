@@ -1,0 +1,50 @@
+"""Draws the scenarios' paddocks. A shape is drawn again until it is a simple polygon on the fence grid."""
+
+from math import cos, dist, exp, log, sin, sqrt, tau
+from random import Random
+
+from shapely import Polygon
+
+from cuesta.protocol.fence import Ring, subtract_points
+from cuesta.simulator.scenario import EditWave
+from cuesta.simulator.world.projection import Position, Projection
+
+RELATIVE_RADIUS_RANGE = (0.7, 1.3)
+STRIP_ADVANCE_RANGE_M = (10.0, 50.0)
+SQUARE_METRES_PER_HECTARE = 10_000
+
+
+def draw_new_ring(wave: EditWave, center: Position, projection: Projection, stream: Random) -> Ring:
+    """Draw sorted uniform angles and independent radii around `center`, scaled to a log-uniform area."""
+    corner_count = stream.randint(*wave.corner_count)
+    area_m2 = SQUARE_METRES_PER_HECTARE * exp(stream.uniform(log(wave.area_ha[0]), log(wave.area_ha[1])))
+    while True:
+        angles = sorted(stream.uniform(0, tau) for _ in range(corner_count))
+        radii = [stream.uniform(*RELATIVE_RADIUS_RANGE) for _ in angles]
+        offsets = [
+            (radius * cos(angle), radius * sin(angle)) for radius, angle in zip(radii, angles, strict=True)
+        ]
+        scale = sqrt(area_m2 / Polygon(offsets).area)
+        ring = tuple(projection.to_point((center[0] + scale * x, center[1] + scale * y)) for x, y in offsets)
+        if _is_simple(ring):
+            return ring
+
+
+def draw_strip_ring(previous: Ring, projection: Projection, stream: Random) -> Ring:
+    """Move two adjacent corners of `previous` away from its centroid, by independent distances."""
+    positions = [projection.to_position(corner) for corner in previous]
+    centroid = Polygon(positions).centroid
+    while True:
+        corners = list(previous)
+        second_index = stream.randrange(len(corners))
+        for index in (second_index - 1, second_index):
+            x, y = positions[index]
+            ratio = stream.uniform(*STRIP_ADVANCE_RANGE_M) / dist((x, y), (centroid.x, centroid.y))
+            corners[index] = projection.to_point((x + ratio * (x - centroid.x), y + ratio * (y - centroid.y)))
+        if _is_simple(ring := tuple(corners)):
+            return ring
+
+
+def _is_simple(ring: Ring) -> bool:
+    offsets = [subtract_points(corner, ring[0]) for corner in ring]
+    return len(set(ring)) == len(ring) and Polygon(offsets).is_valid

@@ -1,0 +1,257 @@
+"""Places ranches, gateways, herds and collars. The result depends only on the scenario and its seed.
+
+A ranch is a square of `area_per_gateway_km2` per gateway, with one gateway at the centre of each of equal
+rectangles. The ranches of a cell adjoin from west to east. `extra_gateways` and `only_ranches` change nothing
+else, so a run with them is directly comparable to one without.
+"""
+
+from collections.abc import Sequence
+from math import cos, dist, inf, sin, sqrt, tau
+from random import Random
+from typing import Literal
+
+from msgspec import Struct
+
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.projection import Position, Projection
+from cuesta.simulator.world.randomness import create_stream
+
+FAULT_PERIOD_S = 3600.0  # Collars fall silent, lose their storage or are replaced within this period.
+
+# Name, longitude, latitude, and the largest offset of a cell in degrees. The list covers all four
+# hemispheres, the equator, a high latitude, the prime meridian and the antimeridian.
+GRAZING_AREAS = (
+    ("Sandhills", -101.5, 42.0, 0.6),
+    ("Santa Lucia", -120.4, 35.5, 0.2),
+    ("Alberta", -112.5, 50.5, 0.6),
+    ("Pampas", -61.0, -36.0, 0.8),
+    ("Mato Grosso", -54.5, -19.5, 0.8),
+    ("Extremadura", -6.2, 39.2, 0.5),
+    ("Lincolnshire", 0.0, 53.2, 0.01),
+    ("Finnmark", 24.0, 69.4, 0.3),
+    ("Laikipia", 36.8, 0.0, 0.02),
+    ("Karoo", 24.0, -31.5, 0.8),
+    ("Khentii", 110.5, 47.5, 0.8),
+    ("Queensland", 145.0, -23.5, 0.8),
+    ("Waikato", 175.5, -37.9, 0.2),
+    ("Taveuni", 180.0, -16.88, 0.005),
+)
+
+_Defect = Literal["silent", "deaf", "replaced", "storage_loss"]
+# The first byte marks an EUI as locally administered, so it collides with no real device.
+_COLLAR_PREFIX, _REPLACEMENT_PREFIX, _UNREGISTERED_PREFIX, _GATEWAY_PREFIX = "02C0", "02C1", "02C2", "02CA"
+
+
+class CollarLayout(Struct, frozen=True, gc=False):
+    dev_eui: str
+    animal_id: str
+    position: Position
+    first_uplink_s: float
+    silent_from_s: float = inf
+    is_deaf: bool = False
+    storage_loss_at_s: float = inf
+
+    @property
+    def is_reachable(self) -> bool:
+        return self.silent_from_s == inf and not self.is_deaf
+
+
+class HerdLayout(Struct, frozen=True):
+    herd_id: str
+    center: Position
+    collars: list[CollarLayout]
+
+
+class GatewayLayout(Struct, frozen=True):
+    gateway_id: str
+    eui: str
+    ranch_id: str
+    position: Position
+
+
+class Replacement(Struct, frozen=True):
+    """At `at_s` the collar `old_dev_eui` falls silent, and the farmer fits `collar` to its animal."""
+
+    at_s: float
+    ranch_id: str
+    herd_id: str
+    old_dev_eui: str
+    collar: CollarLayout
+
+
+class RanchLayout(Struct, frozen=True):
+    ranch_id: str
+    name: str
+    herds: list[HerdLayout]
+    gateways: list[GatewayLayout]
+    replacements: list[Replacement]
+    unregistered_devices: list[CollarLayout]  # Known to the network server, but not to the backend.
+
+
+class CellLayout(Struct, frozen=True):
+    """Ranches that share spectrum. Cells do not interact."""
+
+    index: int
+    projection: Projection
+    ranches: list[RanchLayout]
+
+
+def build_layout(scenario: Scenario) -> list[CellLayout]:
+    """Return the cells to simulate: all, or those that contain one of `fleet.only_ranches`."""
+    fleet = scenario.fleet
+    ranch_ids = fleet.list_ranch_ids()
+    size_stream = create_stream(scenario.seed, "ranch_sizes")
+    weights = [size_stream.lognormvariate(0, fleet.ranch_size_sigma) for _ in ranch_ids]
+    collar_counts = apportion_count(fleet.collar_count, weights)
+    is_proportional = fleet.gateway_allocation == "proportional"
+    gateway_counts = apportion_count(
+        fleet.gateway_count, collar_counts if is_proportional else [1] * len(weights)
+    )
+    defects = _draw_defects(scenario, collar_counts)
+    cells: list[CellLayout] = []
+    for first_index in range(0, fleet.ranch_count, fleet.ranches_per_cell):
+        indexes = range(fleet.ranch_count)[first_index : first_index + fleet.ranches_per_cell]
+        if not fleet.only_ranches or any(ranch_ids[index] in fleet.only_ranches for index in indexes):
+            builders = [
+                _RanchBuilder(scenario, index + 1, ranch_ids[index], gateway_counts[index], defects[index])
+                for index in indexes
+            ]
+            cells.append(_build_cell(len(cells), builders, create_stream(scenario.seed, "cell", first_index)))
+    return cells
+
+
+def apportion_count(total: int, weights: Sequence[float]) -> list[int]:
+    """Split `total` in proportion to `weights` by largest remainder, with at least 1 for each weight."""
+    weight_sum = sum(weights)
+    quotas = [total * weight / weight_sum for weight in weights]
+    counts = [max(1, int(quota)) for quota in quotas]
+    while shortfall := total - sum(counts):
+        step = 1 if shortfall > 0 else -1
+        ranking = sorted(
+            (step * (count - quotas[index]), index) for index, count in enumerate(counts) if count + step > 0
+        )
+        for _, index in ranking[: abs(shortfall)]:
+            counts[index] += step
+    return counts
+
+
+def _draw_defects(scenario: Scenario, collar_counts: list[int]) -> list[list[_Defect | None]]:
+    """Return each collar's defect, by ranch. The fleet has exactly the scenario's fractions, rounded."""
+    settings, total = scenario.collar, scenario.fleet.collar_count
+    fractions: dict[_Defect, float] = {
+        "silent": settings.silent_fraction,
+        "deaf": settings.deaf_fraction,
+        "replaced": settings.replaced_fraction,
+        "storage_loss": settings.storage_loss_fraction,
+    }
+    defects: list[_Defect | None] = [
+        defect for defect, fraction in fractions.items() for _ in range(round(fraction * total))
+    ]
+    defects += [None] * (total - len(defects))
+    create_stream(scenario.seed, "defects").shuffle(defects)
+    return [[defects.pop() for _ in range(count)] for count in collar_counts]
+
+
+def _build_cell(index: int, builders: list["_RanchBuilder"], stream: Random) -> CellLayout:
+    area_name, longitude, latitude, max_offset = stream.choice(GRAZING_AREAS)
+    projection = Projection.from_degrees(
+        longitude + stream.uniform(-max_offset, max_offset),
+        latitude + stream.uniform(-max_offset, max_offset),
+    )
+    west_m = -sum(builder.side_m for builder in builders) / 2
+    ranches = []
+    for builder in builders:
+        ranches.append(builder.build_ranch(area_name, west_m))
+        west_m += builder.side_m
+    return CellLayout(index, projection, ranches)
+
+
+class _RanchBuilder:
+    def __init__(
+        self,
+        scenario: Scenario,
+        number: int,
+        ranch_id: str,
+        gateway_count: int,
+        defects: list[_Defect | None],
+    ) -> None:
+        self.side_m = 1000 * sqrt(gateway_count * scenario.fleet.area_per_gateway_km2)
+        self._fleet = scenario.fleet
+        self._idle_interval_s = scenario.collar.idle_interval_s
+        self._number = number
+        self._ranch_id = ranch_id
+        self._gateway_count = gateway_count
+        self._defects = defects
+        self._stream = create_stream(scenario.seed, "ranch", ranch_id)
+        self._replacements: list[Replacement] = []
+
+    def build_ranch(self, area_name: str, west_m: float) -> RanchLayout:
+        collar_count = len(self._defects)
+        herd_count = max(1, round(collar_count / self._fleet.herd_size))
+        serials = iter(range(collar_count))
+        herds = []
+        for herd_number, size in enumerate(apportion_count(collar_count, [1] * herd_count), start=1):
+            herd_id, center = f"herd-{herd_number:02}", self._draw_ranch_position(west_m)
+            collars = [self._build_collar(next(serials), herd_id, center) for _ in range(size)]
+            herds.append(HerdLayout(herd_id, center, collars))
+        unregistered_devices = [
+            CollarLayout(
+                self._format_eui(_UNREGISTERED_PREFIX, serial),
+                animal_id="",
+                position=self._draw_ranch_position(west_m),
+                first_uplink_s=self._stream.uniform(0, self._idle_interval_s),
+            )
+            for serial in range(self._fleet.unregistered_devices_per_ranch)
+        ]
+        gateways = self._build_gateways(west_m, herds)
+        name = f"{area_name} {self._number}"
+        return RanchLayout(self._ranch_id, name, herds, gateways, self._replacements, unregistered_devices)
+
+    def _build_collar(self, serial: int, herd_id: str, center: Position) -> CollarLayout:
+        stream, defect = self._stream, self._defects[serial]
+        radius_m, angle = self._fleet.herd_radius_m * sqrt(stream.random()), stream.uniform(0, tau)
+        fault_time_s = stream.uniform(0, FAULT_PERIOD_S)
+        collar = CollarLayout(
+            self._format_eui(_COLLAR_PREFIX, serial),
+            animal_id=f"{self._number}-{serial + 1:04}",
+            position=(center[0] + radius_m * cos(angle), center[1] + radius_m * sin(angle)),
+            first_uplink_s=stream.uniform(0, self._idle_interval_s),
+            silent_from_s=fault_time_s if defect in ("silent", "replaced") else inf,
+            is_deaf=defect == "deaf",
+            storage_loss_at_s=fault_time_s if defect == "storage_loss" else inf,
+        )
+        if defect == "replaced":
+            new_eui = self._format_eui(_REPLACEMENT_PREFIX, serial)
+            first_uplink_s = fault_time_s + collar.first_uplink_s
+            new_collar = CollarLayout(new_eui, collar.animal_id, collar.position, first_uplink_s)
+            self._replacements.append(
+                Replacement(fault_time_s, self._ranch_id, herd_id, collar.dev_eui, new_collar)
+            )
+        return collar
+
+    def _build_gateways(self, west_m: float, herds: list[HerdLayout]) -> list[GatewayLayout]:
+        positions: list[Position] = []
+        for row_size in apportion_count(self._gateway_count, [1] * round(sqrt(self._gateway_count))):
+            north_m = self.side_m * ((len(positions) + row_size / 2) / self._gateway_count - 0.5)
+            positions += [
+                (west_m + self.side_m * (column + 0.5) / row_size, north_m) for column in range(row_size)
+            ]
+        # Each extra gateway is installed at the herd that is farthest from any gateway.
+        for _ in range(self._fleet.extra_gateways.get(self._ranch_id, 0)):
+            farthest_herd = max(herds, key=lambda herd: min(dist(herd.center, other) for other in positions))
+            positions.append(farthest_herd.center)
+        return [
+            GatewayLayout(
+                f"{self._ranch_id}-gateway-{number}",
+                self._format_eui(_GATEWAY_PREFIX, number),
+                self._ranch_id,
+                position,
+            )
+            for number, position in enumerate(positions, start=1)
+        ]
+
+    def _draw_ranch_position(self, west_m: float) -> Position:
+        return west_m + self.side_m * self._stream.random(), self.side_m * (self._stream.random() - 0.5)
+
+    def _format_eui(self, prefix: str, serial: int) -> str:
+        return f"{prefix}{self._number:04X}{serial:08X}"

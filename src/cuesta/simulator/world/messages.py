@@ -1,0 +1,85 @@
+"""What a cell emits and accepts. Times are simulated seconds from the start of the run."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from cuesta.lorawan.duty_cycle import Priority
+from cuesta.protocol.fence import Fence
+
+EventType = Literal["uplink", "join", "downlink_sent", "downlink_failed", "unknown"]
+
+
+class ReportedState(NamedTuple):
+    """The versions that a genuine report acknowledges; 0 where it has no such receipt."""
+
+    confirmed_version: int
+    stored_version: int
+
+
+class Webhook(Struct, frozen=True, gc=False):
+    """One HTTP request of the network server, due at `time_s`."""
+
+    time_s: float
+    ranch_id: str
+    dev_eui: str
+    event_type: EventType
+    query: str
+    content_type: str
+    body: bytes
+    attempt: int = 1
+    report: ReportedState | None = None
+    is_duplicate: bool = False  # Repeats a request that has succeeded.
+
+
+class FenceEnforced(Struct, frozen=True):
+    """A collar started to enforce `fence`."""
+
+    time_s: float
+    dev_eui: str
+    version: int
+    fence: Fence
+
+
+class CollarFault(Struct, frozen=True, gc=False):
+    """After `storage_loss` the collar enforces no fence until its next FenceEnforced."""
+
+    time_s: float
+    dev_eui: str
+    kind: Literal["reboot", "rejoin", "storage_loss"]
+
+
+class DownlinkTransmitted(Struct, frozen=True, gc=False):
+    """A gateway accepted an application payload for transmission. The collar may not receive it."""
+
+    time_s: float
+    dev_eui: str
+    gateway_id: str
+    window: Literal["rx1", "rx2"]
+    port: int
+    payload: bytes
+
+
+Output = Webhook | FenceEnforced | CollarFault | DownlinkTransmitted
+
+
+class QueueItem(Struct, frozen=True, gc=False):
+    port: int
+    payload: bytes
+    priority: Priority = "HIGH"
+
+
+class QueueRequest(Struct, frozen=True):
+    """Appends `items` to a device's downlink queue, after emptying it if `replace` is set."""
+
+    dev_eui: str
+    items: list[QueueItem]
+    replace: bool
+
+
+class QueueResponse(Struct, frozen=True, gc=False):
+    """The outcome of a QueueRequest, which the caller receives after `delay_s`."""
+
+    status: Literal[200, 404, 429, 503]
+    delay_s: float = 0.0
+    item_id: str = ""  # Of the last item.

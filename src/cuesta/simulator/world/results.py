@@ -1,0 +1,57 @@
+"""The measurements of one cell, from which the report is computed. A time of inf means never."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from cuesta.simulator.world.edit_plan import PlannedEdit
+
+LossCause = Literal[
+    "collision", "half_duplex", "no_demodulator", "below_sensitivity", "frame_loss", "gateway_offline"
+]
+
+
+class AssignmentResult(Struct, frozen=True, gc=False):
+    """One (collar, edit) pair. Each time is that of the edit's version or of a later one."""
+
+    dev_eui: str
+    is_reachable: bool
+    confirmed_at_s: float  # The backend ingested the acknowledgement of activation.
+    delivered_at_s: float  # The backend ingested the acknowledgement of storage or of activation.
+    enforced_at_s: float
+    fragment_count: int  # 0 if the collar received no fragment of this version.
+    first_uplink_s: float  # The phase of the collar's idle reports.
+    spreading_factor: int  # At the start of the run.
+
+
+class EditResult(Struct, frozen=True):
+    edit: PlannedEdit
+    saved_at_s: float
+    estimated_completion_s: float | None  # The time of completion that the backend predicted on saving.
+    refusal_count: int
+    assignments: list[AssignmentResult]
+
+
+class GatewayResult(Struct):
+    gateway_id: str
+    ranch_id: str
+    downlink_times_s: list[float] = field(default_factory=list)
+    airtime_s: float = 0.0
+    duty_cycle_violation_count: int = 0
+
+
+class TrafficCounts(Struct):
+    # Frames from and to reachable collars while they had a pending measured assignment.
+    measured_uplink_count: int = 0
+    measured_downlink_count: int = 0
+    unreachable_downlink_count: int = 0
+    max_downlink_payload_bytes: int = 0
+    # Uplinks while the cell had pending collars, by minute and loss cause. The cause None means heard.
+    uplink_outcomes: dict[tuple[int, LossCause | None], int] = field(default_factory=dict)
+
+
+class CellResult(Struct, frozen=True):
+    duration_s: float
+    edits: list[EditResult]
+    gateways: list[GatewayResult]
+    traffic: TrafficCounts

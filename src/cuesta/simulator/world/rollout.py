@@ -1,0 +1,211 @@
+"""Measures the rollout in one cell, from outside the backend.
+
+An assignment is pending from the farmer's first attempt until the backend has accepted a webhook with the
+collar's genuine acknowledgement of that version or a later one. Each method records at the cell's current time.
+"""
+
+from dataclasses import dataclass, field
+from math import inf
+
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.event_queue import EventQueue
+from cuesta.simulator.world.layout import CellLayout, CollarLayout, Replacement
+from cuesta.simulator.world.messages import ReportedState
+from cuesta.simulator.world.results import AssignmentResult, EditResult, LossCause, TrafficCounts
+
+
+class _VersionLog:
+    """The times at which a monotonic version increased."""
+
+    __slots__ = ("_entries", "version")
+
+    def __init__(self) -> None:
+        self.version = 0
+        self._entries: list[tuple[int, float]] = []
+
+    def raise_version(self, version: int, time_s: float) -> bool:
+        if version <= self.version:
+            return False
+        self.version = version
+        self._entries.append((version, time_s))
+        return True
+
+    def get_first_time(self, min_version: float) -> float:
+        return next((time_s for version, time_s in self._entries if version >= min_version), inf)
+
+
+@dataclass(eq=False, slots=True)
+class _CollarProgress:
+    layout: CollarLayout
+    confirmed: _VersionLog = field(default_factory=_VersionLog)
+    delivered: _VersionLog = field(default_factory=_VersionLog)
+    enforced: _VersionLog = field(default_factory=_VersionLog)
+    fragment_counts: dict[float, int] = field(default_factory=dict)  # By version.
+    pending_edits: list["_EditProgress"] = field(default_factory=list)
+    has_measured_edit: bool = False
+    required_version: int = 0  # The highest version that the backend is known to have assigned.
+    has_lost_fence: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class _EditProgress:
+    edit: PlannedEdit
+    collars: list[_CollarProgress]  # The herd's live list until the first attempt, then a copy.
+    version: float = inf
+    saved_at_s: float = inf
+    estimated_completion_s: float | None = None
+    refusal_count: int = 0
+
+
+class RolloutTracker:
+    def __init__(self, layout: CellLayout, edits: list[PlannedEdit], events: EventQueue) -> None:
+        self.traffic = TrafficCounts()
+        self.confirmed_count = 0  # Assignments of reachable collars, measured or not.
+        self._events = events
+        self._herds = {
+            (ranch.ranch_id, herd.herd_id): [_CollarProgress(collar) for collar in herd.collars]
+            for ranch in layout.ranches
+            for herd in ranch.herds
+        }
+        spare_collars = [
+            _CollarProgress(entry.collar) for ranch in layout.ranches for entry in ranch.replacements
+        ]
+        self._collars = {
+            collar.layout.dev_eui: collar
+            for herd in (*self._herds.values(), spare_collars)
+            for collar in herd
+        }
+        self._edits = {
+            edit.index: _EditProgress(edit, self._herds[edit.ranch_id, edit.herd_id]) for edit in edits
+        }
+        self._pending_collars: set[_CollarProgress] = set()
+        self._unsaved_edit_indexes = set(self._edits)
+        # Collars that have yet to be registered or to lose their storage.
+        self._awaited_dev_euis = {collar.layout.dev_eui for collar in spare_collars} | {
+            dev_eui for dev_eui, collar in self._collars.items() if collar.layout.storage_loss_at_s < inf
+        }
+        for progress in self._edits.values():
+            events.schedule(progress.edit.at_s, self._start_edit, progress)
+
+    def is_converged(self) -> bool:
+        """Return whether no edit or planned collar fault remains, and all reachable collars are synced."""
+        return not (self._pending_collars or self._unsaved_edit_indexes or self._awaited_dev_euis)
+
+    def record_refusal(self, edit: PlannedEdit) -> None:
+        self._edits[edit.index].refusal_count += 1
+
+    def record_saved_edit(
+        self, edit: PlannedEdit, version: int, estimated_completion_s: float | None = None
+    ) -> None:
+        """`estimated_completion_s` is a time on the cell's clock, not a duration."""
+        progress = self._edits[edit.index]
+        progress.version = version
+        progress.saved_at_s = self._events.time_s
+        progress.estimated_completion_s = estimated_completion_s
+        self._unsaved_edit_indexes.discard(edit.index)
+        for collar in self._herds[edit.ranch_id, edit.herd_id]:
+            self._require_version(collar, version)
+
+    def record_replacement(self, replacement: Replacement, version: int) -> None:
+        """`version` is the new collar's desired version after its registration; 0 if it has none."""
+        herd = self._herds[replacement.ranch_id, replacement.herd_id]
+        new_collar = self._collars[replacement.collar.dev_eui]
+        herd[herd.index(self._collars[replacement.old_dev_eui])] = new_collar
+        self._awaited_dev_euis.discard(replacement.collar.dev_eui)
+        self._require_version(new_collar, version)
+
+    def record_ingestion(self, dev_eui: str, report: ReportedState) -> None:
+        """Record that the backend accepted a webhook with `report`."""
+        collar, time_s = self._collars[dev_eui], self._events.time_s
+        collar.delivered.raise_version(max(report), time_s)
+        if collar.confirmed.raise_version(report.confirmed_version, time_s):
+            self._update_pending(collar)
+
+    def record_enforcement(self, dev_eui: str, version: int) -> None:
+        collar = self._collars[dev_eui]
+        collar.enforced.raise_version(version, self._events.time_s)
+        collar.has_lost_fence = False
+        self._require_version(collar, version)
+
+    def record_storage_loss(self, dev_eui: str) -> None:
+        collar = self._collars[dev_eui]
+        collar.has_lost_fence = collar.enforced.version > 0
+        self._awaited_dev_euis.discard(dev_eui)
+        self._update_pending(collar)
+
+    def record_fragment(self, dev_eui: str, version: int, fragment_count: int) -> None:
+        self._collars[dev_eui].fragment_counts[version] = fragment_count
+
+    def record_payload_size(self, payload_bytes: int) -> None:
+        self.traffic.max_downlink_payload_bytes = max(self.traffic.max_downlink_payload_bytes, payload_bytes)
+
+    def record_uplink(self, dev_eui: str, loss_cause: LossCause | None) -> None:
+        if not self._pending_collars:
+            return
+        key, outcomes = (int(self._events.time_s // 60), loss_cause), self.traffic.uplink_outcomes
+        outcomes[key] = outcomes.get(key, 0) + 1
+        if collar := self._collars.get(dev_eui):
+            self.traffic.measured_uplink_count += collar.has_measured_edit
+
+    def record_downlink(self, dev_eui: str) -> None:
+        if collar := self._collars.get(dev_eui):
+            self.traffic.measured_downlink_count += collar.has_measured_edit
+            self.traffic.unreachable_downlink_count += not collar.layout.is_reachable
+
+    def get_edit_results(self, spreading_factors: dict[str, int]) -> list[EditResult]:
+        """`spreading_factors` maps each DevEUI to its spreading factor at the start of the run."""
+        return [
+            EditResult(
+                progress.edit,
+                progress.saved_at_s,
+                progress.estimated_completion_s,
+                progress.refusal_count,
+                [
+                    _build_assignment_result(
+                        collar, progress.version, spreading_factors[collar.layout.dev_eui]
+                    )
+                    for collar in progress.collars
+                ],
+            )
+            for progress in self._edits.values()
+        ]
+
+    def _start_edit(self, progress: _EditProgress) -> None:
+        progress.collars = list(progress.collars)
+        for collar in progress.collars:
+            collar.pending_edits.append(progress)
+            self._update_pending(collar)
+
+    def _require_version(self, collar: _CollarProgress, version: int) -> None:
+        collar.required_version = max(collar.required_version, version)
+        self._update_pending(collar)
+
+    def _update_pending(self, collar: _CollarProgress) -> None:
+        if not collar.layout.is_reachable:
+            return
+        confirmed_version = collar.confirmed.version
+        pending_edits = [
+            progress for progress in collar.pending_edits if progress.version > confirmed_version
+        ]
+        self.confirmed_count += len(collar.pending_edits) - len(pending_edits)
+        collar.pending_edits = pending_edits
+        collar.has_measured_edit = any(progress.edit.measured for progress in pending_edits)
+        if pending_edits or collar.has_lost_fence or confirmed_version < collar.required_version:
+            self._pending_collars.add(collar)
+        else:
+            self._pending_collars.discard(collar)
+
+
+def _build_assignment_result(
+    collar: _CollarProgress, version: float, spreading_factor: int
+) -> AssignmentResult:
+    return AssignmentResult(
+        dev_eui=collar.layout.dev_eui,
+        is_reachable=collar.layout.is_reachable,
+        confirmed_at_s=collar.confirmed.get_first_time(version),
+        delivered_at_s=collar.delivered.get_first_time(version),
+        enforced_at_s=collar.enforced.get_first_time(version),
+        fragment_count=collar.fragment_counts.get(version, 0),
+        first_uplink_s=collar.layout.first_uplink_s,
+        spreading_factor=spreading_factor,
+    )
