@@ -1,5 +1,6 @@
 """Base classes, field types and limits of the public API."""
 
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 from typing import Annotated, Any, Generic, TypeVar
 
@@ -14,19 +15,33 @@ MAX_COLLARS_PER_REQUEST = 100_000
 DEFAULT_PAGE_SIZE = 100
 # One page holds the whole map of the largest ranch.
 MAX_PAGE_SIZE = 10_000
+MAX_ID_LENGTH = 64
 
-RANCH_ID_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"
+# These two bound the size of an error response.
+_MAX_REPORTED_ERRORS = 10
+_MAX_LOCATION_PART_LENGTH = 64
+
 _CONTROL_CHARACTERS = r"\x00-\x1f\x7f-\x9f"
+_RANCH_ID_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]*$"
+_RESOURCE_ID_PATTERN = rf"^[^{_CONTROL_CHARACTERS}/. ][^{_CONTROL_CHARACTERS}/]*$"
+_NAME_PATTERN = rf"^[^{_CONTROL_CHARACTERS}]*$"
+_DEV_EUI_PATTERN = r"^[0-9A-Fa-f]{16}$"
+_KEY_PATTERN = r"^[0-9A-Fa-f]{32}$"
+_PATTERN_MESSAGES = {
+    _RANCH_ID_PATTERN: "must be ASCII letters, digits, '.', '_' and '-', and start with a letter or digit",
+    _RESOURCE_ID_PATTERN: "must not be empty, contain '/' or control characters, or start with '.' or ' '",
+    _NAME_PATTERN: "must not contain a control character",
+    _DEV_EUI_PATTERN: "must be 16 hexadecimal digits",
+    _KEY_PATTERN: "must be 32 hexadecimal digits",
+}
 
-RanchId = Annotated[str, StringConstraints(pattern=RANCH_ID_PATTERN)]
-# Any text that is one URL path segment: no slash, and no leading dot.
-ResourceId = Annotated[
-    str, StringConstraints(max_length=64, pattern=rf"^[^{_CONTROL_CHARACTERS}/. ][^{_CONTROL_CHARACTERS}/]*$")
-]
-Name = Annotated[
-    str, StringConstraints(min_length=1, max_length=200, pattern=rf"^[^{_CONTROL_CHARACTERS}]*$")
-]
-DevEui = Annotated[str, StringConstraints(pattern=r"^[0-9A-Fa-f]{16}$", to_upper=True)]
+# A ranch id needs no escaping, because it becomes part of the network server's URLs.
+RanchId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RANCH_ID_PATTERN)]
+# Any text that can be one segment of a URL path.
+ResourceId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RESOURCE_ID_PATTERN)]
+Name = Annotated[str, StringConstraints(min_length=1, max_length=200, pattern=_NAME_PATTERN)]
+DevEui = Annotated[str, StringConstraints(pattern=_DEV_EUI_PATTERN, to_upper=True)]
+HexKey = Annotated[str, StringConstraints(pattern=_KEY_PATTERN)]
 Geometry = Annotated[dict[str, Any], Field(description="A GeoJSON geometry in WGS 84, longitude first.")]
 
 
@@ -73,6 +88,28 @@ class Page(ResponseModel, Generic[ItemT]):
 class FieldError(ResponseModel):
     location: str
     message: str
+
+
+def convert_validation_errors(errors: Sequence[Mapping[str, Any]]) -> list[FieldError]:
+    """Convert the first of pydantic's errors. Their input values are omitted, because they may be secrets."""
+    return [
+        FieldError(location=_format_location(error["loc"]), message=_format_message(error))
+        for error in errors[:_MAX_REPORTED_ERRORS]
+    ]
+
+
+def summarize_errors(errors: Sequence[FieldError]) -> str:
+    return "; ".join(f"{error.location}: {error.message}".removeprefix(": ") for error in errors)
+
+
+def _format_location(location: Sequence[str | int]) -> str:
+    return ".".join(str(part)[:_MAX_LOCATION_PART_LENGTH] for part in location)
+
+
+def _format_message(error: Mapping[str, Any]) -> str:
+    if error["type"] == "string_pattern_mismatch" and error["ctx"]["pattern"] in _PATTERN_MESSAGES:
+        return _PATTERN_MESSAGES[error["ctx"]["pattern"]]
+    return str(error["msg"]).removeprefix("Value error, ")
 
 
 class Problem(ResponseModel):

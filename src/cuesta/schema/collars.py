@@ -1,20 +1,19 @@
 """Collars and herds."""
 
 from datetime import datetime
-from typing import Annotated, Literal
+from typing import Literal
 
-from pydantic import Field, StringConstraints
+from pydantic import Field
 
 from cuesta.schema.base import (
     MAX_COLLARS_PER_REQUEST,
     DevEui,
+    HexKey,
     Name,
     RequestModel,
     ResourceId,
     ResponseModel,
 )
-
-HexKey = Annotated[str, StringConstraints(pattern=r"^[0-9A-Fa-f]{32}$")]
 
 CollarStatus = Literal["unassigned", "pending", "stored", "unreachable", "synced"]
 ProbableCause = Literal[

@@ -111,6 +111,14 @@ class Progress(ResponseModel):
     pending: int
     unreachable: int
 
+    @property
+    def delivered(self) -> int:
+        return self.confirmed + self.stored
+
+    @property
+    def total(self) -> int:
+        return self.delivered + self.superseded + self.pending + self.unreachable
+
 
 class Edit(SavedEdit):
     progress: Progress

@@ -1,10 +1,12 @@
 """A ranch's map: named paddocks, hazards and water points, and their import from files."""
 
+import hashlib
+import re
 from typing import Literal
 
 from pydantic import Field
 
-from cuesta.schema.base import Geometry, Name, RequestModel, ResponseModel
+from cuesta.schema.base import MAX_ID_LENGTH, Geometry, Name, RequestModel, ResponseModel
 
 FeatureKind = Literal["paddock", "hazard", "water_point"]
 ExportFormat = Literal["geojson", "kml"]
@@ -14,6 +16,13 @@ COLLECTION_PATHS: dict[FeatureKind, str] = {
     "hazard": "hazards",
     "water_point": "water-points",
 }
+
+
+def derive_feature_id(name: str) -> str:
+    """Return a readable id that is the same for equal names and differs for different ones."""
+    slug = "-".join(re.findall(r"[a-z0-9]+", name.lower()))
+    digest = hashlib.sha256(name.encode()).hexdigest()[:8]
+    return f"{slug[: MAX_ID_LENGTH - len(digest) - 1]}-{digest}".removeprefix("-")
 
 
 class FeatureRequest(RequestModel):

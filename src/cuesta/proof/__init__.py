@@ -1,0 +1,1 @@
+"""Signing, verification and printing of proofs of arrival. No network or database I/O."""

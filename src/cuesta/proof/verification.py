@@ -1,0 +1,82 @@
+"""Offline verification of a proof.
+
+The signature is checked on the document as parsed, before any model can drop or normalize a field, and
+against a key that the caller trusts, never the one in the document.
+"""
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from pydantic import ValidationError
+
+from cuesta.proof.signing import encode_canonical
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
+from cuesta.schema.proof import Proof, ProofAssignment, Statement
+
+
+class InvalidProofError(Exception):
+    """The document is malformed, was altered, or was not signed with the trusted key."""
+
+
+def verify_signature(content: bytes, trusted_public_key: bytes) -> Proof:
+    """Return the proof in ``content``, or raise InvalidProofError."""
+    document = _parse_document(content)
+    if document["public_key"] != trusted_public_key.hex():
+        raise InvalidProofError(f"public_key is not the trusted key {trusted_public_key.hex()}")
+    try:
+        signature = bytes.fromhex(document["signature"])
+        message = encode_canonical(document["statement"])
+        Ed25519PublicKey.from_public_bytes(trusted_public_key).verify(signature, message)
+    except (InvalidSignature, TypeError, ValueError):
+        raise InvalidProofError("the signature does not match: the proof was altered") from None
+    try:
+        return Proof.model_validate(document)
+    except ValidationError:
+        raise InvalidProofError("this version of cuesta does not support the statement's format") from None
+
+
+def verify_receipts(statement: Statement, collar_keys: Mapping[str, bytes]) -> int:
+    """Check every receipt's tag with its collar's key, and return the number of receipts."""
+    receipt_count = 0
+    for edit in statement.edits:
+        fence = Fence(tuple(tuple(ring) for ring in edit.rings))
+        for assignment in edit.assignments:
+            _verify_assignment(assignment, fence, collar_keys.get(assignment.dev_eui))
+            receipt_count += len(assignment.receipts)
+    return receipt_count
+
+
+def _verify_assignment(entry: ProofAssignment, fence: Fence, key: bytes | None) -> None:
+    activate_at = None if entry.activate_at is None else int(entry.activate_at.timestamp())
+    assignment = Assignment(entry.version, fence, activate_at)
+    for receipt in entry.receipts:
+        if key is None:
+            raise InvalidProofError(f"no key was given for collar {entry.dev_eui}")
+        tag = bytes.fromhex(receipt.tag)
+        if not verify_receipt_tag(ReceiptKind(receipt.kind), key, entry.dev_eui, assignment, tag):
+            raise InvalidProofError(
+                f"the {receipt.kind} tag of collar {entry.dev_eui} for version {entry.version} "
+                "does not match its key and fence"
+            )
+
+
+def _parse_document(content: bytes) -> dict[str, Any]:
+    try:
+        document = json.loads(content, object_pairs_hook=_build_unique_object)
+    except (ValueError, RecursionError) as error:
+        raise InvalidProofError(f"not a JSON document: {error}") from None
+    if not isinstance(document, dict) or document.keys() != Proof.model_fields.keys():
+        raise InvalidProofError(f"expected exactly the members {', '.join(Proof.model_fields)}")
+    return document
+
+
+def _build_unique_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
+    """Refuse repeated names: a reader could otherwise see a value that the signature does not cover."""
+    result = dict(members)
+    if len(result) != len(members):
+        raise InvalidProofError("an object repeats a member name")
+    return result
