@@ -29,6 +29,20 @@ SIMULATE = "Simulate and measure"
 
 COMMANDS: list[CommandEntry] = [
     # Commands that call the public API.
+    CommandEntry("init", "cuesta.cli.account:initialize_ranch", RANCH, "Create a ranch and log in to it."),
+    CommandEntry("login", "cuesta.cli.account:log_in", RANCH, "Save a token for later commands."),
+    CommandEntry("move", "cuesta.cli.move:move_animals", RANCH, "Move a herd to a new fence."),
+    CommandEntry("herds", "cuesta.cli.collars:list_herds", RANCH, "List herds and their fences."),
+    CommandEntry("edits", "cuesta.cli.edits:app", RANCH, "Follow, undo and cancel edits."),
+    CommandEntry("collars", "cuesta.cli.collars:app", RANCH, "Import, find, change and retire collars."),
+    CommandEntry("paddocks", "cuesta.cli.features:paddocks_app", RANCH, "Import, export and save paddocks."),
+    CommandEntry("hazards", "cuesta.cli.features:hazards_app", RANCH, "Record roads and other hazards."),
+    CommandEntry("water-points", "cuesta.cli.features:water_points_app", RANCH, "Record water points."),
+    CommandEntry("proof", "cuesta.cli.proof:app", RANCH, "Export and verify proofs of arrival."),
+    CommandEntry("events", "cuesta.cli.events:print_events", RANCH, "Print or follow the ranch's events."),
+    CommandEntry("ranch", "cuesta.cli.ranch:app", RANCH, "Show the ranch's settings and gateways."),
+    CommandEntry("tokens", "cuesta.cli.account:tokens_app", OPERATE, "Create and revoke ranch tokens."),
+    CommandEntry("cooperative", "cuesta.cli.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.
     # Commands that generate load.
 ]

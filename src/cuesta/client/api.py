@@ -14,6 +14,7 @@ from cuesta.client.ranch import RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, RetryPolicy, Transport
 from cuesta.schema.base import Page
+from cuesta.schema.proof import PublicKey
 from cuesta.schema.ranches import GatewayLoad, Identity, Node, Ranch
 
 
@@ -47,6 +48,10 @@ class CuestaClient:
 
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)
+
+    async def get_public_key(self) -> str:
+        """Return the key that verifies the deployment's proofs, in hexadecimal."""
+        return (await (self._root / "proof-key").get(PublicKey)).public_key
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
         return (self._root / "ranches").iterate(Page[Ranch])

@@ -1,5 +1,6 @@
 """The API's operations on one ranch. A ``list_`` method iterates over all pages."""
 
+import asyncio
 from collections.abc import AsyncIterator, Iterable
 
 from cuesta.client.resource import Resource
@@ -31,6 +32,7 @@ from cuesta.schema.features import (
     ImportResult,
 )
 from cuesta.schema.herds import Herd
+from cuesta.schema.proof import ProofSubject
 from cuesta.schema.ranches import (
     CreatedToken,
     Event,
@@ -41,6 +43,8 @@ from cuesta.schema.ranches import (
     Token,
     TokenRequest,
 )
+
+POLL_INTERVAL_S = 1.0
 
 
 class RanchClient:
@@ -140,6 +144,17 @@ class RanchClient:
     async def get_edit(self, edit_id: str) -> Edit:
         return await (self._root / "edits" / edit_id).get(Edit)
 
+    async def watch_edit(self, edit_id: str) -> AsyncIterator[Edit]:
+        """Yield the edit every POLL_INTERVAL_S. In the last item, no collar is pending."""
+        while (edit := await self.get_edit(edit_id)).progress.pending:
+            yield edit
+            await asyncio.sleep(POLL_INTERVAL_S)
+        yield edit
+
+    async def export_proof(self, subject: ProofSubject) -> bytes:
+        """Return the signed JSON document, which ``cuesta.proof.verification`` checks."""
+        return await (self._root / "proof").download(**subject.model_dump())
+
     def list_edits(self, *, herd_id: str | None = None) -> AsyncIterator[Edit]:
         """Iterate over the edit history, newest first."""
         return (self._root / "edits").iterate(Page[Edit], herd_id=herd_id)
@@ -158,9 +173,8 @@ class RanchClient:
     async def delete_feature(self, kind: FeatureKind, feature_id: str) -> None:
         await (self._root / COLLECTION_PATHS[kind] / feature_id).delete()
 
-    async def import_features(
+    async def import_paddocks(
         self,
-        kind: FeatureKind,
         filename: str,
         content: bytes,
         *,
@@ -168,8 +182,8 @@ class RanchClient:
         approve_simplification: bool = False,
         replace: bool = False,
     ) -> ImportResult:
-        """Import all features of ``kind`` in a file, or none."""
-        return await (self._root / "imports" / COLLECTION_PATHS[kind]).upload(
+        """Import all paddocks of a file, or none. The extension of ``filename`` selects the format."""
+        return await (self._root / "imports" / "paddocks").upload(
             content,
             ImportResult,
             filename=filename,

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 from urllib.parse import quote
 
-from cuesta.client.transport import Request, Transport
+from cuesta.client.transport import InvalidArgumentError, Request, Transport
 from cuesta.schema.base import ItemT, Page, RequestModel, ResponseModel
 
 ResponseT = TypeVar("ResponseT", bound=ResponseModel)
@@ -19,7 +19,7 @@ class Resource:
     def __truediv__(self, segment: str) -> "Resource":
         # URL normalization would resolve these to the parent resource.
         if segment in ("", ".", ".."):
-            raise ValueError(f"{segment!r} is not a valid id")
+            raise InvalidArgumentError(f"{segment!r} is not a valid id")
         return Resource(self.transport, f"{self.path}/{quote(segment, safe='')}")
 
     async def download(self, **query: object) -> bytes:

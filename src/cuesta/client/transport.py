@@ -10,6 +10,7 @@ import random
 import time
 import uuid
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from http import HTTPStatus
@@ -17,6 +18,7 @@ from http import HTTPStatus
 from pydantic import ValidationError
 from pyreqwest.client import ClientBuilder
 from pyreqwest.exceptions import RequestError
+from pyreqwest.http import Url
 
 from cuesta.schema.base import Problem
 
@@ -65,6 +67,11 @@ class Attempt:
     retry_after_s: float | None = None
     error: str | None = None
 
+    @property
+    def is_indefinite(self) -> bool:
+        """Whether the request may or may not have taken effect, so that it should be repeated."""
+        return self.status in _INDEFINITE_STATUSES
+
     def parse_problem(self) -> Problem:
         """Return the response's problem details, or equivalent ones if the API did not produce it."""
         try:
@@ -74,6 +81,10 @@ class Attempt:
             return Problem(
                 title="Request failed", status=self.status or 0, detail=detail, code="no_api_response"
             )
+
+
+class InvalidArgumentError(ValueError):
+    """A URL, token or id that cannot be sent."""
 
 
 class ClientError(Exception):
@@ -104,8 +115,10 @@ class Transport:
         on_attempt: Callable[[Attempt], None] | None,
     ) -> None:
         if not base_urls:
-            raise ValueError("base_urls is empty")
-        self._base_urls = [url.rstrip("/") for url in base_urls]
+            raise InvalidArgumentError("base_urls is empty")
+        if not (token.isascii() and token.isprintable()):
+            raise InvalidArgumentError("token contains characters other than printable ASCII")
+        self._base_urls = [_normalize_base_url(url) for url in base_urls]
         self._url_index = 0
         self._token = token
         self._retry = retry
@@ -132,10 +145,9 @@ class Transport:
             attempt_count += 1
             if attempt.status is not None and attempt.status < HTTPStatus.MULTIPLE_CHOICES:
                 return attempt.body
-            is_indefinite = attempt.status in _INDEFINITE_STATUSES
             is_queued = attempt.status == HTTPStatus.TOO_MANY_REQUESTS and self._retry.wait_for_queue
-            if not (is_indefinite or is_queued) or time.monotonic() >= deadline:
-                raise UnavailableError(attempt) if is_indefinite else ApiError(attempt)
+            if not (attempt.is_indefinite or is_queued) or time.monotonic() >= deadline:
+                raise UnavailableError(attempt) if attempt.is_indefinite else ApiError(attempt)
             await self._retry.sleep(attempt.retry_after_s or self._compute_backoff(attempt_count))
 
     def _compute_backoff(self, attempt_count: int) -> float:
@@ -146,7 +158,7 @@ class Transport:
     async def _send_with_failover(self, request: Request) -> Attempt:
         url_index = self._url_index
         attempt = await self._send_once(request, self._base_urls[url_index])
-        if attempt.status in _INDEFINITE_STATUSES:
+        if attempt.is_indefinite:
             self._url_index = (url_index + 1) % len(self._base_urls)
         if self._on_attempt is not None:
             self._on_attempt(attempt)
@@ -169,6 +181,13 @@ class Transport:
         retry_after = response.get_header("Retry-After") or ""
         retry_after_s = float(retry_after) if retry_after.isdecimal() else None
         return Attempt(request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s)
+
+
+def _normalize_base_url(text: str) -> str:
+    with suppress(ValueError):
+        if (url := Url(text)).scheme in ("http", "https"):
+            return str(url).rstrip("/")
+    raise InvalidArgumentError(f"{text!r} is not an http:// or https:// URL")
 
 
 def _describe_error(error: RequestError) -> str:
