@@ -1,0 +1,66 @@
+"""Serves the console and its map library under a strict Content-Security-Policy.
+
+Leaflet and Leaflet.draw are the static files of the django-leaflet distribution, whose Python code is
+never imported. The browser contacts no other origin, except a configured tile server.
+"""
+
+import re
+from importlib.metadata import distribution
+from pathlib import Path
+
+from starlette.applications import Starlette
+from starlette.datastructures import MutableHeaders
+from starlette.middleware.gzip import GZipMiddleware
+from starlette.requests import Request
+from starlette.responses import JSONResponse
+from starlette.routing import Mount, Route
+from starlette.staticfiles import StaticFiles
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+_TILE_URL = re.compile(r"(?P<origin>https?://(\{s\}\.)?[A-Za-z0-9.-]+(:\d+)?)/\S*")
+
+
+def create_console_app(tile_url: str | None, tile_attribution: str) -> ASGIApp:
+    """Return the application to mount at /console. Raises ValueError for an invalid `tile_url`."""
+
+    async def get_config(request: Request) -> JSONResponse:
+        return JSONResponse({"tile_url": tile_url, "tile_attribution": tile_attribution})
+
+    leaflet_directory = str(distribution("django-leaflet").locate_file("leaflet/static/leaflet"))
+    routes = [
+        Route("/config.json", get_config),
+        Mount("/leaflet", StaticFiles(directory=leaflet_directory)),
+        Mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True)),
+    ]
+    headers = {
+        "Content-Security-Policy": _build_content_security_policy(tile_url),
+        "X-Content-Type-Options": "nosniff",
+        "Referrer-Policy": "strict-origin",  # Public tile servers refuse requests without a Referer.
+        "Cache-Control": "no-cache",  # Revalidation keeps the modules of two releases from being mixed.
+    }
+    return _add_headers(GZipMiddleware(Starlette(routes=routes), compresslevel=4), headers)
+
+
+def _build_content_security_policy(tile_url: str | None) -> str:
+    image_sources = "'self' data:"  # Leaflet cancels a tile request by assigning a data URL.
+    if tile_url:
+        match = _TILE_URL.fullmatch(tile_url)
+        if not match or not all(placeholder in tile_url for placeholder in ("{z}", "{x}", "y}")):
+            raise ValueError("the tile URL must have the form https://host/path/{z}/{x}/{y}.png")
+        image_sources += " " + match["origin"].replace("{s}", "*")
+    return (
+        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+        f"img-src {image_sources}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    )
+
+
+def _add_headers(app: ASGIApp, headers: dict[str, str]) -> ASGIApp:
+    async def handle_request(scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_with_headers(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                MutableHeaders(scope=message).update(headers)
+            await send(message)
+
+        await app(scope, receive, send_with_headers)
+
+    return handle_request

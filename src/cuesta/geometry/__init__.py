@@ -1,0 +1,1 @@
+"""Fence validation, warnings, derived fences, and file import and export."""
