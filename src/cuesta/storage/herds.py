@@ -1,0 +1,70 @@
+"""Reads herds. Registering a collar creates its herd."""
+
+from dataclasses import dataclass
+
+from cuesta.storage.assignments import fetch_plans
+from cuesta.storage.database import Database
+from cuesta.storage.edit_records import parse_edit
+from cuesta.storage.errors import NotFoundError
+from cuesta.storage.plans import get_current_step, get_later_steps, list_edit_ids
+from cuesta.storage.progress import EditStatus, fetch_edit_statuses
+from cuesta.storage.ranches import fetch_ranch
+
+
+@dataclass(frozen=True, slots=True)
+class Herd:
+    herd_id: str
+    edit_version: int  # Of the latest edit; 0 for none.
+    collar_count: int
+    synced_count: int
+    current_edit: EditStatus | None
+    scheduled_edits: list[EditStatus]
+
+
+async def get_herd(database: Database, ranch_id: str, herd_id: str) -> Herd:
+    herds = await _select_herds(database, ranch_id, "herd_id = $2", herd_id, 1)
+    if not herds:
+        raise NotFoundError(f"ranch {ranch_id!r} has no herd {herd_id!r}")
+    return herds[0]
+
+
+async def list_herds(
+    database: Database, ranch_id: str, *, after: str | None = None, limit: int
+) -> list[Herd]:
+    return await _select_herds(database, ranch_id, "herd_id > $2", after or "", limit)
+
+
+async def _select_herds(
+    database: Database, ranch_id: str, condition: str, herd_id: str, limit: int
+) -> list[Herd]:
+    async with database.read() as connection:
+        now = (await fetch_ranch(connection, ranch_id)).now
+        rows = await connection.fetch(
+            f"""
+            SELECT herd_id, edit_version, counts.*, live_versions FROM herds h, LATERAL (
+                SELECT count(*) AS collar_count, count(*) FILTER (WHERE status = 'synced') AS synced_count
+                FROM collar_states c WHERE c.ranch_id = $1 AND c.herd_id = h.herd_id AND retired_at IS NULL
+            ) counts
+            WHERE ranch_id = $1 AND {condition} ORDER BY herd_id LIMIT $3
+            """,
+            *(ranch_id, herd_id, limit),
+        )
+        plans = await fetch_plans(connection, ranch_id, (row["live_versions"] for row in rows))
+        edit_ids = list_edit_ids(plans.values())
+        edit_rows = await connection.fetch("SELECT * FROM edits WHERE edit_id = ANY ($1)", edit_ids)
+        statuses = await fetch_edit_statuses(connection, [parse_edit(row) for row in edit_rows])
+
+    statuses_by_id = {status.edit.edit_id: status for status in statuses}
+    herds = []
+    for row in rows:
+        values = dict(row)
+        plan = plans[tuple(values.pop("live_versions"))]
+        current = get_current_step(plan, now)
+        herds.append(
+            Herd(
+                **values,
+                current_edit=statuses_by_id[current.edit_id] if current else None,
+                scheduled_edits=[statuses_by_id[step.edit_id] for step in get_later_steps(plan, now)],
+            )
+        )
+    return herds

@@ -1,0 +1,221 @@
+"""Connections to one run of one primary server, and the replication barrier.
+
+A barrier is an otherwise empty commit that writes WAL. Its acknowledgement by the synchronous standby proves
+that the standby has every commit that was visible before the barrier started, and has not been promoted.
+
+All barriers use the control connection, which is opened before the others and is never replaced. A barrier
+therefore cannot vouch for a read from before a restart of the server.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from typing import TYPE_CHECKING, Any, TypeAlias
+from urllib.parse import urlsplit
+
+import asyncpg
+import msgspec
+
+from cuesta.storage.errors import StoreUnavailableError
+
+if TYPE_CHECKING:
+    Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
+else:
+    Connection = asyncpg.Connection
+
+CONNECT_TIMEOUT_S = 3.0
+BARRIER_TIMEOUT_S = 3.0
+CLOSE_TIMEOUT_S = 0.5
+CHANGE_CHANNEL = "ranch_changed"
+# A transaction that writes no WAL commits without waiting for the standby.
+WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
+
+# Errors that describe the server or the network, and not the statement. TimeoutError is an OSError.
+SERVER_ERRORS = (
+    OSError,
+    asyncpg.InterfaceError,
+    asyncpg.InternalClientError,
+    asyncpg.PostgresConnectionError,
+    asyncpg.OperatorInterventionError,
+    asyncpg.InsufficientResourcesError,
+    asyncpg.PostgresSystemError,
+    asyncpg.ReadOnlySQLTransactionError,
+    asyncpg.LockNotAvailableError,
+    asyncpg.TransactionRollbackError,
+)
+
+_SERVER_SETTINGS = {
+    "application_name": "cuesta",
+    "synchronous_commit": "on",
+    "client_min_messages": "warning",  # `execute_commit` depends on a warning.
+    # These four release the locks of a paused or partitioned node, and the backends that wait for them.
+    "idle_in_transaction_session_timeout": "4s",
+    "tcp_user_timeout": "10s",
+    "statement_timeout": "60s",
+    "lock_timeout": "5s",
+    "jit": "off",  # Compilation takes longer than any of these queries.
+    "plan_cache_mode": "force_custom_plan",  # A plan cached while a table was empty would scan all of it.
+    "random_page_cost": "1.1",  # The working set is cached. The default favours scans of whole tables.
+}
+
+
+async def execute_commit(connection: Connection, statement: str) -> None:
+    """Execute a `statement` that commits. Raise ConnectionError if the commit may be unreplicated.
+
+    PostgreSQL reports success, with only a warning, if the wait for the standby is cancelled.
+    """
+    messages: list[Any] = []
+
+    def record_message(_connection: object, message: object) -> None:
+        messages.append(message)
+
+    connection.add_log_listener(record_message)
+    await connection.execute(statement)
+    connection.remove_log_listener(record_message)
+    if any(message.server_source_function == "SyncRepWaitForLSN" for message in messages):
+        raise ConnectionError("the wait for synchronous replication was cancelled")
+
+
+def describe_error(error: BaseException) -> str:
+    return "timed out" if isinstance(error, TimeoutError) else str(error)
+
+
+def split_hosts(url: str) -> dict[str, str]:
+    """Return a single-host URL for each host of `url`, by host.
+
+    asyncpg tries the hosts of one URL in sequence, and never gets past a suspended one.
+    """
+    parts = urlsplit(url)
+    if parts.scheme not in ("postgresql", "postgres"):
+        raise ValueError("the database URL must start with postgresql://")
+    credentials, separator, hosts = parts.netloc.rpartition("@")
+    return {
+        host: url.replace(f"//{parts.netloc}", f"//{credentials}{separator}{host}", 1)
+        for host in hosts.split(",")
+    }
+
+
+class Primary:
+    """A connection pool that is closed, as a whole, by the first failed barrier."""
+
+    def __init__(self, url: str, control: Connection, pool_size: int) -> None:
+        self._url = url
+        self._control = control
+        self._slots = asyncio.Semaphore(pool_size)
+        self._connections: set[Connection] = set()
+        self._idle: list[Connection] = []
+        self._barrier_lock = asyncio.Lock()
+        self._next_barrier: asyncio.Task[bool] | None = None
+        self._failure = "the connection was closed"
+
+    @property
+    def is_open(self) -> bool:
+        return not self._control.is_closed()
+
+    def close(self) -> None:
+        for connection in (self._control, *self._connections):
+            connection.terminate()
+
+    @asynccontextmanager
+    async def acquire(self) -> AsyncIterator[Connection]:
+        """Lend a connection. After an exception it is discarded, and a barrier tests the server."""
+        async with self._slots:
+            if not self.is_open:
+                raise ConnectionError(self._failure)
+            connection = None
+            try:
+                connection = self._idle.pop() if self._idle else await _open_connection(self._url)
+                self._connections.add(connection)
+                yield connection
+                if self.is_open:
+                    self._idle.append(connection)
+                    connection = None
+            except BaseException:
+                self._schedule_barrier()
+                raise
+            finally:
+                if connection is not None:
+                    self._connections.discard(connection)
+                    connection.terminate()
+
+    async def wait_for_replication(self) -> None:
+        """Wait for a barrier that starts after this call. Concurrent callers share one."""
+        if not await asyncio.shield(self._schedule_barrier()):
+            raise ConnectionError(self._failure)
+
+    def _schedule_barrier(self) -> asyncio.Task[bool]:
+        if self._next_barrier is None:
+            self._next_barrier = asyncio.create_task(self._run_barrier())
+        return self._next_barrier
+
+    async def _run_barrier(self) -> bool:
+        async with self._barrier_lock:
+            self._next_barrier = None
+            try:
+                async with asyncio.timeout(BARRIER_TIMEOUT_S):
+                    await execute_commit(self._control, WRITE_WAL)
+            except SERVER_ERRORS as error:
+                self._failure = f"replication barrier failed: {describe_error(error)}"
+                # A graceful close cancels the wait. Otherwise each attempt would occupy one of the
+                # server's connection slots until a standby returns.
+                with suppress(*SERVER_ERRORS):
+                    await asyncio.wait_for(self._control.close(), CLOSE_TIMEOUT_S)
+                self.close()
+                return False
+            return True
+
+
+async def find_primary(urls: dict[str, str], pool_size: int, on_change: Callable[[str], None]) -> Primary:
+    """Try all hosts concurrently, and return the first that passes a barrier."""
+    failures = []
+
+    async def try_host(host: str) -> Primary | None:
+        try:
+            return await _open_primary(urls[host], pool_size, on_change)
+        except (*SERVER_ERRORS, asyncpg.PostgresError, ValueError) as error:
+            failures.append(f"{host}: {describe_error(error)}")
+            return None
+
+    attempts = [asyncio.create_task(try_host(host)) for host in urls]
+    primary = None
+    try:
+        for next_attempt in asyncio.as_completed(attempts):
+            if primary := await next_attempt:
+                return primary
+    finally:
+        for attempt in attempts:
+            attempt.cancel()
+        for result in await asyncio.gather(*attempts, return_exceptions=True):
+            if isinstance(result, Primary) and result is not primary:
+                result.close()
+    raise StoreUnavailableError(f"no database primary is available ({'; '.join(sorted(failures))})")
+
+
+async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], None]) -> Primary:
+    control = await _open_connection(url)
+    primary = Primary(url, control, pool_size)
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            if await control.fetchval("SELECT pg_is_in_recovery()"):
+                raise ConnectionError("the server is a standby")
+            await control.add_listener(CHANGE_CHANNEL, lambda *arguments: on_change(str(arguments[-1])))
+        await primary.wait_for_replication()
+    except BaseException:
+        primary.close()
+        raise
+    return primary
+
+
+async def _open_connection(url: str) -> Connection:
+    connection: Connection = await asyncpg.connect(
+        url, timeout=CONNECT_TIMEOUT_S, server_settings=_SERVER_SETTINGS
+    )
+    for type_name in ("json", "jsonb"):  # Built-in types: setting their codec needs no round trip.
+        await connection.set_type_codec(
+            type_name, schema="pg_catalog", encoder=_encode_json, decoder=msgspec.json.decode
+        )
+    return connection
+
+
+def _encode_json(value: object) -> str:
+    return msgspec.json.encode(value).decode()

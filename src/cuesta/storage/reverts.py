@@ -1,0 +1,136 @@
+"""Undo and cancellation. Both save new edits that assign an earlier fence under a higher version.
+
+Collars that return to different fences get separate edits. The herd's edit comes first in the result.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from cuesta.protocol.fence import NO_FENCE, Fence
+from cuesta.storage.admission import LockedTarget, ScheduledMovePolicy, check_queue, select_kept_moves
+from cuesta.storage.assignments import LockedCollar, fetch_assignments, fetch_herd_plans, lock_collars
+from cuesta.storage.database import Database
+from cuesta.storage.edit_records import Edit, EditDraft, EditKind, fetch_edit
+from cuesta.storage.edits import apply_draft
+from cuesta.storage.errors import ConflictError
+from cuesta.storage.idempotency import Submission, save_once
+from cuesta.storage.plans import Plan, drop_expired_steps, get_current_version
+from cuesta.storage.versions import LockedRanch
+
+
+async def cancel_edit(database: Database, ranch_id: str, submission: Submission, edit_id: str) -> list[Edit]:
+    """Cancel a pending scheduled move by assigning the current fence again. Other moves are kept."""
+
+    async def save(ranch: LockedRanch) -> list[Edit]:
+        reversal = await _Reversal.create(ranch, submission.author, edit_id)
+        if not reversal.is_pending:
+            raise ConflictError(f"edit {edit_id} is not a pending scheduled move; undo it instead")
+        return await reversal.cancel()
+
+    return await save_once(database, ranch_id, submission, save)
+
+
+async def undo_edit(
+    database: Database,
+    ranch_id: str,
+    submission: Submission,
+    edit_id: str,
+    scheduled_moves: ScheduledMovePolicy | None = None,
+) -> list[Edit]:
+    """Restore the fences that an edit replaced, where it still applies. A pending move is cancelled."""
+
+    async def save(ranch: LockedRanch) -> list[Edit]:
+        reversal = await _Reversal.create(ranch, submission.author, edit_id)
+        return await (reversal.cancel() if reversal.is_pending else reversal.undo(scheduled_moves))
+
+    return await save_once(database, ranch_id, submission, save)
+
+
+class _Reversal:
+    """An edit, and the herd and collars to which it still applies."""
+
+    def __init__(self, ranch: LockedRanch, author: str, edit: Edit, target: LockedTarget, now: float) -> None:
+        self._ranch = ranch
+        self._author = author
+        self._edit = edit
+        self._target = target
+        self._now = now
+
+    @classmethod
+    async def create(cls, ranch: LockedRanch, author: str, edit_id: str) -> "_Reversal":
+        edit = await fetch_edit(ranch.connection, ranch.ranch_id, edit_id)
+        dev_euis = await ranch.connection.fetchval(
+            "SELECT array_agg(dev_eui) FROM versions NATURAL JOIN assignments WHERE edit_id = $1", edit_id
+        )
+        collars = await lock_collars(ranch, dev_euis=dev_euis)
+        herd = (await fetch_herd_plans(ranch, [edit.herd_id]))[edit.herd_id] if edit.herd_id else None
+        now = LockedTarget(herd, collars).get_time(ranch.now)
+
+        def has_edit(plan: Plan) -> bool:
+            return any(step.edit_id == edit_id for step in drop_expired_steps(plan, now))
+
+        target = LockedTarget(
+            herd if herd and has_edit(herd.plan) else None, [each for each in collars if has_edit(each.plan)]
+        )
+        if not target.plans:
+            raise ConflictError(f"edit {edit_id} no longer applies: it was superseded or cancelled")
+        return cls(ranch, author, edit, target, now)
+
+    @property
+    def is_pending(self) -> bool:
+        return (self._edit.activate_at or 0) > self._now
+
+    async def cancel(self) -> list[Edit]:
+        target, now = self._target, self._now
+        groups = await self._group_by_fence(
+            get_current_version(target.herd.plan, now) if target.herd else 0,
+            {collar.dev_eui: get_current_version(collar.plan, now) for collar in target.collars},
+        )
+        kept_edit_ids = set(target.list_later_edit_ids(now)) - {self._edit.edit_id}
+        return await self._assign_fences("cancellation", groups, kept_edit_ids)
+
+    async def undo(self, scheduled_moves: ScheduledMovePolicy | None) -> list[Edit]:
+        kept_edit_ids = select_kept_moves(self._target, self._now, scheduled_moves)
+        rows = await self._ranch.connection.fetch(
+            "SELECT dev_eui, replaced_version FROM assignments WHERE ranch_id = $1 AND version = $2",
+            self._ranch.ranch_id,
+            self._edit.version,
+        )
+        groups = await self._group_by_fence(self._edit.replaced_version, {row[0]: row[1] for row in rows})
+        if any(fence.rings for fence in groups):
+            await check_queue(self._ranch, self._target, self._edit.urgent)
+        return await self._assign_fences("undo", groups, kept_edit_ids)
+
+    async def _group_by_fence(
+        self, herd_version: int, collar_versions: Mapping[str, int]
+    ) -> dict[Fence, LockedTarget]:
+        """Split the target by the fence of each version. A collar without a version follows the herd."""
+        ranch_id, target = self._ranch.ranch_id, self._target
+        versions = {herd_version, *collar_versions.values()} - {0}
+        assignments = await fetch_assignments(self._ranch.connection, {(ranch_id, each) for each in versions})
+        if len(assignments) < len(versions):
+            raise ConflictError(f"the fence before edit {self._edit.edit_id} was deleted by data retention")
+        fences = {0: NO_FENCE} | {each.version: each.fence for each in assignments.values()}
+
+        collars_by_fence: defaultdict[Fence, list[LockedCollar]] = defaultdict(list)
+        if target.herd:
+            collars_by_fence[fences[herd_version]] = []
+        for collar in target.collars:
+            collars_by_fence[fences[collar_versions.get(collar.dev_eui, herd_version)]].append(collar)
+        return {
+            fence: LockedTarget(target.herd if fence == fences[herd_version] else None, collars)
+            for fence, collars in collars_by_fence.items()
+        }
+
+    async def _assign_fences(
+        self, kind: EditKind, groups: Mapping[Fence, LockedTarget], kept_edit_ids: set[str]
+    ) -> list[Edit]:
+        edits = []
+        for fence, target in groups.items():
+            draft = EditDraft(
+                kind=kind, fence=fence, urgent=self._edit.urgent, reverted_edit_id=self._edit.edit_id
+            )
+            edits.append(
+                await apply_draft(self._ranch, self._author, target, draft, self._now, kept_edit_ids)
+            )
+        return edits
