@@ -1,0 +1,65 @@
+"""A PostgreSQL server that Patroni manages."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+from cuesta.cluster.configuration import POSTGRESQL_PARAMETERS, render_template
+from cuesta.cluster.context import ClusterContext
+from cuesta.cluster.files import write_service_files
+from cuesta.cluster.ports import LOOPBACK_HOST
+from cuesta.cluster.postgres import DatabaseNode
+from cuesta.cluster.probes import fetch_json
+from cuesta.cluster.process import Command
+from cuesta.cluster.programs import find_program
+
+# Patroni and its subprocesses need absolute paths, but the service account may be unable to traverse the
+# ancestors of the service directory. The shell opens the directory as descriptor 9 and execs Patroni ($1),
+# so /proc/PID/fd/9 names that directory for as long as Patroni runs.
+DIRECTORY_PLACEHOLDER = "SERVICE_DIRECTORY"
+LAUNCH_SCRIPT = f"""
+umask 077 && exec 9< . && directory=/proc/$$/fd/9 &&
+sed "s|{DIRECTORY_PLACEHOLDER}|$directory|g" patroni.yml.in > patroni.yml &&
+cd / && exec "$1" "$directory/patroni.yml"
+"""
+# Patroni has its own interpreter, and libpq must not read another account's ~/.postgresql.
+ISOLATED_ENVIRONMENT = {"PYTHONPATH": "", "PYTHONHOME": "", "HOME": "/nonexistent"}
+
+Role = Literal["primary", "synchronous", "asynchronous"]
+
+
+class PatroniNode(DatabaseNode):
+    def __init__(self, name: str, context: ClusterContext, etcd_addresses: Sequence[str]) -> None:
+        super().__init__(name, context)
+        self._etcd_addresses = etcd_addresses
+        self.api_endpoint = context.network.create_endpoint(self, "api")
+
+    async def prepare_command(self) -> Command:
+        files = {
+            "patroni.yml.in": await self.render_config(),
+            "bootstrap.sql": render_template("bootstrap.sql", secrets=self._context.secrets),
+            **self._context.identity.to_files(),
+        }
+        write_service_files(self.directory, files)
+        program = await find_program("patroni")
+        return Command(["/bin/sh", "-c", LAUNCH_SCRIPT, "sh", program], ISOLATED_ENVIRONMENT, self.directory)
+
+    async def render_config(self) -> str:
+        return render_template(
+            "patroni.yml",
+            name=self.name,
+            api=self.api_endpoint,
+            postgres=self.endpoint,
+            etcd_addresses=self._etcd_addresses,
+            client_hosts=[LOOPBACK_HOST],
+            secrets=self._context.secrets,
+            parameters=POSTGRESQL_PARAMETERS,
+            bin_directory=(await find_program("postgres")).parent,
+            config_directory=DIRECTORY_PLACEHOLDER,
+            state_directory=DIRECTORY_PLACEHOLDER,
+        )
+
+    async def has_role(self, role: Role) -> bool:
+        """Return whether etcd records the server in `role` and, for a standby, whether it is streaming."""
+        url = f"https://{self.api_endpoint.listen_address}/{role}"
+        status = await fetch_json(self._context.http_client, url)
+        return bool(status) and (role == "primary" or status.get("replication_state") == "streaming")

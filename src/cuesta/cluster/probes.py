@@ -1,0 +1,39 @@
+"""HTTP requests with which the supervisor observes its services. Failure is an expected result."""
+
+import json
+from datetime import timedelta
+from typing import Any
+
+from pyreqwest.client import Client, ClientBuilder
+from pyreqwest.exceptions import PyreqwestError
+
+from cuesta.cluster.credentials import TlsIdentity
+
+PROBE_TIMEOUT_S = 3
+
+
+def create_client(identity: TlsIdentity) -> Client:
+    return (
+        ClientBuilder()
+        .no_proxy()
+        .timeout(timedelta(seconds=PROBE_TIMEOUT_S))
+        .error_for_status(True)
+        .add_root_certificate_pem(identity.authority.encode())
+        .identity_pem((identity.certificate + identity.private_key).encode())
+        .build()
+    )
+
+
+async def fetch_body(client: Client, url: str, request_body: object = None) -> bytes | None:
+    """GET `url`, or POST `request_body` as JSON. Return None unless the response is successful."""
+    request = client.get(url) if request_body is None else client.post(url).body_json(request_body)
+    try:
+        response = await request.build().send()
+        return bytes(await response.bytes())
+    except PyreqwestError:
+        return None
+
+
+async def fetch_json(client: Client, url: str, request_body: object = None) -> dict[str, Any]:
+    """Like `fetch_body`, but return the decoded object, which is empty after a failure."""
+    return dict(json.loads(await fetch_body(client, url, request_body) or "{}"))
