@@ -53,9 +53,18 @@ class TransferPlan(NamedTuple):
     transfer: Transfer
     encoded: bytes
 
+    @property
+    def data_bytes(self) -> int:
+        """The body bytes in each fragment; the last one may have fewer."""
+        return -(-(len(self.encoded) + TAG_BYTES) // self.transfer.fragment_count)
+
+    @property
+    def payload_bytes(self) -> int:
+        return _get_header_bytes(self.transfer.version) + self.data_bytes
+
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
         body = self.encoded + compute_checksum(key, dev_eui, self.assignment)
-        size = -(-len(body) // self.transfer.fragment_count)
+        size = self.data_bytes
         data = body[fragment_index * size : (fragment_index + 1) * size]
         return encode_fragment(Fragment(self.transfer, fragment_index, hint, data))
 

@@ -2,6 +2,10 @@
 
 from dataclasses import dataclass
 from enum import StrEnum
+from typing import Literal
+
+from cuesta.lorawan.duty_cycle import DutyCycleModel
+from cuesta.lorawan.regions import RegionName
 
 
 class SchedulerName(StrEnum):
@@ -18,10 +22,14 @@ class EncodingName(StrEnum):
 
 @dataclass(frozen=True)
 class DeliverySettings:
-    region: str = "EU868"
+    network_server: Literal["tts", "chirpstack"] = "tts"
+    region: RegionName = "EU868"
     rx2_spreading_factor: int = 9
     max_downlinks_per_minute: int = 6  # Per gateway; 0 means no limit.
-    duty_cycle_model: str = "sliding_hour"
+    duty_cycle_model: DutyCycleModel = "sliding_hour"
+    # Whether the network server or its gateways refuse a frame beyond the duty cycle, and then try RX2.
+    # None selects the server's default: The Things Stack does, and ChirpStack does not.
+    network_enforces_duty_cycle: bool | None = None
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True

@@ -1,0 +1,161 @@
+"""One collar as its ranch's owner knows it: the durable record, and what the latest uplinks reported."""
+
+from msgspec import Struct, structs
+
+from cuesta.lorawan.events import Reception, Uplink
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, StorageLoss
+from cuesta.protocol.report import (
+    NO_TRANSFER,
+    ActiveSection,
+    Receipt,
+    Report,
+    TelemetrySection,
+    TransferSection,
+    TransferState,
+)
+from cuesta.protocol.tags import ReceiptKind
+from cuesta.reconciler.gateways import compute_signal_dbm
+
+# The weight of the newest frame counter gap. Congestion at dawn builds within a few reports.
+_FRAME_GAP_WEIGHT = 0.3
+_MAX_FRAME_GAP = 12  # A longer gap is an outage or a new session, and says nothing about the link.
+_COPY_WINDOW_S = 2.0  # Each gateway's copy of an uplink may have a timestamp of its own.
+
+
+class CollarState(Struct, gc=False):
+    record: CollarRecord
+    last_seen_at: float
+    frame_counter: int = -1
+    frames_per_uplink: float = 1.0  # Mean frames transmitted for each one heard.
+    receptions: list[Reception] = []
+    has_separate_copies: bool = False  # The network server sends one webhook per gateway.
+    frequency_hz: int = 0
+    spreading_factor: int = 0
+    bandwidth_hz: int = 0
+    active: ActiveSection | None = None
+    progress: TransferSection = NO_TRANSFER
+    stored: Receipt | None = None
+    telemetry: TelemetrySection | None = None
+    is_malformed: bool = False
+    # Verdicts that `record` does not show, so that repeating the acknowledgement costs no query.
+    settled_receipts: tuple[Receipt, ...] = ()
+    settled_loss_version: int = 0
+
+    def update_record(self, record: CollarRecord) -> None:
+        """Replace the record. It may have been read before the latest receipt was committed."""
+        known = self.record
+        if known.confirmed_version > record.confirmed_version:
+            record = structs.replace(
+                record, confirmed_version=known.confirmed_version, confirmed_at=known.confirmed_at
+            )
+        self.record = record
+        self.last_seen_at = max(self.last_seen_at, record.last_seen_at, record.confirmed_at)
+        self.settled_receipts = ()
+
+    def apply_uplink(self, uplink: Uplink, report: Report | None) -> None:
+        """Apply an uplink that is newer than all earlier ones. `report` is None if it has none."""
+        frame_gap = uplink.frame_counter - self.frame_counter
+        if self.frame_counter >= 0 and 0 < frame_gap <= _MAX_FRAME_GAP:
+            self.frames_per_uplink += _FRAME_GAP_WEIGHT * (frame_gap - self.frames_per_uplink)
+        self.last_seen_at = uplink.received_at
+        self.frame_counter = uplink.frame_counter
+        self.receptions = uplink.receptions
+        self.frequency_hz = uplink.frequency_hz
+        self.spreading_factor = uplink.spreading_factor
+        self.bandwidth_hz = uplink.bandwidth_hz
+        if report is not None:
+            self.active = report.active or self.active
+            self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
+            self.stored = report.stored or self.stored
+            self.telemetry = report.telemetry or self.telemetry
+
+    def merge_copy(self, uplink: Uplink) -> bool:
+        """If `uplink` is another copy of the latest one, add its gateways and return True."""
+        if (
+            uplink.frame_counter != self.frame_counter
+            or abs(uplink.received_at - self.last_seen_at) > _COPY_WINDOW_S
+        ):
+            return False
+        receptions = merge_receptions(self.receptions, uplink.receptions)
+        self.has_separate_copies |= len(receptions) > len(self.receptions)
+        self.receptions = receptions
+        return True
+
+    def select_target(self, now: float) -> Assignment | None:
+        """Return what the collar should receive: the newest assignment that is due, else the next one."""
+        record = self.record
+        active_version = max(record.confirmed_version, self.active.receipt.version if self.active else 0)
+        target = None
+        for assignment in record.assignments:
+            if assignment.version > active_version and (not target or (assignment.activate_at or 0) <= now):
+                target = assignment
+        stored_version = self.stored.version if self.stored else record.stored_version
+        return target if target and target.version > stored_version else None
+
+    def list_claims(self, uplink: Uplink, report: Report, received_at: float) -> list[ReceiptClaim]:
+        """List the acknowledgements in `report` that are not known to be durable or refused."""
+        receipts = []
+        if report.active and report.active.receipt.version not in (0, self.record.confirmed_version):
+            receipts.append((ReceiptKind.CONFIRMED, report.active.receipt))
+        if report.stored and report.stored.version not in (0, self.record.stored_version):
+            receipts.append((ReceiptKind.STORED, report.stored))
+        if not receipts:
+            return []
+        gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
+        return [
+            ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids)
+            for kind, receipt in receipts
+            if receipt not in self.settled_receipts
+        ]
+
+    def settle_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
+        record = self.record
+        is_recorded = result is ClaimResult.RECORDED
+        if is_recorded and claim.kind is ReceiptKind.STORED and claim.version >= record.stored_version:
+            self.record = structs.replace(record, stored_version=claim.version)
+        elif is_recorded and claim.kind is ReceiptKind.CONFIRMED and claim.version > record.confirmed_version:
+            self.record = structs.replace(
+                record,
+                confirmed_version=claim.version,
+                confirmed_at=claim.received_at,
+                assignments=tuple(item for item in record.assignments if item.version > claim.version),
+            )
+        elif (receipt := Receipt(claim.version, claim.tag)) not in self.settled_receipts:
+            self.settled_receipts = (receipt, *self.settled_receipts[: len(ReceiptKind) - 1])
+
+    def detect_storage_loss(self, report: Report, received_at: float) -> StorageLoss | None:
+        record = self.record
+        if (
+            report.active
+            and report.active.receipt.version < record.confirmed_version != self.settled_loss_version
+            and received_at > record.confirmed_at
+        ):
+            return StorageLoss(record.dev_eui, record.confirmed_version, received_at)
+        return None
+
+    def get_best_reception(self) -> Reception | None:
+        return max(self.receptions, key=compute_signal_dbm, default=None)
+
+    def build_contact(self, condition: Condition | None) -> Contact:
+        active, progress, telemetry = self.active, self.progress, self.telemetry
+        transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
+        reception = self.get_best_reception()
+        return Contact(
+            dev_eui=self.record.dev_eui,
+            seen_at=self.last_seen_at,
+            position=telemetry.position if telemetry else None,
+            battery_percent=telemetry.battery_percent if telemetry else None,
+            containment=active.containment if active else None,
+            reported_version=active.receipt.version if active else None,
+            gateway_id=reception.gateway_id if reception else None,
+            rssi_dbm=reception.rssi_dbm if reception else None,
+            received_fragment_count=progress.bitmap.bit_count(),
+            fragment_count=transfer.fragment_count if transfer else 0,
+            condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
+        )
+
+
+def merge_receptions(receptions: list[Reception], others: list[Reception]) -> list[Reception]:
+    gateway_ids = {reception.gateway_id for reception in receptions}
+    return receptions + [reception for reception in others if reception.gateway_id not in gateway_ids]

@@ -1,0 +1,88 @@
+"""The delivery of one assignment to one collar: its encoding, the next fragment, and when to back off.
+
+The next fragment follows from the collar's report alone, never from a record of what was sent.
+"""
+
+from msgspec import Struct
+
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, TransferPlan, plan_transfer
+from cuesta.protocol.records import Condition
+from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
+from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.settings import EncodingName
+
+# A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
+# attempts gives a weak collar as many more attempts as its link needs.
+_DEAF_ARRIVAL_COUNT = 7.0
+_MIN_SUCCESS_PROBABILITY = 0.2
+_KEY_MISMATCH_FAILURE_COUNT = 2
+_FIRST_BACKOFF_S = 120.0
+_MAX_BACKOFF_DOUBLINGS = 5  # About one downlink an hour.
+
+
+class Delivery(Struct, gc=False):
+    collar: CollarState
+    assignment: Assignment
+    encoding: EncodingName
+    condition: Condition | None = None
+    retry_at: float = 0.0
+    _plan: TransferPlan | None = None
+    _payload_limit: int = MAX_FRAGMENT_BYTES
+    _progress: TransferSection = NO_TRANSFER
+    _expected_arrival_count: float = 0.0
+    _checksum_failure_count: int = 0
+    _backoff_count: int = 0
+
+    @property
+    def plan(self) -> TransferPlan:
+        if self._plan is None:
+            self._plan = plan_transfer(
+                self.assignment,
+                is_raw=self.encoding == EncodingName.RAW,
+                held_fences=self.collar.record.held_fences if self.encoding == EncodingName.DELTA else (),
+                max_payload_bytes=self._payload_limit,
+            )
+        return self._plan
+
+    def list_missing_fragments(self) -> list[int]:
+        transfer = self.plan.transfer
+        bitmap = self._progress.bitmap if self._progress.transfer == transfer else 0
+        indices = range(transfer.fragment_count)
+        # A full bitmap is impossible in a genuine report, so it counts as empty.
+        return [index for index in indices if not bitmap >> index & 1] or list(indices)
+
+    def set_payload_limit(self, payload_limit: int) -> None:
+        """A lower limit may restart the transfer, so a higher one applies only before it has started."""
+        if payload_limit < self._payload_limit or not self._progress.bitmap:
+            self._payload_limit, self._plan = payload_limit, None
+
+    def apply_progress(self, sent_success_probability: float | None, now: float) -> None:
+        """Evaluate a new report. `sent_success_probability` is None if nothing was sent since the last."""
+        progress = self.collar.progress
+        if not progress.transfer or progress.transfer.version != self.assignment.version:
+            progress = NO_TRANSFER
+        has_changed = progress != self._progress
+        self._progress = progress
+        if progress.state and self.encoding == EncodingName.DELTA:
+            # The delta has failed, or another node has begun the full encoding.
+            self.encoding, self._plan = EncodingName.COMPACT, None
+        if has_changed:
+            self._expected_arrival_count = self.retry_at = 0.0
+            if self.condition is Condition.NOT_RECEIVING:
+                self.condition, self._backoff_count = None, 0
+        elif sent_success_probability is None:
+            return
+        else:
+            self._expected_arrival_count += max(sent_success_probability, _MIN_SUCCESS_PROBABILITY)
+        if progress.state is TransferState.CHECKSUM_FAILED:
+            self._checksum_failure_count += 1
+            if self._checksum_failure_count >= _KEY_MISMATCH_FAILURE_COUNT:
+                self._back_off(Condition.KEY_MISMATCH, now)
+        elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT:
+            self._back_off(Condition.NOT_RECEIVING, now)
+
+    def _back_off(self, condition: Condition, now: float) -> None:
+        self.condition = condition
+        self.retry_at = now + _FIRST_BACKOFF_S * 2 ** min(self._backoff_count, _MAX_BACKOFF_DOUBLINGS)
+        self._backoff_count += 1

@@ -1,0 +1,150 @@
+"""Reconciles one ranch: network server events in, commands out.
+
+All state here can be rebuilt from the database and the next uplinks. An uplink that is not newer than the
+collar's latest can only yield receipt claims, which the database verifies and records idempotently.
+"""
+
+from msgspec import Struct
+
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, QueueUpdate, Uplink
+from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
+from cuesta.protocol.report import Report, decode_report
+from cuesta.reconciler.clock import RanchClock
+from cuesta.reconciler.collar import CollarState, merge_receptions
+from cuesta.reconciler.dispatcher import Dispatcher
+from cuesta.reconciler.estimate import estimate_remaining_s
+from cuesta.reconciler.gateways import GatewayLoad
+from cuesta.reconciler.settings import DeliverySettings
+
+# The database rounds timestamps to microseconds, and two uplinks of a collar are seconds apart.
+_TIMESTAMP_TOLERANCE_S = 0.001
+
+
+class Commands(Struct, frozen=True, gc=False):
+    """Claims and a storage loss recur with each uplink, duplicates included, until they are resolved."""
+
+    queue_update: QueueUpdate | None
+    claims: list[ReceiptClaim]
+    storage_loss: StorageLoss | None
+
+
+class RanchReconciler:
+    def __init__(self, settings: DeliverySettings) -> None:
+        self._settings = settings
+        self._clock = RanchClock()
+        self._dispatcher = Dispatcher(settings)
+        self._collars: dict[str, CollarState] = {}
+        self._contacted: dict[str, CollarState] = {}
+
+    @property
+    def collar_count(self) -> int:
+        return len(self._collars)
+
+    @property
+    def pending_count(self) -> int:
+        """The number of collars with fragments to receive."""
+        return len(self._dispatcher.deliveries)
+
+    def has_collar(self, dev_eui: str) -> bool:
+        return dev_eui in self._collars
+
+    def update_collar(self, record: CollarRecord) -> QueueUpdate | None:
+        """Add or update a collar, idempotently. Return the removal of a superseded fragment."""
+        collar = self._collars.get(record.dev_eui)
+        if collar is None:
+            collar = self._collars[record.dev_eui] = CollarState(record, record.last_seen_at)
+        # A new key changes the checksum, and ends the backoff of a key mismatch.
+        removal = self._dispatcher.end_delivery(record.dev_eui) if record.key != collar.record.key else None
+        collar.update_record(record)
+        self._clock.restore(collar.last_seen_at)
+        return self._dispatcher.update_target(collar, collar.last_seen_at) or removal
+
+    def remove_collar(self, dev_eui: str) -> QueueUpdate | None:
+        self._collars.pop(dev_eui, None)
+        self._contacted.pop(dev_eui, None)
+        return self._dispatcher.end_delivery(dev_eui)
+
+    def handle_event(self, event: NetworkEvent, wall_time: float) -> Commands | None:
+        collar = self._collars.get(event.dev_eui)
+        if collar is None:
+            return None
+        if isinstance(event, Uplink):
+            return self._handle_uplink(collar, event, wall_time)
+        dispatcher = self._dispatcher
+        if isinstance(event, DownlinkSent):
+            dispatcher.queues.record_sent(event.dev_eui, event.sent_at)
+            dispatcher.gateway_model.record_sent(event)
+        else:
+            dispatcher.queues.record_loss(event.dev_eui)
+            if isinstance(event, DownlinkFailed):
+                dispatcher.gateway_model.release_reservation(event.dev_eui)
+        return None
+
+    def handle_enqueue_failure(self, dev_eui: str) -> None:
+        self._dispatcher.queues.record_loss(dev_eui)
+
+    def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
+        if collar := self._collars.get(claim.dev_eui):
+            collar.settle_claim(claim, result)
+
+    def resolve_storage_loss(self, loss: StorageLoss) -> None:
+        if collar := self._collars.get(loss.dev_eui):
+            collar.settled_loss_version = loss.confirmed_version
+
+    def drain_contacts(self) -> list[Contact]:
+        """Return the latest contact of each collar heard since the previous call."""
+        contacted, self._contacted = self._contacted, {}
+        deliveries = self._dispatcher.deliveries
+        return [
+            collar.build_contact(deliveries[dev_eui].condition if dev_eui in deliveries else None)
+            for dev_eui, collar in contacted.items()
+        ]
+
+    def get_time(self, wall_time: float) -> float:
+        return self._clock.get_time(wall_time)
+
+    def estimate_completion(self, version: int, wall_time: float) -> float | None:
+        """Return the ranch time by which `version` should be delivered; None if no collar awaits it."""
+        remaining_s = estimate_remaining_s(self._dispatcher.deliveries.values(), version, self._settings)
+        return None if remaining_s is None else self.get_time(wall_time) + remaining_s
+
+    def get_gateway_loads(self, wall_time: float) -> list[GatewayLoad]:
+        return self._dispatcher.list_gateway_loads(self.get_time(wall_time))
+
+    def _handle_uplink(self, collar: CollarState, uplink: Uplink, wall_time: float) -> Commands | None:
+        try:
+            report = decode_report(uplink.payload) if uplink.port == PORT else None
+        except DecodeError:
+            report = None
+        received_at = uplink.received_at
+        queue_update = storage_loss = None
+        if not self._clock.observe(received_at, wall_time):
+            received_at = self.get_time(wall_time)
+        elif not collar.merge_copy(uplink) and received_at > collar.last_seen_at + _TIMESTAMP_TOLERANCE_S:
+            queue_update = self._apply_new_uplink(collar, uplink, report)
+        if report is None:
+            return None
+        if received_at == collar.last_seen_at:
+            storage_loss = collar.detect_storage_loss(report, received_at)
+        claims = collar.list_claims(uplink, report, received_at)
+        return (
+            Commands(queue_update, claims, storage_loss) if queue_update or claims or storage_loss else None
+        )
+
+    def _apply_new_uplink(
+        self, collar: CollarState, uplink: Uplink, report: Report | None
+    ) -> QueueUpdate | None:
+        previous_uplink_at, previous_receptions = collar.last_seen_at, collar.receptions
+        collar.apply_uplink(uplink, report)
+        collar.is_malformed = report is None and uplink.port == PORT
+        self._contacted[collar.record.dev_eui] = collar
+        self._dispatcher.gateway_model.record_uplink(uplink, collar.frames_per_uplink)
+        if report is None or not (collar.record.assignments or uplink.dev_eui in self._dispatcher.deliveries):
+            return None
+        receptions = uplink.receptions
+        if collar.has_separate_copies:
+            # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
+            receptions = merge_receptions(receptions, previous_receptions)
+        return self._dispatcher.dispatch(collar, uplink, receptions, previous_uplink_at)
