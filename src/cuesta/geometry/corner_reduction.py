@@ -32,10 +32,14 @@ class _Move(NamedTuple):
 def reduce_corners(
     polygon: Polygon, max_corner_count: int, direction: Literal["inward", "outward"]
 ) -> Polygon | None:
-    """Return `polygon` with at most `max_corner_count` corners, or None if no valid move remains."""
+    """Return `polygon` with at most `max_corner_count` corners, or None if no valid move remains.
+
+    Outward reduction changes only the outer ring, because it must not shrink an exclusion zone.
+    """
     rings = extract_rings(shapely.orient_polygons(polygon, exterior_cw=direction == "outward"))
     while sum(map(len, rings)) > max_corner_count:
-        moves = sorted(move for index, ring in enumerate(rings) for move in _list_moves(index, ring))
+        movable = rings if direction == "inward" else rings[:1]
+        moves = sorted(move for index, ring in enumerate(movable) for move in _list_moves(index, ring))
         candidates = (_apply_move(rings, move) for move in moves)
         reduced = next((candidate for candidate in candidates if candidate is not None), None)
         if reduced is None:

@@ -2,16 +2,19 @@
 
 import shapely
 from shapely import Polygon
+from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.corner_reduction import reduce_corners
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.polygons import build_fence_polygon, snap_polygon
 from cuesta.geometry.projection import LocalProjection
-from cuesta.geometry.simplification import SNAP_MARGIN_M
+from cuesta.geometry.simplification import SNAP_MARGIN_M, select_largest_polygon
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 
 # Twice the default width below which a corridor gets a warning.
 CORRIDOR_WIDTH_M = 50
+# An overlap or gap below this area is floating-point error along a shared edge.
+ROUNDING_AREA_M2 = 1e-3
 
 
 def build_transit_fence(origin: Fence, destination: Fence) -> Fence:
@@ -24,11 +27,12 @@ def build_transit_fence(origin: Fence, destination: Fence) -> Fence:
     polygons = [build_fence_polygon(origin), build_fence_polygon(destination)]
     projection = LocalProjection(polygons[0])
     first, second = (projection.project_geometry(polygon) for polygon in polygons)
-    joined = _join_paddocks(first, second)
-    reduced = reduce_corners(joined, MAX_CORNERS, "outward") if joined else None
+    padded = _add_snap_margin(_join_paddocks(first, second), _list_holes(first) + _list_holes(second))
+    reduced = reduce_corners(padded, MAX_CORNERS, "outward") if padded else None
     if reduced:
         fence = snap_polygon(projection.unproject_geometry(reduced))
-        if projection.project_geometry(build_fence_polygon(fence)).covers(first | second):
+        uncovered = (first | second) - projection.project_geometry(build_fence_polygon(fence))
+        if uncovered.area < ROUNDING_AREA_M2:
             return fence
     raise InputError(
         "no_transit_fence",
@@ -37,17 +41,28 @@ def build_transit_fence(origin: Fence, destination: Fence) -> Fence:
     )
 
 
-def _join_paddocks(first: Polygon, second: Polygon) -> Polygon | None:
-    """Return one polygon that covers both, with a margin for snapping. All are in metres."""
+def _list_holes(polygon: Polygon) -> list[Polygon]:
+    return [Polygon(ring) for ring in polygon.interiors]
+
+
+def _join_paddocks(first: Polygon, second: Polygon) -> BaseGeometry:
+    """Return the union of two polygons in metres, with a corridor unless they already join widely."""
     half_width_m = CORRIDOR_WIDTH_M / 2
-    area = first | second
+    union = first | second
     # The corridor ends where each paddock is as wide as itself, not at the tip of a sharp corner.
-    first_core, second_core = (paddock.buffer(-half_width_m) or paddock for paddock in (first, second))
-    wide_parts = shapely.get_parts(area.buffer(SNAP_MARGIN_M).buffer(-half_width_m))
-    if not any(part.intersects(first_core) and part.intersects(second_core) for part in wide_parts):
-        corridor = shapely.shortest_line(first_core, second_core).buffer(half_width_m, cap_style="square")
-        exclusion_zones = shapely.union_all([Polygon(ring) for ring in (*first.interiors, *second.interiors)])
-        area |= corridor - exclusion_zones
+    first_core, second_core = (
+        select_largest_polygon(paddock.buffer(-half_width_m)) or paddock for paddock in (first, second)
+    )
+    wide_parts = shapely.get_parts(union.buffer(SNAP_MARGIN_M).buffer(-half_width_m))
+    if any(part.intersects(first_core) and part.intersects(second_core) for part in wide_parts):
+        return union
+    corridor = shapely.shortest_line(first_core, second_core).buffer(half_width_m, cap_style="square")
+    return union | (corridor - shapely.union_all(_list_holes(first) + _list_holes(second)))
+
+
+def _add_snap_margin(area: BaseGeometry, exclusion_zones: list[Polygon]) -> Polygon | None:
+    """Grow `area` so that snapping uncovers none of it. Intact exclusion zones are already on the grid."""
     # Growing further and shrinking back fills gaps so thin that snapping would make their sides cross.
-    joined = area.buffer(3 * SNAP_MARGIN_M, join_style="mitre").buffer(-SNAP_MARGIN_M, join_style="mitre")
-    return joined if joined.geom_type == "Polygon" else None
+    grown = area.buffer(3 * SNAP_MARGIN_M, join_style="mitre").buffer(-SNAP_MARGIN_M, join_style="mitre")
+    intact_zones = [zone for zone in exclusion_zones if (zone & area).area < ROUNDING_AREA_M2]
+    return select_largest_polygon(grown - shapely.union_all(intact_zones))

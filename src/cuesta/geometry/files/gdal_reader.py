@@ -18,6 +18,7 @@ from cuesta.geometry.files.xml_checks import check_gpx, check_kml
 
 SHAPEFILE_SUFFIXES = (".shp", ".shx", ".dbf", ".prj", ".cpg")
 REQUIRED_SHAPEFILE_PARTS = {".shx": "index", ".dbf": "names", ".prj": "coordinate system"}
+SHAPEFILE_WORD_COUNT_FIELD = slice(24, 28)  # The file's length in 16-bit words.
 # These GPX layers repeat the positions of the tracks and routes as one feature each.
 REDUNDANT_GPX_LAYERS = ("track_points", "route_points")
 # GDAL names a layer after its file if the content gives no name.
@@ -48,6 +49,9 @@ def read_shapefile_features(contents_by_suffix: Mapping[str, bytes]) -> Iterator
                 "incomplete_shapefile", f"the {suffix} file, which holds the {purpose}, is missing"
             )
     contents = dict(contents_by_suffix)
+    # GDAL reads the records that a truncated file lacks as features without a geometry.
+    if len(contents[".shp"]) < 2 * int.from_bytes(contents[".shp"][SHAPEFILE_WORD_COUNT_FIELD], "big"):
+        raise InputError("malformed_file", "the .shp file is damaged: it is shorter than its header states")
     transformer = create_wkt_transformer(decode_text(contents.pop(".prj")))
     for feature in _read_dataset(contents, ".shp"):
         yield replace(feature, geometry=reproject_geometry(feature.geometry, transformer))

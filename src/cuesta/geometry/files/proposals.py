@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+import shapely
+
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.boundaries import Boundary, extract_boundaries
 from cuesta.geometry.files.features import Feature
@@ -64,7 +66,8 @@ def _propose_paddock(name: str, feature: Feature, boundary: Boundary) -> Importe
 
 
 def _fit_fence(boundary: Boundary) -> tuple[Fence, Simplification | None]:
-    polygon = boundary.polygon
+    # Formats differ in winding; the same paddock gives the same fence in each.
+    polygon = shapely.orient_polygons(boundary.polygon)
     corner_count = sum(map(len, snap_rings(polygon)))
     if corner_count <= MAX_CORNERS and not boundary.has_removed_loops:
         return snap_polygon(polygon), None

@@ -1,0 +1,202 @@
+"""Each format's quirks, read in this process. test_paddock_worker.py covers the subprocess."""
+
+import json
+import random
+import zipfile
+
+import pytest
+import shapely
+
+from cuesta.geometry.errors import InputError
+from cuesta.geometry.files.export import export_geojson, export_kml
+from cuesta.geometry.files.worker import read_paddocks
+from cuesta.geometry.geojson import parse_fence
+from tests.support.paddock_files import (
+    make_geojson,
+    make_gpx,
+    make_kml,
+    make_placemark,
+    make_shapefile,
+    make_zip,
+    project_ring,
+)
+from tests.support.shapes import close_rings, make_fence, make_polygon, make_rectangle, make_star, make_track
+
+pytestmark = pytest.mark.filterwarnings("ignore:Non closed ring")
+
+NORTH = [[172.6, -43.5], [172.61, -43.5], [172.61, -43.49], [172.6, -43.49], [172.6, -43.5]]
+SOUTH = [[172.6, -43.52], [172.61, -43.52], [172.605, -43.51], [172.6, -43.52]]
+BOW_TIE = [NORTH[index] for index in (0, 2, 1, 3, 0)]
+RINGS = {"North": NORTH, "Cañada": SOUTH}
+EXPECTED = {name: close_rings(ring[:-1]) for name, ring in RINGS.items()}
+NEW_ZEALAND_GRID = 2193
+PROJECTED = {name: close_rings(project_ring(ring, NEW_ZEALAND_GRID)) for name, ring in RINGS.items()}
+
+
+def read_geometries(content, filename):
+    return {paddock.name: paddock.geometry for paddock in read_paddocks(content, filename).paddocks}
+
+
+def make_farm_kml(*extra_elements, **options):
+    folders = (
+        f"<Folder><name>{name} block</name>{make_placemark(name, ring, **options)}</Folder>"
+        for name, ring in RINGS.items()
+    )
+    return make_kml(*folders, *extra_elements)
+
+
+def make_corner_csv(header, format_row):
+    rows = [format_row(name, *position) for name, ring in RINGS.items() for position in ring[:-1]]
+    return "\r\n".join([header, *rows]).encode()
+
+
+def format_sexagesimal(degrees):
+    minutes, seconds = divmod(round(abs(degrees) * 3600), 60)
+    return f"{minutes // 60}°{minutes % 60}'{seconds}\""
+
+
+EQUIVALENT_FILES = {
+    "folders.kml": make_farm_kml(),
+    "spaces in tuples.KML": make_farm_kml(template="{}, {}, 0", separator="\n\t"),
+    "no altitudes.kml": make_farm_kml(template="{},{}"),
+    "unclosed.kml": make_kml(*(make_placemark(name, ring[:-1]) for name, ring in RINGS.items())),
+    "nested.kml": make_kml(
+        f"<Folder>{make_placemark('North', NORTH)}<Folder>{make_placemark('Cañada', SOUTH)}</Folder></Folder>"
+    ),
+    "equal folder names.kml": make_farm_kml().replace("Cañada block".encode(), b"North block"),
+    "farm.kmz": make_zip({"doc.kml": make_farm_kml(), "files/icon.png": b"\x89PNG"}),
+    "farm.geojson": make_geojson(EXPECTED),
+    "byte order mark.json": b"\xef\xbb\xbf" + make_geojson(EXPECTED),
+    "legacy crs.geojson": make_geojson(
+        PROJECTED, crs={"type": "name", "properties": {"name": "urn:ogc:def:crs:EPSG::2193"}}
+    ),
+    "tracks.zip": make_zip(
+        {"a.gpx": make_gpx("North", NORTH[:2], NORTH[2:4]), "b.gpx": make_gpx("Cañada", SOUTH)}
+    ),
+    "plain.csv": make_corner_csv("name,lon,lat", "{},{},{}".format),
+    "latitude first.tsv": make_corner_csv("Latitude (deg)\tLongitude (deg)\tPaddock", "{2}\t{1}\t{0}".format),
+    "decimal commas.csv": make_corner_csv("Farm map;;\n\nName;X;Y", "{};{};{}".format).replace(b".", b","),
+    "hemispheres.csv": make_corner_csv("name,lon,lat", lambda name, x, y: f"{name},E{x},{-y}° s"),
+    "sexagesimal.csv": make_corner_csv(
+        "name,lon,lat", lambda name, x, y: f"{name},{format_sexagesimal(x)}E,{format_sexagesimal(y)}S"
+    ),
+    "wkt.csv": "\n".join(
+        ["WKT,name", *(f'"{shapely.Polygon(ring).wkt}",{name}' for name, ring in RINGS.items())]
+    ).encode(),
+}
+
+
+@pytest.mark.parametrize("filename", EQUIVALENT_FILES)
+def test_variant_gives_the_clean_result(filename):
+    assert read_geometries(EQUIVALENT_FILES[filename], filename) == EXPECTED
+
+
+@pytest.mark.parametrize("epsg_code", [4326, NEW_ZEALAND_GRID, 32759, 3857])
+def test_shapefile_in_a_subdirectory_with_extra_members(tmp_path, epsg_code):
+    parts = make_shapefile(tmp_path, RINGS, epsg_code)
+    members = {f"export/maps/{name.upper()}": content for name, content in parts.items()}
+    members |= {"__MACOSX/export/maps/._farm.shp": b"\0\5", "export/maps/farm.shp.xml": b"<metadata/>"}
+    assert read_geometries(make_zip(members), "farm.zip") == EXPECTED
+
+
+@pytest.mark.parametrize("suffix", [".prj", ".shx", ".dbf"])
+def test_missing_shapefile_part_is_named(tmp_path, suffix):
+    parts = make_shapefile(tmp_path, RINGS, NEW_ZEALAND_GRID)
+    del parts["farm" + suffix]
+    with pytest.raises(InputError, match=rf"'farm\.shp': the \{suffix} file, .* is missing"):
+        read_paddocks(make_zip(parts), "farm.zip")
+
+
+@pytest.mark.parametrize("suffix", [".shp", ".shx", ".dbf"])
+def test_truncated_shapefile_imports_nothing(tmp_path, suffix):
+    parts = make_shapefile(tmp_path, RINGS, NEW_ZEALAND_GRID)
+    parts["farm" + suffix] = parts["farm" + suffix][:-8]
+    with pytest.raises(InputError, match="damaged"):
+        read_paddocks(make_zip(parts), "farm.zip")
+
+
+INVALID_FILES = {
+    "joined pairs.kml": (make_farm_kml(template="{},{}", separator=","), "'North'.* not commas, between"),
+    "decimal commas.kml": (make_farm_kml().replace(b"172.6", b"172,6"), "'North'.* not decimal commas"),
+    "bow tie.kml": (make_farm_kml(make_placemark("Bad", BOW_TIE)), "'Bad'.* self-intersection"),
+    "truncated.kml": (make_farm_kml()[:-30], "not valid XML.* line 2"),
+    "entities.kml": (b'<!DOCTYPE kml [<!ENTITY a "b">]><kml>&a;</kml>', "DOCTYPE"),
+    "renamed.kml": (make_gpx("North", NORTH), "root element is 'gpx'"),
+    "no crs.geojson": (make_geojson(PROJECTED), r"feature 1 \('North'\).* projected coordinates"),
+    "unknown crs.json": (make_geojson(PROJECTED, crs={"properties": {"name": "EPSG:99999"}}), "99999"),
+    "nested.json": (b"[" * 100_000, "nested too deeply"),
+    "points.json": (make_geojson({"Trough": {"type": "Point", "coordinates": [1, 2]}}), "no polygon.*Trough"),
+    "straight.gpx": (make_gpx("Lane", [[1, 1], [1.001, 1.0001], [1.002, 1]]), "Lane.* closed line"),
+    "figure of eight.gpx": (make_gpx("Walk", BOW_TIE), "'Walk'.* self-intersection"),
+    "decimal commas.gpx": (make_gpx("North", NORTH).replace(b"172.", b"172,"), "point 1.* decimal commas"),
+    "no header.csv": (b"172.6,-43.5\n", "no header row .* latitude and longitude, or wkt"),
+    "swapped.csv": (make_corner_csv("name,lat,lon", "{},{},{}".format), "line 2: .* swapped"),
+    "unquoted.csv": (b"lon,lat\n172,6,-43,5\n", "line 2 has 4 values"),
+    "two signs.csv": (b"lon,lat\n172.6,-43.5 S\n", "line 2: latitude '-43.5 S'"),
+    "wrong hemisphere.csv": (b"lon,lat\n43.5 S,72.6 E\n", "line 2: longitude '43.5 S'"),
+    "bad wkt.csv": (b'wkt\n\n"POLYGON ((1 2, 3"\n', "line 3: the WKT is invalid"),
+    "legacy.csv": ("name,lon,lat\nCañada,1,2".encode("cp1252"), "line 2 is not UTF-8"),
+    "farm.shp": (b"\0\0\x27\x0a", "put a shapefile in a ZIP archive"),
+    "text.zip": (b"not an archive", "not a valid ZIP"),
+    "nested.zip": (make_zip({"inner.zip": b""}), "'inner.zip': an archive inside an archive"),
+    "bzip2.kmz": (make_zip({"doc.kml": make_farm_kml()}, zipfile.ZIP_BZIP2), "use Deflate"),
+    "many.zip": (make_zip({f"{index}.txt": b"" for index in range(1001)}), "1,000 archive members"),
+}
+
+
+@pytest.mark.parametrize("filename", INVALID_FILES)
+def test_error_names_the_cause(filename):
+    content, message = INVALID_FILES[filename]
+    with pytest.raises(InputError, match=message):
+        read_paddocks(content, filename)
+
+
+def test_features_that_are_not_boundaries_are_listed():
+    content = make_farm_kml(
+        "<Placemark><name>Trough</name><Point><coordinates>172.6,-43.5</coordinates></Point></Placemark>",
+        "<Placemark><name>Lane</name>"
+        "<LineString><coordinates>1,1 1,2 2,2</coordinates></LineString></Placemark>",
+        "<Placemark><name>Empty</name><MultiGeometry/></Placemark>",
+    )
+    result = read_paddocks(content, "farm.kml")
+    assert [paddock.name for paddock in result.paddocks] == list(RINGS)
+    assert [entry.split("('")[1].split("'")[0] for entry in result.skipped] == ["Trough", "Lane", "Empty"]
+
+
+def test_parts_of_a_multipolygon_get_unique_names():
+    content = json.dumps({"type": "MultiPolygon", "coordinates": [[NORTH], [SOUTH]]}).encode()
+    assert list(read_geometries(content, r"C:\maps\Flats.geojson")) == ["Flats", "Flats (2)"]
+
+
+def test_corner_rows_follow_the_order_column():
+    rows = [f"{index},{NORTH[index][0]},{NORTH[index][1]}" for index in (2, 0, 3, 1)]
+    content = "\n".join(["corner,lon,lat", *rows]).encode()
+    assert read_geometries(content, "North.csv") == {"North": EXPECTED["North"]}
+
+
+def test_only_a_boundary_over_the_corner_limit_gets_a_simplification():
+    geometries = {str(count): make_polygon(make_star(random.Random(1), count, 500)) for count in (32, 33)}
+    exact, simplified = read_paddocks(make_geojson(geometries), "farm.geojson").paddocks
+    original, proposed = map(shapely.geometry.shape, (geometries["33"], simplified.geometry))
+    assert exact.simplification is None
+    assert original.covers(proposed)
+    assert simplified.simplification.original_corner_count == 33
+    expected_fraction = 1 - proposed.area / original.area
+    assert simplified.simplification.lost_area_fraction == pytest.approx(expected_fraction, abs=1e-4)
+
+
+def test_noisy_track_that_passes_its_start_needs_approval():
+    track = make_track(random.Random(1), make_rectangle(0, 0, 800, 500), step_m=1, noise_m=1)
+    [paddock] = read_paddocks(make_gpx("Walk", track + track[:20:3]), "walk.gpx").paddocks
+    assert paddock.area_ha == pytest.approx(40, rel=0.04)
+    assert paddock.simplification.lost_area_ha > 0
+    assert "loops were removed" in paddock.notes[-1]
+
+
+@pytest.mark.parametrize(("export", "filename"), [(export_geojson, "a.geojson"), (export_kml, "a.kml")])
+@pytest.mark.parametrize("origin", [(-58, -35), (179.999, -16)])
+def test_export_round_trip(export, filename, origin):
+    fence = make_fence(make_rectangle(0, 0, 500, 500), make_rectangle(50, 50, 300, 90)[::-1], origin=origin)
+    name = '</name><script>"Río" & ]]>'
+    [paddock] = read_paddocks(export([(name, fence)]), filename).paddocks
+    assert (paddock.name, parse_fence(paddock.geometry)) == (name, fence)

@@ -1,0 +1,98 @@
+import pytest
+
+from cuesta.geometry.landmarks import Landmark, parse_landmark_geometry
+from cuesta.geometry.warnings import WarningThresholds, find_warnings
+from cuesta.protocol.fence import NO_FENCE
+from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
+
+PADDOCK = make_rectangle(0, 0, 400, 300)
+POND = make_rectangle(150, 100, 250, 200)
+
+
+def collect_warnings(fence, positions=None, landmarks=(), **thresholds):
+    warnings = find_warnings(fence, positions or {}, landmarks, WarningThresholds(**thresholds))
+    return {warning.code: warning for warning in warnings}
+
+
+def make_trough(east_m, north_m):
+    return Landmark("Trough", "water", {"type": "Point", "coordinates": convert_offset(east_m, north_m)})
+
+
+def make_road(name, north_m, origin=ORIGIN):
+    coordinates = [convert_offset(east_m, north_m, origin) for east_m in (-1000, 1000)]
+    return Landmark(
+        name, "hazard", parse_landmark_geometry({"type": "LineString", "coordinates": coordinates})
+    )
+
+
+def test_ordinary_paddock_and_removal_have_no_warnings():
+    positions = {"A": convert_offset(50, 50)}
+    landmarks = [make_trough(20, 20), make_road("Highway", 320)]
+    assert collect_warnings(make_fence(PADDOCK, POND), positions, landmarks) == {}
+    assert collect_warnings(NO_FENCE, positions, landmarks) == {}
+
+
+@pytest.mark.parametrize("origin", [ORIGIN, (179.999, 65), (0, 0)])
+def test_animals_outside_include_those_in_an_exclusion_zone(origin):
+    offsets = {"inside": (350, 50), "pond": (200, 150), "beyond": (450, 50)}
+    positions = {name: convert_offset(*offset, origin) for name, offset in offsets.items()}
+    warnings = collect_warnings(make_fence(PADDOCK, POND, origin=origin), positions)
+    assert list(warnings) == ["animals_outside"]
+    assert warnings["animals_outside"].dev_euis == ["beyond", "pond"]
+
+
+def test_swapped_axes_are_far_from_the_herd():
+    warnings = collect_warnings(make_fence(PADDOCK, origin=(40, -5)), {"A": (-5, 40)})
+    assert "6,792 km" in warnings["far_from_herd"].message
+
+
+def test_one_distant_collar_does_not_make_a_fence_far():
+    positions = {"A": convert_offset(1, 1), "B": convert_offset(2, 2), "in storage": (0, 0)}
+    assert "far_from_herd" not in collect_warnings(make_fence(PADDOCK), positions)
+
+
+def test_herd_at_the_edge_of_a_large_fence_is_not_far():
+    assert (
+        collect_warnings(make_fence(make_rectangle(0, 0, 50_000, 50_000)), {"A": convert_offset(9, 9)}) == {}
+    )
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["counterclockwise", "clockwise"])
+def test_acute_corner_is_numbered_and_located(step):
+    fence = make_fence([(0, 0), (500, 0), (0, 200)][::step])
+    warning = collect_warnings(fence)["acute_corner"]
+    assert warning.message.endswith(": corner 2 (21°).")
+    assert warning.locations == [pytest.approx(tuple(convert_offset(500, 0)), abs=1e-5)]
+    assert collect_warnings(fence, min_corner_angle_deg=20) == {}
+
+
+def test_sharp_obstacles_and_thin_notches_trap_no_animal():
+    notched = [(0, 0), (195, 0), (200, 150), (205, 0), (400, 0), (400, 300), (0, 300)]
+    assert collect_warnings(make_fence(notched, [(50, 50), (60, 50), (55, 200)])) == {}
+
+
+@pytest.mark.parametrize(
+    ("rings", "expected"),
+    [
+        ([[(0, 0), (400, 0), (400, 300), (200, 10.5), (0, 300)]], "corner 4 (9 m)"),
+        ([[*PADDOCK, (0, 160), (-200, 160), (-200, 140), (0, 140)]], "corner 5 (19 m), corner 8 (19 m)"),
+        ([PADDOCK, [(200, 12.5), (250, 100), (150, 100)]], "corner 1 of exclusion zone 1 (12 m)"),
+        ([make_rectangle(0, 0, 500, 15)], "whole fence"),
+    ],
+    ids=["neck", "dead end", "beside an exclusion zone", "strip"],
+)
+def test_narrow_corridor(rings, expected):
+    assert expected in collect_warnings(make_fence(*rings))["narrow_corridor"].message
+
+
+@pytest.mark.parametrize("origin", [ORIGIN, (-179.999, -16)])
+def test_hazards_within_the_margin_are_named(origin):
+    roads = [make_road(name, north_m, origin) for name, north_m in [("Lane", 50), ("SH1", 303), ("Far", 350)]]
+    warning = collect_warnings(make_fence(PADDOCK, origin=origin), landmarks=roads)["hazard_overlap"]
+    assert warning.message.endswith(": Lane, SH1.")
+
+
+def test_landmarks_in_an_exclusion_zone_are_out_of_reach():
+    bog = Landmark("Bog", "hazard", make_polygon(make_rectangle(170, 120, 230, 180)))
+    warnings = collect_warnings(make_fence(PADDOCK, POND), landmarks=[bog, make_trough(200, 150)])
+    assert list(warnings) == ["no_water"]
