@@ -10,8 +10,7 @@ from cuesta.protocol.fence import Point
 from cuesta.protocol.fragment import Transfer, read_transfer, write_transfer
 from cuesta.protocol.tags import TAG_BYTES
 
-MIN_REPORT_LIMIT_BYTES = 11  # US915 DR0. Every section fits by itself.
-MAX_REPORT_BYTES = 30
+MAX_REPORT_BYTES = 29
 
 _BATTERY_BITS = 7
 

@@ -1,0 +1,73 @@
+"""Connects real collar state machines to a reconciler, in memory."""
+
+from msgspec import structs
+
+from cuesta.lorawan.events import DownlinkSent, Reception, Uplink
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.records import ClaimResult, CollarRecord
+from cuesta.reconciler.ranch import Commands, RanchReconciler
+from cuesta.reconciler.settings import DeliverySettings
+from tests.support.fences import CENTER, KEY
+
+START = 1_800_000_000.0
+STRONG = Reception("near", -90.0, 9.0)
+NO_COMMANDS = Commands(None, [], None)
+
+
+class Ranch:
+    def __init__(self, **settings):
+        self.reconciler = RanchReconciler(DeliverySettings(**settings))
+        self.now = START
+        self.records = {}
+        self.frame_counters = {}
+
+    def add_collar(self, *assignments, key=KEY):
+        collar = Collar(f"{len(self.records):016X}", key)
+        self.records[collar.dev_eui] = CollarRecord(collar.dev_eui, KEY)
+        self.frame_counters[collar.dev_eui] = 0
+        self.update_record(collar, assignments=assignments)
+        return collar
+
+    def update_record(self, collar, **changes):
+        self.records[collar.dev_eui] = structs.replace(self.records[collar.dev_eui], **changes)
+        return self.reconciler.update_collar(self.records[collar.dev_eui])
+
+    def build_uplink(self, collar, after_s=30, receptions=(STRONG,), frame_gap=1, spreading_factor=7):
+        self.now += after_s
+        self.frame_counters[collar.dev_eui] += frame_gap
+        collar.advance_time(self.now)
+        return Uplink(
+            dev_eui=collar.dev_eui,
+            queue_address=collar.dev_eui,
+            received_at=self.now,
+            frame_counter=self.frame_counters[collar.dev_eui],
+            port=PORT,
+            payload=collar.build_report(CENTER, 90),
+            frequency_hz=868_100_000,
+            spreading_factor=spreading_factor,
+            bandwidth_hz=125_000,
+            receptions=list(receptions),
+        )
+
+    def handle_event(self, event):
+        return self.reconciler.handle_event(event, self.now) or NO_COMMANDS
+
+    def request_payload(self, collar, **options):
+        """Send an uplink, and return the payload that it enqueues."""
+        commands = self.handle_event(self.build_uplink(collar, **options))
+        for claim in commands.claims:
+            self.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+        return commands.queue_update and commands.queue_update.payload
+
+    def exchange_frames(self, collar, is_lost=False, **options):
+        """Send an uplink and its downlink, and return the downlink's payload."""
+        if payload := self.request_payload(collar, **options):
+            self.handle_event(DownlinkSent(collar.dev_eui, self.now + 1))
+            if not is_lost:
+                collar.receive_downlink(payload, self.now)
+        return payload
+
+    def run_transfer(self, collar, **options):
+        """Exchange frames until an uplink gets no answer, and return the downlink count."""
+        return next(count for count in range(50) if not self.exchange_frames(collar, **options))
