@@ -19,10 +19,15 @@ DIRECTORY_PLACEHOLDER = "SERVICE_DIRECTORY"
 LAUNCH_SCRIPT = f"""
 umask 077 && exec 9< . && directory=/proc/$$/fd/9 &&
 sed "s|{DIRECTORY_PLACEHOLDER}|$directory|g" patroni.yml.in > patroni.yml &&
-cd / && exec "$1" "$directory/patroni.yml"
+cd / && PYTHONPATH=$directory exec "$1" "$directory/patroni.yml"
+"""
+# Patroni must not resolve that link back into the inaccessible path. The directory contains no other link.
+SITE_CUSTOMIZATION = """
+import os.path
+os.path.realpath = lambda path, strict=False: os.path.abspath(path)
 """
 # Patroni has its own interpreter, and libpq must not read another account's ~/.postgresql.
-ISOLATED_ENVIRONMENT = {"PYTHONPATH": "", "PYTHONHOME": "", "HOME": "/nonexistent"}
+ISOLATED_ENVIRONMENT = {"PYTHONHOME": "", "HOME": "/nonexistent"}
 
 Role = Literal["primary", "synchronous", "asynchronous"]
 
@@ -37,6 +42,7 @@ class PatroniNode(DatabaseNode):
         files = {
             "patroni.yml.in": await self.render_config(),
             "bootstrap.sql": render_template("bootstrap.sql", secrets=self._context.secrets),
+            "sitecustomize.py": SITE_CUSTOMIZATION,
             **self._context.identity.to_files(),
         }
         write_service_files(self.directory, files)
