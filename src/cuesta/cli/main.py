@@ -44,6 +44,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("tokens", "cuesta.cli.account:tokens_app", OPERATE, "Create and revoke ranch tokens."),
     CommandEntry("cooperative", "cuesta.cli.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.
+    CommandEntry("serve", "cuesta.cli.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
     # Commands that generate load.
 ]
 

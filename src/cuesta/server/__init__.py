@@ -1,0 +1,1 @@
+"""One backend node: public API, webhooks, ranch ownership and metrics."""

@@ -1,0 +1,59 @@
+"""Raw ASGI helpers for the webhook route, where a framework would cost more than the work itself."""
+
+from collections.abc import Sequence
+from http import HTTPStatus
+
+from starlette.types import Receive, Send
+
+from cuesta.schema.base import Problem
+
+_NO_CONTENT_START = {"type": "http.response.start", "status": HTTPStatus.NO_CONTENT.value}
+_EMPTY_BODY = {"type": "http.response.body"}
+_STATUS_HEADERS: dict[HTTPStatus, Sequence[tuple[bytes, bytes]]] = {
+    HTTPStatus.UNAUTHORIZED: [(b"www-authenticate", b"Bearer")],
+    HTTPStatus.METHOD_NOT_ALLOWED: [(b"allow", b"POST")],
+    HTTPStatus.SERVICE_UNAVAILABLE: [(b"retry-after", b"1")],
+}
+
+
+class HttpError(Exception):
+    """Ends a request with RFC 9457 problem details."""
+
+    def __init__(self, status: HTTPStatus, code: str, detail: str) -> None:
+        super().__init__(detail)
+        self.status = status
+        self.code = code
+
+
+async def read_body(receive: Receive, max_bytes: int) -> bytes:
+    body = b""
+    while True:
+        message = await receive()
+        chunk: bytes = message.get("body", b"")
+        body += chunk
+        if len(body) > max_bytes:
+            raise HttpError(
+                HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "too_large", f"the body exceeds {max_bytes} bytes"
+            )
+        if message["type"] == "http.disconnect":
+            raise HttpError(HTTPStatus.BAD_REQUEST, "disconnected", "the client closed the connection")
+        if not message.get("more_body"):
+            return body
+
+
+async def send_no_content(send: Send) -> None:
+    await send(_NO_CONTENT_START)
+    await send(_EMPTY_BODY)
+
+
+async def send_problem(send: Send, error: HttpError) -> None:
+    status = error.status
+    problem = Problem(title=status.phrase, status=status.value, detail=str(error), code=error.code)
+    body = problem.model_dump_json().encode()
+    headers = [
+        (b"content-type", b"application/problem+json"),
+        (b"content-length", b"%d" % len(body)),
+        *_STATUS_HEADERS.get(status, ()),
+    ]
+    await send({"type": "http.response.start", "status": status.value, "headers": headers})
+    await send({"type": "http.response.body", "body": body})

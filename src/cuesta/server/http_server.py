@@ -1,0 +1,68 @@
+"""Runs a node under uvicorn until SIGTERM or SIGINT."""
+
+import asyncio
+import signal
+import socket
+
+import uvicorn
+
+from cuesta.server.app import NodeApp
+from cuesta.server.logs import logger
+from cuesta.server.node import Node
+
+KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
+LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
+GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
+
+
+class NodeServer(uvicorn.Server):
+    """Construction binds the port, so that an unusable one is reported at once, but does not listen on it."""
+
+    def __init__(self, node: Node) -> None:
+        config = uvicorn.Config(
+            NodeApp(node),
+            http="httptools",
+            ws="none",
+            lifespan="off",
+            log_config=None,
+            access_log=False,
+            proxy_headers=False,
+            server_header=False,
+            date_header=False,
+            timeout_keep_alive=KEEP_ALIVE_TIMEOUT_S,
+            timeout_lame_duck=LAME_DUCK_S,
+            timeout_graceful_shutdown=GRACEFUL_SHUTDOWN_TIMEOUT_S,
+        )
+        super().__init__(config)
+        self._node = node
+        self._socket = socket.socket(socket.AF_INET6 if ":" in node.settings.host else socket.AF_INET)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._socket.bind((node.settings.host, node.settings.port))
+
+    async def run_node(self) -> None:
+        preparation = asyncio.create_task(self._node.prepare())
+
+        def request_exit() -> None:
+            preparation.cancel()
+            self.should_exit = True
+
+        # uvicorn replaces these handlers while it serves, and calls them afterwards instead of the default
+        # ones, which would end the process before `aclose`.
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, request_exit)
+        try:
+            await asyncio.wait([preparation])
+            if not self.should_exit:
+                preparation.result()
+                await self.serve([self._socket])
+        finally:
+            await self._node.aclose()
+        logger.info("node_stopped")
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        await self._node.join_cluster()
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        await self._node.leave_cluster()
+        await super().shutdown(sockets)

@@ -1,0 +1,84 @@
+"""Applies a network server event to its ranch on this node, and carries out the reconciler's commands.
+
+The call returns after the enqueue has finished or timed out, and only if every receipt in the event is
+durable. The enqueue never waits for the database.
+"""
+
+import asyncio
+import time
+from http import HTTPStatus
+
+from cuesta.lorawan.events import NetworkEvent, Uplink
+from cuesta.reconciler.ranch import Commands
+from cuesta.server.asgi import HttpError
+from cuesta.server.downlinks import Downlinks
+from cuesta.server.loop_monitor import LoopMonitor
+from cuesta.server.metrics import Metrics
+from cuesta.server.ranches import Ranch, Ranches
+from cuesta.server.receipts import Receipts
+
+# From the arrival of a webhook. The load balancer tries another node after 2.5 s.
+COMMIT_TIMEOUT_S = 1.5
+# A gateway sends a few downlinks a minute, so only a flood or a replay has this many to wait for. The limit
+# keeps one ranch from filling the commit queue or the connections to the network server.
+MAX_WAITING_WEBHOOKS_PER_RANCH = 256
+
+
+class Ingestion:
+    def __init__(
+        self,
+        ranches: Ranches,
+        receipts: Receipts,
+        downlinks: Downlinks,
+        loop_monitor: LoopMonitor,
+        metrics: Metrics,
+    ) -> None:
+        self._ranches = ranches
+        self._receipts = receipts
+        self._downlinks = downlinks
+        self._loop_monitor = loop_monitor
+        self._metrics = metrics
+
+    async def ingest_event(self, ranch_id: str, event: NetworkEvent) -> bool:
+        """Return False if the ranch has no such collar. Raise HttpError if the event must be sent again."""
+        started_at = time.monotonic()
+        self._loop_monitor.detect_pause(started_at)
+        ranch = self._ranches.activate(ranch_id)
+        ranch.used_at = started_at
+        if ranch.is_stale:
+            await self._ranches.catch_up(ranch)
+            if ranch.revision is None:
+                raise build_store_error(f"ranch {ranch_id!r} is not loaded yet")
+        if not ranch.reconciler.has_collar(event.dev_eui):
+            return False
+        if not ranch.has_uplinks:
+            ranch.has_uplinks = isinstance(event, Uplink)
+        if ranch.waiting_webhook_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
+            detail = f"ranch {ranch_id!r} has {MAX_WAITING_WEBHOOKS_PER_RANCH} webhooks in progress"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
+        if commands := ranch.reconciler.handle_event(event, time.time()):
+            ranch.waiting_webhook_count += 1
+            try:
+                await self._execute_commands(ranch, event.dev_eui, commands, started_at)
+            finally:
+                ranch.waiting_webhook_count -= 1
+        return True
+
+    async def _execute_commands(
+        self, ranch: Ranch, dev_eui: str, commands: Commands, started_at: float
+    ) -> None:
+        commits = self._receipts.start_commits(ranch, commands)
+        if commands.queue_update:
+            if await self._downlinks.update_queue(ranch.ranch_id, commands.queue_update):
+                self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
+            else:
+                ranch.reconciler.handle_enqueue_failure(dev_eui)
+        if commits:
+            await asyncio.wait(commits, timeout=started_at + COMMIT_TIMEOUT_S - time.monotonic())
+            if not all(commit.done() and commit.result() for commit in commits):
+                raise build_store_error("the acknowledgement is not known to be durable")
+
+
+def build_store_error(consequence: str) -> HttpError:
+    detail = f"the database did not answer in time, so {consequence}"
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "store_unavailable", detail)

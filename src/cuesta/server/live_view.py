@@ -1,0 +1,37 @@
+"""What the public API may ask about the in-memory state of the nodes.
+
+Every call returns within `LIVE_VIEW_TIMEOUT_S` and never raises: an owner that does not answer in time
+gives None, so that no edit depends on another node.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec import Struct
+
+from cuesta.reconciler.gateways import GatewayLoad
+
+LIVE_VIEW_TIMEOUT_S = 0.25
+
+
+class RanchView(Struct, frozen=True):
+    """A ranch as its owner sees it. Times are Unix seconds on the ranch clock."""
+
+    owner: str
+    time: float
+    completion_times: dict[int, float | None]  # By requested version.
+    gateway_loads: list[GatewayLoad]
+
+
+class NodeView(Struct, frozen=True):
+    address: str
+    is_live: bool
+    ranch_count: int
+    collar_count: int
+
+
+class LiveView(Protocol):
+    async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
+        """Asks the ranch's owner. Given `versions`, the owner first loads the ranch's latest changes."""
+
+    def get_nodes(self) -> list[NodeView]: ...

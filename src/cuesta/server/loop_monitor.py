@@ -1,0 +1,39 @@
+"""Measures the event loop's lag, which is the time that a request waits before the node reads it."""
+
+import time
+from collections.abc import Callable
+
+from cuesta.server.logs import logger
+from cuesta.server.peers import HEARTBEAT_TIMEOUT_S
+
+TICK_INTERVAL_S = 0.05
+OVERLOAD_LAG_S = 0.02  # A webhook needs up to five iterations of the loop, and ChirpStack waits 100 ms.
+# The mean covers about half a second, so that one slow callback is not an overload.
+_LAG_WEIGHT = 0.1
+
+
+class LoopMonitor:
+    """Calls `on_pause` after a stall so long that the peers may have taken over this node's ranches."""
+
+    def __init__(self, on_pause: Callable[[], None]) -> None:
+        self.mean_lag_s = 0.0
+        self._on_pause = on_pause
+        self._ticked_at = time.monotonic()
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self.mean_lag_s > OVERLOAD_LAG_S
+
+    async def record_tick(self) -> None:
+        now = time.monotonic()
+        self.detect_pause(now)
+        lag_s = max(0.0, now - self._ticked_at - TICK_INTERVAL_S)
+        self.mean_lag_s += _LAG_WEIGHT * (lag_s - self.mean_lag_s)
+        self._ticked_at = now
+
+    def detect_pause(self, now: float) -> None:
+        """Call before using ranch state: a resumed process can read requests before its timers run."""
+        if now - self._ticked_at > HEARTBEAT_TIMEOUT_S:
+            logger.warning("node_resumed", pause_s=round(now - self._ticked_at, 3))
+            self._ticked_at = now
+            self._on_pause()

@@ -1,0 +1,25 @@
+"""The Prometheus metrics of one node. `alerts.yml` holds the alert rules that use them."""
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+
+# 0.1 s is ChirpStack's default enqueue deadline.
+_LATENCY_BUCKETS_S = (0.001, 0.005, 0.025, 0.05, 0.1, 0.25, 1.0)
+
+
+class Metrics:
+    def __init__(self) -> None:
+        self.registry = CollectorRegistry()
+        ProcessCollector(registry=self.registry)
+        self.webhooks = self._add_counter("webhooks", "Webhooks received.")
+        self.queue_updates = self._add_counter("queue_updates", "Requests to the downlink queue API.")
+        self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
+        self.enqueue_duration = self._add_histogram("enqueue", "From reading an uplink to its enqueue.")
+        self.commit_duration = self._add_histogram("commit", "One group commit of receipts.")
+
+    def _add_counter(self, name: str, description: str) -> Counter:
+        return Counter(f"cuesta_{name}", description, ["outcome"], registry=self.registry)
+
+    def _add_histogram(self, name: str, description: str) -> Histogram:
+        return Histogram(
+            f"cuesta_{name}_duration_seconds", description, buckets=_LATENCY_BUCKETS_S, registry=self.registry
+        )

@@ -1,0 +1,155 @@
+"""Assembles one backend node, and takes it into and out of the cluster.
+
+A node opens its port only after it has loaded its ranches, so it never answers from an empty state. It hands
+its ranches to its peers before it closes the port, so a restart fails no request.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from cuesta.server import periodic_writes
+from cuesta.server.directory import Directory
+from cuesta.server.downlinks import Downlinks
+from cuesta.server.gauges import StateCollector
+from cuesta.server.ingestion import Ingestion
+from cuesta.server.logs import ThrottledWarning, logger
+from cuesta.server.loop_monitor import TICK_INTERVAL_S, LoopMonitor
+from cuesta.server.metrics import Metrics
+from cuesta.server.owner_view import OwnerView
+from cuesta.server.ownership import Ownership
+from cuesta.server.peers import NodeStatus, Peers
+from cuesta.server.ranches import MAX_CONCURRENT_LOADS, POLL_INTERVAL_S, Ranches
+from cuesta.server.receipts import Receipts
+from cuesta.server.routing import WebhookRouter
+from cuesta.server.settings import NodeSettings
+from cuesta.server.tasks import BackgroundTasks
+from cuesta.server.webhooks import WEBHOOK_PREFIX, WebhookEndpoint
+from cuesta.storage.database import Database
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.nodes import list_nodes, register_node, remove_node
+from cuesta.storage.schema import migrate
+
+REGISTRATION_INTERVAL_S = 5.0
+REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
+STARTUP_RETRY_INTERVAL_S = 0.2
+SHUTDOWN_WRITE_TIMEOUT_S = 2.0
+# Delivery has its own connections, so that API load cannot delay a receipt. Loads leave three of them free.
+DELIVERY_POOL_SIZE = MAX_CONCURRENT_LOADS + 3
+
+
+class Node:
+    """Construction performs no I/O, and raises ValueError for an invalid setting."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self.settings = settings
+        self.is_serving = False
+        self.api_database = Database(settings.database_url)
+        self.metrics = metrics = Metrics()
+        self._is_registered = self._is_draining = False
+        self._database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
+        self._tasks = tasks = BackgroundTasks()
+        self._downlinks = Downlinks(settings, tasks, metrics)
+        ownership = Ownership(settings.node_address)
+        self.ranches = ranches = Ranches(settings, database, ownership, tasks, self._downlinks.send_removals)
+        self.peers = peers = Peers(settings.node_token, tasks, self.get_status, self._update_ring)
+        self.directory = Directory(database, ranches, peers, tasks)
+        self.live_view = OwnerView(ownership, ranches, peers, self.get_status)
+        self._loop_monitor = LoopMonitor(ranches.invalidate_all)
+        self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor)
+        receipts = Receipts(database, settings.fleet_key, tasks, metrics)
+        ingestion = Ingestion(ranches, receipts, self._downlinks, self._loop_monitor, metrics)
+        webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
+        router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
+        self.webhook_endpoint = WebhookEndpoint(settings, router, metrics)
+        metrics.registry.register(StateCollector(ranches, peers, self._loop_monitor))
+
+    def get_status(self) -> NodeStatus:
+        return NodeStatus(self.settings.node_address, self.is_serving, *self.ranches.owned_counts)
+
+    async def prepare(self) -> None:
+        """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
+        self._tasks.start_periodic(self._loop_monitor.record_tick, TICK_INTERVAL_S)
+        warning = ThrottledWarning("waiting_for_store")
+        while True:
+            try:
+                await migrate(self._database)
+                addresses = await self._exchange_registrations()
+                # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
+                self.ranches.set_nodes([self.settings.node_address, *addresses])
+                await self.ranches.poll_store()
+                if self.ranches.is_store_available:
+                    await self.peers.send_heartbeats()
+                    return
+            except StoreUnavailableError as error:
+                warning.log(reason=str(error))
+            await asyncio.sleep(STARTUP_RETRY_INTERVAL_S)
+
+    async def join_cluster(self) -> None:
+        """Call once the port is open."""
+        self.is_serving = True
+        self._update_ring()
+        for function, interval_s in [
+            (self._poll_store, POLL_INTERVAL_S),
+            (self._renew_registration, REGISTRATION_INTERVAL_S),
+            (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
+            (self._writes.write_clocks, periodic_writes.WRITE_INTERVAL_S),
+            (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
+        ]:
+            self._tasks.start_periodic(function, interval_s)
+        await self._renew_registration()
+        await self.peers.send_heartbeats()
+        logger.info("node_started", address=self.settings.node_address)
+        if not self.settings.network_server_url and not self.settings.network_server_urls:
+            logger.warning("delivery_disabled", reason="CUESTA_NETWORK_SERVER_URL is not set")
+
+    async def leave_cluster(self) -> None:
+        """Hand over all ranches. Until its port closes, this node forwards the webhooks that it receives."""
+        logger.info("node_draining")
+        with suppress(TimeoutError):
+            # The successors load these contacts, and so recognise copies of uplinks that were handled here.
+            await asyncio.wait_for(self._writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
+        self.is_serving, self._is_draining = False, True
+        self._update_ring()
+        await self.peers.send_heartbeats()
+
+    async def aclose(self) -> None:
+        await self._tasks.aclose()
+        with suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(SHUTDOWN_WRITE_TIMEOUT_S):
+                await self._writes.write_contacts()
+                if self._is_registered:
+                    await remove_node(self._database, self.settings.node_address)
+        await self._database.close()
+        await self.api_database.close()
+        await self._tasks.aclose()  # A change notification may have started a load.
+        await self._downlinks.aclose()
+        await self.peers.aclose()
+
+    def _update_ring(self) -> None:
+        addresses = self.peers.get_live_addresses()
+        if self.is_serving:
+            self.ranches.set_nodes([self.settings.node_address, *addresses])
+        elif self._is_draining:
+            self.ranches.set_nodes(addresses or [self.settings.node_address])
+
+    async def _poll_store(self) -> None:
+        await self.ranches.poll_store()
+        statuses = self.peers.get_statuses().values()
+        if not self.ranches.is_store_available and statuses and not any(statuses):
+            self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.
+
+    async def _renew_registration(self) -> None:
+        with suppress(StoreUnavailableError):
+            await self._exchange_registrations()
+
+    async def _exchange_registrations(self) -> list[str]:
+        """Register this node, and monitor and return the other registered nodes."""
+        await register_node(self._database, self.settings.node_address)
+        self._is_registered = True
+        addresses = [
+            address
+            for address, age_s in (await list_nodes(self._database)).items()
+            if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
+        ]
+        self.peers.set_addresses(addresses)
+        return addresses

@@ -1,0 +1,74 @@
+"""Periodic writes of data that may be late: contacts, ranch clocks and rollout events.
+
+A write that fails is repeated by the next call. A reconciler keeps only each collar's latest contact, so the
+backlog during an outage or an overload is bounded by the number of collars.
+"""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from cuesta.server.loop_monitor import LoopMonitor
+from cuesta.server.ranches import Ranches
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.database import Database
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.ranches import set_ranch_times
+from cuesta.storage.rollouts import check_rollouts
+
+WRITE_INTERVAL_S = 0.5
+ROLLOUT_INTERVAL_S = 2.0
+CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
+MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
+CLOCK_TOLERANCE_S = 1.0
+
+
+class PeriodicWrites:
+    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor) -> None:
+        self._database = database
+        self._ranches = ranches
+        self._loop_monitor = loop_monitor
+        self._contacts_written_at = time.monotonic()
+
+    async def write_contacts_unless_overloaded(self) -> None:
+        """Writing its contact is the only cost of an idle report that a node can shed."""
+        deferral_s = time.monotonic() - self._contacts_written_at
+        if not self._loop_monitor.is_overloaded or deferral_s > MAX_CONTACT_DEFERRAL_S:
+            await self.write_contacts()
+
+    async def write_contacts(self) -> None:
+        with suppress(StoreUnavailableError):
+            for ranch in self._ranches.list_all():
+                self._ranches.drain_contacts(ranch)
+                await self._write_contact_batches(CONTACT_BATCH_SIZE)
+            await self._write_contact_batches(1)
+            self._contacts_written_at = time.monotonic()
+
+    async def write_clocks(self) -> None:
+        now = time.time()
+        times = {
+            ranch: ranch_time
+            for ranch in self._ranches.list_owned()
+            if ranch.has_uplinks
+            and abs((ranch_time := ranch.get_time(now)) - now - ranch.clock_offset_s) > CLOCK_TOLERANCE_S
+        }
+        if times:
+            with suppress(StoreUnavailableError):
+                await set_ranch_times(self._database, {ranch.ranch_id: times[ranch] for ranch in times})
+                for ranch, ranch_time in times.items():
+                    ranch.clock_offset_s = ranch_time - now
+
+    async def write_rollout_events(self) -> None:
+        with suppress(StoreUnavailableError):
+            await check_rollouts(self._database, [ranch.ranch_id for ranch in self._ranches.list_owned()])
+
+    async def _write_contact_batches(self, min_batch_size: int) -> None:
+        contacts = self._ranches.unwritten_contacts
+        while len(contacts) >= min_batch_size:
+            batch = [contacts.popitem()[1] for _ in range(min(len(contacts), CONTACT_BATCH_SIZE))]
+            try:
+                await write_contacts(self._database, batch)
+            except (StoreUnavailableError, asyncio.CancelledError):
+                for contact in batch:
+                    contacts.setdefault(contact.dev_eui, contact)
+                raise
