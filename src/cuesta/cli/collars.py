@@ -9,10 +9,12 @@ from pydantic_core import to_json
 from cuesta.cli.files import read_upload, write_output
 from cuesta.cli.output import print_json, print_table
 from cuesta.cli.session import Columns, Session, api_command, format_value, get_time_zone
-from cuesta.schema.collars import Collar, CollarUpdate
+from cuesta.schema.collars import Collar, CollarReplacement, CollarTransfer, CollarUpdate
 from cuesta.schema.herds import Herd
 
 app = typer.Typer()
+
+KeyOption = Annotated[str | None, typer.Option(help="The collar's key: 32 hexadecimal digits.")]
 
 _COLLAR_COLUMNS: Columns[Collar] = {
     "DevEUI": lambda collar: collar.dev_eui,
@@ -60,10 +62,13 @@ async def list_collars(
     herd: Annotated[str | None, typer.Option(help="Only this herd.")] = None,
     search: Annotated[str | None, typer.Option(help="Part of an ear tag or a DevEUI.")] = None,
     unconfirmed: Annotated[bool, typer.Option("--unconfirmed", help="Only unconfirmed collars.")] = False,
+    unreachable: Annotated[bool, typer.Option("--unreachable", help="Only silent or deaf collars.")] = False,
 ) -> None:
     """List collars with their status, last contact and position."""
     ranch = await session.select_ranch()
-    collars = ranch.list_collars(herd_id=herd, search=search, unconfirmed=unconfirmed)
+    collars = ranch.list_collars(
+        herd_id=herd, search=search, unconfirmed=unconfirmed, unreachable=unreachable
+    )
     await session.print_items(collars, _COLLAR_COLUMNS, ranch)
 
 
@@ -88,13 +93,12 @@ async def update_collar(
     herd: Annotated[
         str | None, typer.Option(help="Move it to this herd, and assign that herd's fence.")
     ] = None,
-    ear_tag: Annotated[str | None, typer.Option(help="The animal's ear tag.")] = None,
-    key: Annotated[
-        str | None, typer.Option(help="32 hexadecimal digits.", envvar="CUESTA_COLLAR_KEY")
-    ] = None,
+    ear_tag: Annotated[str | None, typer.Option(help="An empty value clears it.")] = None,
+    key: KeyOption = None,
 ) -> None:
     """Change a collar's herd, ear tag or key."""
-    update = CollarUpdate(herd_id=herd, animal_id=ear_tag, key=key)
+    values = {"herd_id": herd, "animal_id": ear_tag, "key": key}
+    update = CollarUpdate(**{name: value or None for name, value in values.items() if value is not None})
     collar = await (await session.select_ranch()).update_collar(dev_eui, update)
     session.print_result(
         collar, f"Collar {collar.dev_eui} is in herd {collar.herd_id} and is {collar.status}."
@@ -107,6 +111,24 @@ async def retire_collar(session: Session, dev_eui: str) -> None:
     """Stop delivering to a collar. Its receipts are kept."""
     await (await session.select_ranch()).retire_collar(dev_eui)
     session.print_result({"retired": dev_eui}, f"Retired collar {dev_eui}.")
+
+
+@app.command("replace")
+@api_command
+async def replace_collar(session: Session, dev_eui: str, new_dev_eui: str, key: KeyOption = None) -> None:
+    """Retire a collar, and give its herd, ear tag and fences to a new one."""
+    replacement = CollarReplacement(dev_eui=new_dev_eui, key=key)
+    collar = await (await session.select_ranch()).replace_collar(dev_eui, replacement)
+    session.print_result(collar, f"Collar {collar.dev_eui} replaces {dev_eui}.")
+
+
+@app.command("transfer")
+@api_command
+async def transfer_collar(session: Session, dev_eui: str, new_ranch_id: str, new_herd_id: str) -> None:
+    """Move a collar to another ranch. Requires the administrator."""
+    transfer = CollarTransfer(ranch_id=new_ranch_id, herd_id=new_herd_id)
+    collar = await (await session.select_ranch()).transfer_collar(dev_eui, transfer)
+    session.print_result(collar, f"Collar {collar.dev_eui} belongs to ranch {new_ranch_id}.")
 
 
 @app.command("export")

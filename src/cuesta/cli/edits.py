@@ -5,7 +5,14 @@ from typing import Annotated
 
 import typer
 
-from cuesta.cli.rollout import TimeoutOption, WaitOption, WaitOptions, describe_progress, report_rollout
+from cuesta.cli.rollout import (
+    ScheduledMovesOption,
+    TimeoutOption,
+    WaitOption,
+    WaitOptions,
+    describe_progress,
+    report_rollout,
+)
 from cuesta.cli.session import Columns, Session, api_command
 from cuesta.schema.edits import CollarProgress, Edit
 
@@ -66,11 +73,16 @@ async def list_edit_collars(session: Session, edit_id: str) -> None:
 @app.command("undo")
 @api_command
 async def undo_edit(
-    session: Session, edit_id: str, wait: WaitOption = False, timeout_s: TimeoutOption = None
+    session: Session,
+    edit_id: str,
+    scheduled_moves: ScheduledMovesOption = None,
+    wait: WaitOption = False,
+    timeout_s: TimeoutOption = None,
 ) -> None:
     """Restore the fence that an edit replaced, under a new version."""
     ranch = await session.select_ranch()
-    await report_rollout(session, ranch, await ranch.undo_edit(edit_id), WaitOptions(wait, timeout_s))
+    edit = await ranch.undo_edit(edit_id, scheduled_moves=scheduled_moves)
+    await report_rollout(session, ranch, edit, WaitOptions(wait, timeout_s))
 
 
 @app.command("cancel")

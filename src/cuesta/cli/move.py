@@ -3,7 +3,7 @@
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
@@ -13,6 +13,7 @@ from cuesta.cli.files import read_json_object
 from cuesta.cli.output import print_json
 from cuesta.cli.rollout import (
     ProofOption,
+    ScheduledMovesOption,
     TimeoutOption,
     WaitOption,
     WaitOptions,
@@ -44,9 +45,7 @@ async def move_animals(
         bool, typer.Option("--transit", help="Until --at, apply a fence that covers both paddocks.")
     ] = False,
     urgent: Annotated[bool, typer.Option("--urgent", help="Deliver before other edits.")] = False,
-    scheduled_moves: Annotated[
-        Literal["cancel", "keep"] | None, typer.Option(help="What happens to moves scheduled after this one.")
-    ] = None,
+    scheduled_moves: ScheduledMovesOption = None,
     expected_version: Annotated[int | None, typer.Option(help="Fail if the latest edit has another.")] = None,
     confirm_far_fence: Annotated[
         bool, typer.Option("--confirm-far-fence", help="Accept a fence far from the animals.")

@@ -13,9 +13,12 @@ from cuesta.cli.files import write_output
 from cuesta.cli.output import create_progress, print_json, print_warning
 from cuesta.cli.session import Session, format_value, get_time_zone
 from cuesta.client.ranch import RanchClient
-from cuesta.schema.edits import Edit, EditPreview, SavedEdit
+from cuesta.schema.edits import Edit, EditPreview, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.proof import ProofSubject
 
+ScheduledMovesOption = Annotated[
+    ScheduledMovePolicy | None, typer.Option(help="What happens to moves scheduled after this edit.")
+]
 WaitOption = Annotated[
     bool,
     typer.Option("--wait", help="Show progress until no collar is pending; fail unless all have the fence."),

@@ -9,6 +9,8 @@ from cuesta.schema.collars import (
     Collar,
     CollarKey,
     CollarRegistration,
+    CollarReplacement,
+    CollarTransfer,
     CollarUpdate,
     RegistrationRequest,
     RegistrationResult,
@@ -18,7 +20,9 @@ from cuesta.schema.edits import (
     Edit,
     EditPreview,
     EditRequest,
+    Reversal,
     SavedEdit,
+    ScheduledMovePolicy,
     TransitMove,
     TransitMovePreview,
     TransitMoveRequest,
@@ -90,10 +94,20 @@ class RanchClient:
         return await (self._root / "collars" / dev_eui).get(Collar)
 
     def list_collars(
-        self, *, herd_id: str | None = None, search: str | None = None, unconfirmed: bool = False
+        self,
+        *,
+        herd_id: str | None = None,
+        search: str | None = None,
+        unconfirmed: bool = False,
+        unreachable: bool = False,
     ) -> AsyncIterator[Collar]:
         return (self._root / "collars").iterate(
-            Page[Collar], herd_id=herd_id, search=search, unconfirmed=unconfirmed, limit=MAX_PAGE_SIZE
+            Page[Collar],
+            herd_id=herd_id,
+            search=search,
+            unconfirmed=unconfirmed,
+            unreachable=unreachable,
+            limit=MAX_PAGE_SIZE,
         )
 
     async def update_collar(self, dev_eui: str, update: CollarUpdate) -> Collar:
@@ -101,6 +115,12 @@ class RanchClient:
 
     async def retire_collar(self, dev_eui: str) -> None:
         await (self._root / "collars" / dev_eui).delete()
+
+    async def replace_collar(self, dev_eui: str, replacement: CollarReplacement) -> Collar:
+        return await (self._root / "collars" / dev_eui / "replace").write("POST", replacement, Collar)
+
+    async def transfer_collar(self, dev_eui: str, transfer: CollarTransfer) -> Collar:
+        return await (self._root / "collars" / dev_eui / "transfer").write("POST", transfer, Collar)
 
     def list_collar_keys(self) -> AsyncIterator[CollarKey]:
         return (self._root / "collar-keys").iterate(Page[CollarKey], limit=MAX_PAGE_SIZE)
@@ -131,15 +151,21 @@ class RanchClient:
     async def preview_transit_move(self, request: TransitMoveRequest) -> TransitMovePreview:
         return await (self._root / "transit-moves" / "dry-run").write("POST", request, TransitMovePreview)
 
-    async def undo_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> SavedEdit:
+    async def undo_edit(
+        self,
+        edit_id: str,
+        *,
+        scheduled_moves: ScheduledMovePolicy | None = None,
+        idempotency_key: str | None = None,
+    ) -> Reversal:
         """Save a new edit that restores the fence that ``edit_id`` replaced."""
-        return await (self._root / "edits" / edit_id / "undo").write("POST", None, SavedEdit, idempotency_key)
+        resource = self._root / "edits" / edit_id / "undo"
+        return await resource.write("POST", None, Reversal, idempotency_key, scheduled_moves=scheduled_moves)
 
-    async def cancel_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> SavedEdit:
+    async def cancel_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> Reversal:
         """Save a new edit that cancels the scheduled move ``edit_id``."""
-        return await (self._root / "edits" / edit_id / "cancel").write(
-            "POST", None, SavedEdit, idempotency_key
-        )
+        resource = self._root / "edits" / edit_id / "cancel"
+        return await resource.write("POST", None, Reversal, idempotency_key)
 
     async def get_edit(self, edit_id: str) -> Edit:
         return await (self._root / "edits" / edit_id).get(Edit)

@@ -44,10 +44,11 @@ class Resource:
         body: RequestModel | None,
         response_type: type[ResponseT],
         idempotency_key: str | None = None,
+        **query: object,
     ) -> ResponseT:
         # Unset fields are omitted because an explicit null geometry removes a fence.
         content = None if body is None else body.model_dump_json(exclude_unset=True).encode()
-        request = Request(method, self.path, body=content, idempotency_key=idempotency_key)
+        request = Request(method, self.path, _encode_query(query), content, idempotency_key=idempotency_key)
         return response_type.model_validate_json(await self.transport.send_request(request))
 
     async def upload(self, content: bytes, response_type: type[ResponseT], **query: object) -> ResponseT:

@@ -32,6 +32,8 @@ _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
 _CONNECT_TIMEOUT = timedelta(seconds=3)
+# Extends the attempt timeout for the transfer and the parsing of a large file.
+_MIN_UPLOAD_BYTES_PER_S = 30_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,13 +125,7 @@ class Transport:
         self._token = token
         self._retry = retry
         self._on_attempt = on_attempt
-        self._client = (
-            ClientBuilder()
-            .follow_redirects(False)
-            .connect_timeout(_CONNECT_TIMEOUT)
-            .timeout(timedelta(seconds=retry.attempt_timeout_s))
-            .build()
-        )
+        self._client = ClientBuilder().follow_redirects(False).connect_timeout(_CONNECT_TIMEOUT).build()
 
     async def close(self) -> None:
         await self._client.close()
@@ -166,6 +162,8 @@ class Transport:
 
     async def _send_once(self, request: Request, base_url: str) -> Attempt:
         builder = self._client.request(request.method, base_url + request.path).bearer_auth(self._token)
+        upload_time_s = len(request.body or b"") / _MIN_UPLOAD_BYTES_PER_S
+        builder = builder.timeout(timedelta(seconds=self._retry.attempt_timeout_s + upload_time_s))
         if request.query:
             builder = builder.query(request.query)
         if request.idempotency_key is not None:

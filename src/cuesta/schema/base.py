@@ -1,7 +1,7 @@
 """Base classes, field types and limits of the public API."""
 
 from collections.abc import Mapping, Sequence
-from datetime import datetime
+from datetime import date, datetime
 from typing import Annotated, Any, Generic, TypeVar
 
 from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, StringConstraints
@@ -9,12 +9,12 @@ from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Fie
 MAX_JSON_BYTES = 2**20
 # Enough for MAX_COLLARS_PER_REQUEST collars with keys and ear tags.
 MAX_UPLOAD_BYTES = 16 * 2**20
-# The deepest valid body, a FeatureCollection of a MultiPolygon in an edit, has 9 levels.
-MAX_JSON_DEPTH = 32
 MAX_COLLARS_PER_REQUEST = 100_000
 DEFAULT_PAGE_SIZE = 100
 # One page holds the whole map of the largest ranch.
 MAX_PAGE_SIZE = 10_000
+# A page of edits or herds is shorter, because each item counts the progress of all its collars.
+MAX_EDIT_PAGE_SIZE = 200
 MAX_ID_LENGTH = 64
 
 # These two bound the size of an error response.
@@ -52,7 +52,7 @@ def _require_date_time_text(value: object) -> object:
     raise ValueError("expected a date and time such as 2030-05-01T06:00:00Z")
 
 
-def _require_supported_year(value: datetime) -> datetime:
+def _require_supported_year(value: date) -> date:
     # Collars keep time in 32 bits of seconds.
     if not 2000 <= value.year < 2100:
         raise ValueError(f"year {value.year} is outside the range 2000 to 2099")

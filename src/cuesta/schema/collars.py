@@ -10,6 +10,7 @@ from cuesta.schema.base import (
     DevEui,
     HexKey,
     Name,
+    RanchId,
     RequestModel,
     ResourceId,
     ResponseModel,
@@ -23,6 +24,8 @@ ProbableCause = Literal[
     "key_mismatch",
     "unknown_version",
     "not_receiving",
+    "malformed_report",
+    "storage_lost",
     "awaiting_report",
     "awaiting_downlink",
     "awaiting_activation",
@@ -55,27 +58,47 @@ class CollarUpdate(RequestModel):
     animal_id: Name | None = None
 
 
+class CollarReplacement(RequestModel):
+    dev_eui: DevEui
+    key: HexKey | None = Field(default=None, repr=False)
+
+
+class CollarTransfer(RequestModel):
+    ranch_id: RanchId
+    herd_id: ResourceId
+
+
 class Position(ResponseModel):
     longitude: float
     latitude: float
 
+    def __str__(self) -> str:
+        latitude = f"{abs(self.latitude):.5f}{'S' if self.latitude < 0 else 'N'}"
+        return f"{latitude} {abs(self.longitude):.5f}{'W' if self.longitude < 0 else 'E'}"
 
-class Collar(ResponseModel):
+
+class CollarContact(ResponseModel):
+    """What a farmer needs in order to find an animal."""
+
     dev_eui: str
+    animal_id: str | None = None
+    last_contact_at: datetime | None = None
+    position: Position | None = None
+    probable_cause: ProbableCause | None = Field(default=None, description="Why it has not confirmed.")
+
+
+class Collar(CollarContact):
     herd_id: str
-    animal_id: str | None
     status: CollarStatus
     desired_version: int
     confirmed_version: int = Field(description="The highest version acknowledged as enforced; 0 for none.")
     stored_version: int = Field(description="The highest scheduled version acknowledged as stored.")
-    probable_cause: ProbableCause | None = Field(description="Why the collar is not synced.")
-    last_contact_at: datetime | None
-    position: Position | None
     contained: bool | None = Field(description="Whether the animal is inside the fence that it enforces.")
     containment: Literal["no_fence", "not_entered", "contained", "escaped"] | None
     gateway_id: str | None = Field(description="The gateway with the strongest signal in the last uplink.")
     battery_percent: int | None
     flags: list[str]
+    retired_at: datetime | None
 
 
 class CollarKey(ResponseModel):

@@ -14,12 +14,13 @@ from cuesta.schema.base import (
     ResourceId,
     ResponseModel,
 )
-from cuesta.schema.collars import Position, ProbableCause
+from cuesta.schema.collars import CollarContact
 
 Instant = Annotated[AwareDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
 LocalTime = Annotated[NaiveDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
 
 EditKind = Literal["fence", "removal", "undo", "cancellation", "transit"]
+ScheduledMovePolicy = Literal["cancel", "keep"]
 AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
 
 
@@ -38,7 +39,7 @@ class EditRequest(RequestModel):
     activate_at_local: LocalTime | None = Field(
         default=None, description="`activate_at` without an offset, in the ranch's time zone."
     )
-    scheduled_moves: Literal["cancel", "keep"] | None = Field(
+    scheduled_moves: ScheduledMovePolicy | None = Field(
         default=None, description="What happens to pending moves that would activate after this edit."
     )
     confirm_far_fence: StrictBool = Field(
@@ -59,10 +60,10 @@ class EditRequest(RequestModel):
 class TransitMoveRequest(EditRequest):
     """The destination of a herd. A fence that covers both paddocks applies from now until its activation."""
 
+    herd_id: ResourceId
+
     @model_validator(mode="after")
     def check_required_fields(self) -> Self:
-        if self.herd_id is None:
-            raise ValueError("a transit move requires herd_id")
         if self.geometry is None and self.paddock_id is None:
             raise ValueError("a transit move requires a destination, but geometry is null")
         if self.activate_at is None and self.activate_at_local is None:
@@ -98,8 +99,15 @@ class SavedEdit(EditPreview):
     herd_id: str | None
     paddock_name: str | None
     urgent: bool
+    reverted_edit_id: str | None
     author: str
     created_at: datetime
+
+
+class Reversal(SavedEdit):
+    """An undo or a cancellation."""
+
+    additional_edits: list[SavedEdit] = Field(description="For collars that return to a different fence.")
 
 
 class Progress(ResponseModel):
@@ -121,6 +129,7 @@ class Progress(ResponseModel):
 
 
 class Edit(SavedEdit):
+    versions: list[int] = Field(description="`version`, then those under which the edit was assigned again.")
     progress: Progress
     estimated_completion_at: datetime | None = Field(
         description="When the pending collars should hold the fence; null if none or unknown."
@@ -138,11 +147,9 @@ class TransitMovePreview(ResponseModel):
     destination: EditPreview
 
 
-class CollarProgress(ResponseModel):
+class CollarProgress(CollarContact):
     """The state of one collar in one edit."""
 
-    dev_eui: str
-    animal_id: str | None
     version: int
     state: AssignmentState
     stored_at: datetime | None
@@ -150,6 +157,3 @@ class CollarProgress(ResponseModel):
     may_still_switch: bool = Field(
         description="The move is cancelled, but this collar has not confirmed that."
     )
-    probable_cause: ProbableCause | None
-    last_contact_at: datetime | None
-    position: Position | None

@@ -33,6 +33,8 @@ class Ranch(ResponseModel):
     queue_limit: int
     queue_length: int = Field(description="Collars that count against `queue_limit`.")
     collar_count: int
+    synced_count: int
+    unreachable_count: int
 
 
 class RanchDetail(Ranch):
@@ -64,7 +66,7 @@ class Identity(ResponseModel):
 
 class Event(ResponseModel):
     sequence: int = Field(description="Increases within a ranch. Pass it as `after` to resume.")
-    type: Literal["edit_complete", "collar_overdue", "animal_outside"]
+    type: Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]
     occurred_at: datetime
     dev_eui: str | None
     edit_id: str | None
@@ -76,6 +78,9 @@ class GatewayLoad(ResponseModel):
     downlinks_per_minute: float
     utilization: float = Field(description="The used fraction of the gateway's downlink capacity.")
     pending_collar_count: int = Field(description="Collars that wait for fragments through this gateway.")
+    pending_fragment_count: int
+    uplink_delivery_ratio: float
+    last_seen_at: datetime
 
 
 class Node(ResponseModel):

@@ -1,13 +1,15 @@
-"""Appends to each ranch's event stream.
+"""Appends to and reads each ranch's event stream.
 
 A transaction holds the ranch's counter from taking a sequence number until it commits. Sequence numbers
 therefore become visible in order, and a reader that resumes after the last one it saw skips nothing.
 """
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from cuesta.storage.database import Connection
+from cuesta.storage.database import Connection, Database
+from cuesta.storage.ranches import fetch_ranch
 
 EventType = Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]
 
@@ -18,6 +20,15 @@ class NewEvent(NamedTuple):
     occurred_at: float
     dev_eui: str | None = None
     edit_id: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    sequence: int
+    type: EventType
+    occurred_at: float
+    dev_eui: str | None
+    edit_id: str | None
 
 
 async def append_events(connection: Connection, events: Sequence[NewEvent]) -> None:
@@ -41,3 +52,17 @@ async def append_events(connection: Connection, events: Sequence[NewEvent]) -> N
         """,
         *zip(*events, strict=True),
     )
+
+
+async def list_events(database: Database, ranch_id: str, after: int, limit: int) -> list[Event]:
+    """Return the events with a sequence number above `after`, oldest first."""
+    async with database.read() as connection:
+        await fetch_ranch(connection, ranch_id)
+        rows = await connection.fetch(
+            """
+            SELECT sequence, type, occurred_at, dev_eui, edit_id FROM events
+            WHERE ranch_id = $1 AND sequence > $2 ORDER BY sequence LIMIT $3
+            """,
+            *(ranch_id, after, limit),
+        )
+    return [Event(*row) for row in rows]

@@ -1,0 +1,69 @@
+"""Assembles the public API and the console into one ASGI application."""
+
+from importlib.metadata import version
+from typing import Any
+
+from cuesta.server.live_view import LiveView
+from cuesta.server.settings import NodeSettings
+from fastapi import Depends, FastAPI
+from fastapi.responses import RedirectResponse
+from fastapi.security import HTTPBearer
+from pydantic.json_schema import models_json_schema
+
+from cuesta.console.app import create_console_app
+from cuesta.schema.base import Problem
+from cuesta.schema.features import COLLECTION_PATHS
+from cuesta.server.api import collars, edits, events, exports, imports, progress, proofs, ranches, tokens
+from cuesta.server.api.context import ApiContext
+from cuesta.server.api.features import create_feature_router
+from cuesta.server.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
+from cuesta.storage.database import Database
+
+_SCHEMA_REFERENCE = "#/components/schemas/{model}"
+_PROBLEM_RESPONSE = {
+    "description": "Problem details (RFC 9457)",
+    "content": {PROBLEM_MEDIA_TYPE: {"schema": {"$ref": _SCHEMA_REFERENCE.format(model="Problem")}}},
+}
+
+
+class _Application(FastAPI):
+    def openapi(self) -> dict[str, Any]:
+        """Add the schema of Problem. FastAPI collects only the models of application/json responses."""
+        document = super().openapi()
+        _, schema = models_json_schema([(Problem, "serialization")], ref_template=_SCHEMA_REFERENCE)
+        document["components"]["schemas"].update(schema["$defs"])
+        return document
+
+
+def create_app(database: Database, settings: NodeSettings, live_view: LiveView) -> FastAPI:
+    app = _Application(
+        title="Cuesta",
+        version=version("cuesta"),
+        # Both pages load scripts from a CDN.
+        docs_url=None,
+        redoc_url=None,
+        # A redirect built behind the load balancer could downgrade to http.
+        redirect_slashes=False,
+        # That check protects cookies from cross-site requests, and the API uses none.
+        strict_content_type=False,
+        generate_unique_id_function=lambda route: route.name,
+    )
+    app.state.context = ApiContext(database, settings, live_view)
+    add_problem_handlers(app)
+    modules = (ranches, tokens, collars, edits, progress, imports, exports, events, proofs)
+    routers = [*(module.router for module in modules), collars.bulk_router]
+    for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
+        app.include_router(
+            router,
+            # Only documents the scheme: GuardedRoute authenticates.
+            dependencies=[Depends(HTTPBearer(auto_error=False))],
+            responses={"4XX": _PROBLEM_RESPONSE, 503: _PROBLEM_RESPONSE},
+        )
+    for path in ("/", "/console"):
+        app.add_api_route(path, _redirect_to_console, include_in_schema=False)
+    app.mount("/console", create_console_app(settings.tile_url, settings.tile_attribution))
+    return app
+
+
+async def _redirect_to_console() -> RedirectResponse:
+    return RedirectResponse("/console/")

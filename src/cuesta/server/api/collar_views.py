@@ -1,0 +1,76 @@
+"""Converts stored collar states to their public form."""
+
+from typing import Any
+
+from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.report import Containment
+from cuesta.schema.collars import Collar, ProbableCause
+from cuesta.schema.edits import CollarProgress
+from cuesta.storage import collars, progress
+
+# A collar that fell silent at or below this charge has probably run out.
+_LOW_BATTERY_PERCENT = 10
+
+_CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for member in Containment}
+
+
+def convert_collar(collar: collars.Collar) -> Collar:
+    # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
+    is_current = (collar.reported_version or 0) >= collar.confirmed_version
+    containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current else None
+    return Collar.model_validate(
+        {
+            "dev_eui": collar.dev_eui,
+            "herd_id": collar.herd_id,
+            "status": collar.status,
+            "desired_version": collar.desired_version,
+            "confirmed_version": collar.confirmed_version,
+            "stored_version": collar.stored_version,
+            "contained": None if containment in (None, "no_fence") else containment == "contained",
+            "containment": containment,
+            "gateway_id": collar.gateway_id,
+            "battery_percent": collar.battery_percent,
+            "flags": collar.flags,
+            "retired_at": collar.retired_at,
+            **_describe_contact(collar, is_waiting=collar.desired_version > collar.confirmed_version),
+        }
+    )
+
+
+def convert_collar_progress(entry: progress.CollarProgress) -> CollarProgress:
+    is_waiting = entry.may_still_switch or entry.state not in ("confirmed", "superseded")
+    return CollarProgress.model_validate(
+        {
+            "dev_eui": entry.dev_eui,
+            "version": entry.version,
+            "state": entry.state,
+            "stored_at": entry.stored_at,
+            "confirmed_at": entry.confirmed_at,
+            "may_still_switch": entry.may_still_switch,
+            **(_describe_contact(entry.collar, is_waiting) if entry.collar else {}),
+        }
+    )
+
+
+def _describe_contact(collar: collars.Collar, is_waiting: bool) -> dict[str, Any]:
+    position = None
+    if (point := collar.position) is not None:
+        longitude, latitude = convert_to_degrees(point)
+        position = {"longitude": longitude, "latitude": latitude}
+    return {
+        "animal_id": collar.animal_id,
+        "last_contact_at": collar.last_seen_at,
+        "position": position,
+        "probable_cause": _diagnose_delay(collar) if is_waiting and collar.retired_at is None else None,
+    }
+
+
+def _diagnose_delay(collar: collars.Collar) -> ProbableCause:
+    battery_percent = collar.battery_percent
+    if "silent" in collar.flags and battery_percent is not None and battery_percent <= _LOW_BATTERY_PERCENT:
+        return "low_battery"
+    if collar.flags:
+        return collar.flags[0]
+    if collar.status == "stored":
+        return "awaiting_activation"
+    return "awaiting_downlink" if collar.fragment_count else "awaiting_report"

@@ -1,0 +1,141 @@
+"""Routes for collars."""
+
+import asyncio
+from collections.abc import Iterable
+from typing import Annotated
+
+from fastapi import Query, Response
+
+from cuesta.schema.base import DEFAULT_PAGE_SIZE, DevEui, Name, Page, RanchId, ResourceId
+from cuesta.schema.collars import (
+    Collar,
+    CollarKey,
+    CollarRegistration,
+    CollarReplacement,
+    CollarTransfer,
+    CollarUpdate,
+    RegistrationRequest,
+    RegistrationResult,
+)
+from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.collar_views import convert_collar
+from cuesta.server.api.context import Context
+from cuesta.server.api.paging import Cursor, Limit, build_page
+from cuesta.server.api.routing import UploadRoute, create_router
+from cuesta.storage import collars, proofs, registration
+from cuesta.storage.database import Database
+
+router = create_router("collars")
+bulk_router = create_router("collars", route_class=UploadRoute)
+
+
+@bulk_router.post("/collars", responses={201: {"model": RegistrationResult}})
+async def register_collars(
+    context: Context, ranch_id: RanchId, request: RegistrationRequest, response: Response
+) -> RegistrationResult:
+    """Create or update all of the collars, or none. Missing herds are created."""
+    result = await save_registrations(context.database, ranch_id, request.collars)
+    if result.created_count:
+        response.status_code = 201
+    return result
+
+
+@router.get("/collars")
+async def list_collars(
+    context: Context,
+    ranch_id: RanchId,
+    herd_id: ResourceId | None = None,
+    search: Annotated[Name | None, Query(description="Part of an ear tag or a DevEUI, in any case.")] = None,
+    unconfirmed: Annotated[bool, Query(description="Only collars with an unconfirmed assignment.")] = False,
+    unreachable: Annotated[bool, Query(description="Only silent and deaf collars, even if synced.")] = False,
+    cursor: Cursor = None,
+    limit: Limit = DEFAULT_PAGE_SIZE,
+) -> Page[Collar]:
+    """List the collars that are not retired, in DevEUI order."""
+    records = await collars.list_collars(
+        context.database,
+        ranch_id,
+        herd_id=herd_id,
+        statuses=("pending", "stored", "unreachable") if unconfirmed else None,
+        is_unreachable=unreachable or None,
+        search=search,
+        after=cursor,
+        limit=limit + 1,
+    )
+    items = await asyncio.to_thread(lambda: [convert_collar(record) for record in records])
+    return build_page(items, limit, lambda collar: collar.dev_eui)
+
+
+@router.get("/collars/{dev_eui}")
+async def get_collar(context: Context, ranch_id: RanchId, dev_eui: DevEui) -> Collar:
+    return convert_collar(await collars.get_collar(context.database, ranch_id, dev_eui))
+
+
+@router.patch("/collars/{dev_eui}")
+async def update_collar(
+    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarUpdate
+) -> Collar:
+    await registration.update_collar(
+        context.database,
+        ranch_id,
+        dev_eui,
+        herd_id=request.herd_id,
+        key=_decode_key(request.key),
+        animal_id=request.animal_id if "animal_id" in request.model_fields_set else ...,
+    )
+    return await get_collar(context, ranch_id, dev_eui)
+
+
+@router.delete("/collars/{dev_eui}", status_code=204)
+async def retire_collar(context: Context, ranch_id: RanchId, dev_eui: DevEui) -> None:
+    """Stop delivering to the collar. It keeps its fence, and its receipts remain."""
+    await registration.retire_collar(context.database, ranch_id, dev_eui)
+
+
+@router.post("/collars/{dev_eui}/replace")
+async def replace_collar(
+    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarReplacement
+) -> Collar:
+    """Retire the collar. Another one takes over its herd, ear tag, fence and scheduled moves."""
+    key = _decode_key(request.key)
+    await registration.replace_collar(context.database, ranch_id, dev_eui, request.dev_eui, key)
+    return await get_collar(context, ranch_id, request.dev_eui)
+
+
+@router.post("/collars/{dev_eui}/transfer", dependencies=ADMINISTRATOR_ONLY)
+async def transfer_collar(
+    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarTransfer
+) -> Collar:
+    """Move the collar to another ranch. Its earlier edits and receipts remain with this one."""
+    await registration.transfer_collar(context.database, ranch_id, dev_eui, request.ranch_id, request.herd_id)
+    return await get_collar(context, request.ranch_id, dev_eui)
+
+
+@router.get("/collar-keys", dependencies=ADMINISTRATOR_ONLY)
+async def list_collar_keys(
+    context: Context, ranch_id: RanchId, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
+) -> Page[CollarKey]:
+    """List the secret keys, of retired collars too. Whoever holds a key can forge that collar's receipts."""
+    fleet_key = context.settings.fleet_key
+    keys = await proofs.list_collar_keys(context.database, ranch_id, fleet_key, cursor or "", limit + 1)
+    items = [CollarKey(dev_eui=dev_eui, key=key.hex()) for dev_eui, key in keys.items()]
+    return build_page(items, limit, lambda item: item.dev_eui)
+
+
+async def save_registrations(
+    database: Database, ranch_id: str, entries: Iterable[CollarRegistration]
+) -> RegistrationResult:
+    """Register ``entries``, which are consumed in a worker thread."""
+    records = await asyncio.to_thread(lambda: [_convert_registration(entry) for entry in entries])
+    created_count = await registration.register_collars(database, ranch_id, records)
+    return RegistrationResult(
+        collar_count=len({each.dev_eui for each in records}), created_count=created_count
+    )
+
+
+def _convert_registration(entry: CollarRegistration) -> registration.Registration:
+    return registration.Registration(entry.dev_eui, entry.herd_id, _decode_key(entry.key), entry.animal_id)
+
+
+def _decode_key(key: str | None) -> bytes | None:
+    return None if key is None else bytes.fromhex(key)

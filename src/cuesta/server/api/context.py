@@ -1,0 +1,33 @@
+"""What the node supplies to the API."""
+
+import asyncio
+from dataclasses import dataclass, field
+from typing import Annotated
+
+from cuesta.server.live_view import LiveView
+from cuesta.server.settings import NodeSettings
+from fastapi import Depends, Request
+
+from cuesta.storage.database import Database
+
+# Each import is a parser process that may use a core and 1 GiB.
+MAX_CONCURRENT_IMPORTS = 2
+
+
+@dataclass(frozen=True, slots=True)
+class ApiContext:
+    database: Database
+    settings: NodeSettings
+    live_view: LiveView
+    import_semaphore: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_IMPORTS)
+    )
+
+
+# Dependencies are coroutines because FastAPI would run a plain function in a thread.
+async def get_context(request: Request) -> ApiContext:
+    context: ApiContext = request.app.state.context
+    return context
+
+
+Context = Annotated[ApiContext, Depends(get_context)]

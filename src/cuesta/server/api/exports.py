@@ -1,0 +1,70 @@
+"""Routes that export paddocks and collar status as files."""
+
+import asyncio
+from collections.abc import Sequence
+
+from fastapi import Response
+
+from cuesta.geometry.files.export import export_csv, export_geojson, export_kml
+from cuesta.geometry.geojson import parse_fence
+from cuesta.schema.base import RanchId
+from cuesta.schema.features import ExportFormat
+from cuesta.server.api.collar_views import convert_collar
+from cuesta.server.api.context import Context
+from cuesta.server.api.routing import create_router
+from cuesta.storage import collars, features
+
+router = create_router("files")
+
+_ALL_ROWS = 2**31 - 1
+_PADDOCK_EXPORTERS = {
+    "geojson": (export_geojson, "application/geo+json"),
+    "kml": (export_kml, "application/vnd.google-earth.kml+xml"),
+}
+_STATUS_COLUMNS = (
+    "dev_eui",
+    "animal_id",
+    "herd_id",
+    "status",
+    "desired_version",
+    "confirmed_version",
+    "stored_version",
+    "containment",
+    "probable_cause",
+    "last_contact_at",
+    "longitude",
+    "latitude",
+    "battery_percent",
+    "gateway_id",
+)
+
+
+@router.get(
+    "/exports/paddocks.{file_format}",
+    response_class=Response,
+    responses={200: {"content": {media_type: {} for _, media_type in _PADDOCK_EXPORTERS.values()}}},
+)
+async def export_paddocks(context: Context, ranch_id: RanchId, file_format: ExportFormat) -> Response:
+    records = await features.list_features(context.database, ranch_id, ["paddock"])
+    encode_paddocks, media_type = _PADDOCK_EXPORTERS[file_format]
+    fences = ((record.name, parse_fence(record.geometry)) for record in records)
+    content = await asyncio.to_thread(encode_paddocks, fences)
+    return _build_download(content, media_type, f"{ranch_id}-paddocks.{file_format}")
+
+
+@router.get("/exports/status.csv", response_class=Response, responses={200: {"content": {"text/csv": {}}}})
+async def export_status(context: Context, ranch_id: RanchId) -> Response:
+    records = await collars.list_collars(context.database, ranch_id, limit=_ALL_ROWS)
+    content = await asyncio.to_thread(export_csv, _STATUS_COLUMNS, map(_build_status_row, records))
+    return _build_download(content, "text/csv", f"{ranch_id}-status.csv")
+
+
+def _build_status_row(record: collars.Collar) -> Sequence[object]:
+    values = convert_collar(record).model_dump(mode="json")
+    values |= values["position"] or {}
+    return [values.get(column) for column in _STATUS_COLUMNS]
+
+
+def _build_download(content: bytes, media_type: str, filename: str) -> Response:
+    headers = {"Content-Disposition": f'attachment; filename="{filename}"'}
+    return Response(content, headers=headers, media_type=media_type)

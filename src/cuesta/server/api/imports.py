@@ -1,0 +1,122 @@
+"""Routes that import a file, all of it or nothing. The request body is the file."""
+
+import asyncio
+from collections.abc import Iterator
+from typing import Annotated, TypeVar
+
+from fastapi import Query, Request
+from pydantic import ValidationError
+
+from cuesta.geometry.files import paddocks
+from cuesta.geometry.files.collars import parse_collar_csv
+from cuesta.protocol.fence import MAX_CORNERS
+from cuesta.schema.base import (
+    Name,
+    RanchId,
+    RequestModel,
+    ResourceId,
+    convert_validation_errors,
+    summarize_errors,
+)
+from cuesta.schema.collars import CollarRegistration, RegistrationResult
+from cuesta.schema.features import FeatureRequest, ImportedFeature, ImportResult, derive_feature_id
+from cuesta.server.api.collars import save_registrations
+from cuesta.server.api.context import ApiContext, Context
+from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.routing import FILE_BODY, UploadRoute, create_router
+from cuesta.storage import features
+from cuesta.storage.features import FeatureRecord
+
+router = create_router("files", route_class=UploadRoute)
+
+RequestT = TypeVar("RequestT", bound=RequestModel)
+
+# Bounds the uploads that wait in memory for a parser process.
+_QUEUE_TIMEOUT_S = 5
+
+
+@router.post("/imports/collars", openapi_extra=FILE_BODY)
+async def import_collars(
+    context: Context,
+    ranch_id: RanchId,
+    request: Request,
+    herd_id: Annotated[ResourceId | None, Query(description="The herd of rows that name none.")] = None,
+) -> RegistrationResult:
+    """Register the collars of a CSV file."""
+    return await save_registrations(context.database, ranch_id, _read_collars(await request.body(), herd_id))
+
+
+@router.post("/imports/paddocks", openapi_extra=FILE_BODY)
+async def import_paddocks(
+    context: Context,
+    ranch_id: RanchId,
+    request: Request,
+    filename: Annotated[Name, Query(description="Its extension selects the format.")],
+    dry_run: bool = False,
+    approve_simplification: Annotated[bool, Query(description="Accept what the dry run proposes.")] = False,
+    replace: Annotated[bool, Query(description="Overwrite different paddocks of the same name.")] = False,
+) -> ImportResult:
+    """Save the paddocks of a KML, KMZ, GeoJSON, zipped shapefile, GPX or CSV file."""
+    existing = await features.list_features(context.database, ranch_id, ["paddock"])
+    parsed = await _parse_paddocks(context, await request.body(), filename)
+    ids_by_name = {paddock.name: paddock.id for paddock in existing}
+    imported = [_convert_paddock(paddock, ids_by_name) for paddock in parsed.paddocks]
+    if not dry_run:
+        if not approve_simplification:
+            _refuse_simplification(imported)
+        records = [
+            FeatureRecord(each.id, each.kind, each.name, each.geometry, each.area_ha) for each in imported
+        ]
+        await features.save_features(context.database, ranch_id, records, replace=replace)
+    notes = [f"{paddock.name}: {note}" for paddock in parsed.paddocks for note in paddock.notes]
+    return ImportResult(features=imported, notes=notes + parsed.skipped)
+
+
+def _read_collars(content: bytes, default_herd_id: str | None) -> Iterator[CollarRegistration]:
+    for row in parse_collar_csv(content, default_herd_id):
+        yield _validate_entry(CollarRegistration, row, f"line {row.line_number}")
+
+
+async def _parse_paddocks(context: ApiContext, content: bytes, filename: str) -> paddocks.PaddockImport:
+    try:
+        async with asyncio.timeout(_QUEUE_TIMEOUT_S):
+            await context.import_semaphore.acquire()
+    except TimeoutError:
+        headers = {"Retry-After": str(_QUEUE_TIMEOUT_S)}
+        raise ProblemError(429, "too_many_imports", "the node is busy with other imports", headers) from None
+    try:
+        return await asyncio.to_thread(paddocks.import_paddocks, content, filename)
+    finally:
+        context.import_semaphore.release()
+
+
+def _convert_paddock(paddock: paddocks.ImportedPaddock, ids_by_name: dict[str, str]) -> ImportedFeature:
+    return ImportedFeature.model_validate(
+        {
+            **dict(_validate_entry(FeatureRequest, paddock, paddock.source)),
+            "id": ids_by_name.get(paddock.name) or derive_feature_id(paddock.name),
+            "kind": "paddock",
+            "area_ha": paddock.area_ha,
+            "simplification": paddock.simplification,
+        }
+    )
+
+
+def _refuse_simplification(imported: list[ImportedFeature]) -> None:
+    for paddock in imported:
+        if simplification := paddock.simplification:
+            detail = (
+                f"paddock {paddock.name!r} has {simplification.original_corner_count} corners; "
+                f"reducing it to {MAX_CORNERS} loses {simplification.lost_area_ha:.2f} ha, "
+                "and requires approve_simplification"
+            )
+            raise ProblemError(422, "simplification_required", detail)
+
+
+def _validate_entry(model: type[RequestT], entry: object, source: str) -> RequestT:
+    """Apply the rules of a JSON request to the row or feature ``source`` of a file."""
+    try:
+        return model.model_validate(entry, from_attributes=True)
+    except ValidationError as error:
+        detail = summarize_errors(convert_validation_errors(error.errors()))
+        raise ProblemError(422, "invalid_request", f"{source}: {detail}") from None

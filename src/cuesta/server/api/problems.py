@@ -1,0 +1,84 @@
+"""Converts every failure of a request to RFC 9457 problem details."""
+
+from collections.abc import Mapping, Sequence
+from http import HTTPStatus
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from starlette.exceptions import HTTPException
+
+from cuesta.geometry.errors import InputError, InputTooLargeError
+from cuesta.schema.base import FieldError, Problem, convert_validation_errors, summarize_errors
+from cuesta.storage import errors
+
+PROBLEM_MEDIA_TYPE = "application/problem+json"
+
+# A failed attempt is cheap, and a short interval resumes edits as soon as a failover ends.
+_UNAVAILABLE_RETRY_AFTER_S = 1
+
+_STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
+    errors.NotFoundError: (404, "not_found"),
+    errors.ConflictError: (409, "conflict"),
+    errors.StaleVersionError: (409, "stale_version"),
+    errors.ScheduledMoveError: (409, "scheduled_move_conflict"),
+    errors.InvalidInputError: (422, "invalid_request"),
+    errors.IdempotencyKeyReusedError: (422, "idempotency_key_reused"),
+    errors.BackpressureError: (429, "too_many_edits"),
+    errors.QueueFullError: (429, "queue_full"),
+    errors.StoreUnavailableError: (503, "store_unavailable"),
+    errors.OutcomeUnknownError: (503, "outcome_unknown"),
+}
+
+
+class ProblemError(HTTPException):
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        detail: str,
+        headers: Mapping[str, str] | None = None,
+        field_errors: Sequence[FieldError] = (),
+    ) -> None:
+        super().__init__(status, detail, headers)
+        title = HTTPStatus(status).phrase
+        self.problem = Problem(
+            title=title, status=status, detail=detail, code=code, errors=list(field_errors)
+        )
+
+
+def add_problem_handlers(app: FastAPI) -> None:
+    # Starlette raises an error again after the handler of Exception, so the server logs only unexpected ones.
+    for error_type in (HTTPException, RequestValidationError, InputError, *_STORAGE_PROBLEMS, Exception):
+        app.add_exception_handler(error_type, _build_response)
+
+
+async def _build_response(request: Request, error: Exception) -> Response:
+    failure = _convert_error(error)
+    return Response(
+        failure.problem.model_dump_json(), failure.status_code, failure.headers, PROBLEM_MEDIA_TYPE
+    )
+
+
+def _convert_error(error: Exception) -> ProblemError:
+    match error:
+        case ProblemError():
+            return error
+        case HTTPException(status_code=status):
+            return ProblemError(status, HTTPStatus(status).name.lower(), error.detail, error.headers)
+        case RequestValidationError():
+            field_errors = convert_validation_errors(error.errors())
+            return ProblemError(422, "invalid_request", summarize_errors(field_errors), None, field_errors)
+        case InputError():
+            return ProblemError(413 if isinstance(error, InputTooLargeError) else 422, error.code, str(error))
+    for error_type in type(error).__mro__:
+        if error_type in _STORAGE_PROBLEMS:
+            return ProblemError(*_STORAGE_PROBLEMS[error_type], str(error), _build_retry_headers(error))
+    return ProblemError(500, "internal_error", "the request failed unexpectedly; see the node's log")
+
+
+def _build_retry_headers(error: Exception) -> dict[str, str]:
+    if isinstance(error, errors.BackpressureError):
+        return {"Retry-After": str(error.retry_after_s)}
+    if isinstance(error, errors.StoreUnavailableError):
+        return {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)}
+    return {}

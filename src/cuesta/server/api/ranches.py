@@ -1,0 +1,87 @@
+"""Routes for ranches and for the cooperative view."""
+
+import asyncio
+from dataclasses import asdict
+
+from cuesta.server.live_view import LiveView
+from fastapi import Response
+from msgspec import structs
+
+from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
+from cuesta.schema.ranches import GatewayLoad, Identity, Node, Ranch, RanchDetail, RanchRequest
+from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
+from cuesta.server.api.context import Context
+from cuesta.server.api.paging import Cursor, Limit, build_page
+from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.routing import RANCH_PATH, create_router
+from cuesta.storage import ranches
+
+router = create_router("ranches", prefix="")
+
+
+@router.get("/identity")
+async def get_identity(caller: Caller) -> Identity:
+    return caller
+
+
+@router.put(RANCH_PATH, responses={201: {"model": Ranch}})
+async def put_ranch(
+    context: Context, caller: Caller, ranch_id: RanchId, request: RanchRequest, response: Response
+) -> Ranch:
+    """Create or update a ranch. Only the administrator may set `queue_limit`."""
+    if caller.ranch_id is not None and request.queue_limit is not None:
+        raise ProblemError(403, "forbidden", "setting queue_limit requires the administrator's token")
+    if await ranches.put_ranch(
+        context.database, ranch_id, request.name, request.queue_limit, request.time_zone
+    ):
+        response.status_code = 201
+    return _convert_ranch(await ranches.get_ranch_summary(context.database, ranch_id))
+
+
+@router.get(RANCH_PATH)
+async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
+    summary = await ranches.get_ranch_summary(context.database, ranch_id)
+    view = await context.live_view.get_ranch(ranch_id)
+    details = {"time": view.time, "owner": view.owner} if view else {"time": summary.now, "owner": None}
+    return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
+
+
+@router.get(f"{RANCH_PATH}/gateways")
+async def list_ranch_gateways(context: Context, ranch_id: RanchId) -> Page[GatewayLoad]:
+    """List the gateways that hear the ranch's collars, busiest first, in one page."""
+    await ranches.get_ranch(context.database, ranch_id)
+    return Page(items=await _fetch_gateway_loads(context.live_view, ranch_id), next_cursor=None)
+
+
+@router.get("/ranches", dependencies=ADMINISTRATOR_ONLY)
+async def list_ranches(
+    context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
+) -> Page[Ranch]:
+    summaries = await ranches.list_ranch_summaries(context.database, after=cursor, limit=limit + 1)
+    return build_page([_convert_ranch(summary) for summary in summaries], limit, lambda ranch: ranch.id)
+
+
+@router.get("/gateways", dependencies=ADMINISTRATOR_ONLY)
+async def list_gateways(context: Context, cursor: Cursor = None) -> Page[GatewayLoad]:
+    """List all gateways. A page holds those of up to 100 ranches, and may be empty before the last."""
+    page = await list_ranches(context, cursor)
+    groups = await asyncio.gather(
+        *(_fetch_gateway_loads(context.live_view, ranch.id) for ranch in page.items)
+    )
+    return Page(items=[load for loads in groups for load in loads], next_cursor=page.next_cursor)
+
+
+@router.get("/nodes", dependencies=ADMINISTRATOR_ONLY)
+async def list_nodes(context: Context) -> Page[Node]:
+    return Page(items=[Node.model_validate(node) for node in context.live_view.get_nodes()], next_cursor=None)
+
+
+def _convert_ranch(summary: ranches.RanchSummary) -> Ranch:
+    return Ranch(id=summary.ranch_id, **asdict(summary))
+
+
+async def _fetch_gateway_loads(live_view: LiveView, ranch_id: str) -> list[GatewayLoad]:
+    if (view := await live_view.get_ranch(ranch_id)) is None:
+        return []
+    loads = [GatewayLoad(ranch_id=ranch_id, **structs.asdict(load)) for load in view.gateway_loads]
+    return sorted(loads, key=lambda load: (load.pending_fragment_count, load.utilization), reverse=True)

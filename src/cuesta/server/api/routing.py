@@ -1,0 +1,75 @@
+"""The route class of every API operation: it authorizes a request before it reads a bounded body."""
+
+from collections.abc import Callable, Coroutine
+from typing import Annotated, Any
+
+from fastapi import APIRouter, Header, Request, Response
+from fastapi.routing import APIRoute
+from pydantic_core import from_json
+from starlette.types import Message, Receive
+
+from cuesta.schema.base import MAX_JSON_BYTES, MAX_UPLOAD_BYTES
+from cuesta.server.api.access import authorize_request
+from cuesta.server.api.problems import ProblemError
+
+RANCH_PATH = "/ranches/{ranch_id}"
+
+IdempotencyKey = Annotated[str | None, Header(alias="Idempotency-Key", max_length=255, pattern=r"^[ -~]+$")]
+
+FILE_BODY = {
+    "requestBody": {
+        "required": True,
+        "content": {"application/octet-stream": {"schema": {"type": "string", "format": "binary"}}},
+    }
+}
+
+
+class _StrictJsonRequest(Request):
+    async def json(self) -> Any:
+        """Unlike the standard parser, this one refuses lone surrogates and over 200 levels of nesting."""
+        try:
+            return from_json(await self.body())
+        except ValueError as error:
+            raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
+
+
+class GuardedRoute(APIRoute):
+    max_body_bytes = MAX_JSON_BYTES
+
+    def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
+        handle_request = super().get_route_handler()
+
+        async def guard_request(request: Request) -> Response:
+            await authorize_request(request)
+            self._check_body_size(int(request.headers.get("Content-Length", 0)))
+            if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
+                raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
+            return await handle_request(_StrictJsonRequest(request.scope, self._limit_body(request.receive)))
+
+        return guard_request
+
+    def _limit_body(self, receive: Receive) -> Receive:
+        byte_count = 0
+
+        async def receive_within_limit() -> Message:
+            nonlocal byte_count
+            message = await receive()
+            byte_count += len(message.get("body", b""))
+            self._check_body_size(byte_count)
+            return message
+
+        return receive_within_limit
+
+    def _check_body_size(self, byte_count: int) -> None:
+        if byte_count > self.max_body_bytes:
+            raise ProblemError(413, "too_large", f"the body exceeds the limit of {self.max_body_bytes} bytes")
+
+
+class UploadRoute(GuardedRoute):
+    max_body_bytes = MAX_UPLOAD_BYTES
+
+
+def create_router(
+    tag: str, prefix: str = RANCH_PATH, route_class: type[GuardedRoute] = GuardedRoute
+) -> APIRouter:
+    return APIRouter(prefix=f"/v1{prefix}", tags=[tag], route_class=route_class)
