@@ -87,6 +87,14 @@ class RanchLayout(Struct, frozen=True):
     replacements: list[Replacement]
     unregistered_devices: list[CollarLayout]  # Known to the network server, but not to the backend.
 
+    def list_devices(self) -> list[CollarLayout]:
+        """Return every device that transmits at some time."""
+        return [
+            *(collar for herd in self.herds for collar in herd.collars),
+            *(replacement.collar for replacement in self.replacements),
+            *self.unregistered_devices,
+        ]
+
 
 class CellLayout(Struct, frozen=True):
     """Ranches that share spectrum. Cells do not interact."""
@@ -133,6 +141,11 @@ def apportion_count(total: int, weights: Sequence[float]) -> list[int]:
         for _, index in ranking[: abs(shortfall)]:
             counts[index] += step
     return counts
+
+
+def draw_disc_position(center: Position, radius_m: float, stream: Random) -> Position:
+    distance_m, angle = radius_m * sqrt(stream.random()), stream.uniform(0, tau)
+    return center[0] + distance_m * cos(angle), center[1] + distance_m * sin(angle)
 
 
 def _draw_defects(scenario: Scenario, collar_counts: list[int]) -> list[list[_Defect | None]]:
@@ -209,12 +222,11 @@ class _RanchBuilder:
 
     def _build_collar(self, serial: int, herd_id: str, center: Position) -> CollarLayout:
         stream, defect = self._stream, self._defects[serial]
-        radius_m, angle = self._fleet.herd_radius_m * sqrt(stream.random()), stream.uniform(0, tau)
         fault_time_s = stream.uniform(0, FAULT_PERIOD_S)
         collar = CollarLayout(
             self._format_eui(_COLLAR_PREFIX, serial),
             animal_id=f"{self._number}-{serial + 1:04}",
-            position=(center[0] + radius_m * cos(angle), center[1] + radius_m * sin(angle)),
+            position=draw_disc_position(center, self._fleet.herd_radius_m, stream),
             first_uplink_s=stream.uniform(0, self._idle_interval_s),
             silent_from_s=fault_time_s if defect in ("silent", "replaced") else inf,
             is_deaf=defect == "deaf",

@@ -67,6 +67,7 @@ class QueueItem(Struct, frozen=True, gc=False):
     port: int
     payload: bytes
     priority: Priority = "HIGH"
+    item_id: str = ""  # The server assigns an id if this is empty.
 
 
 class QueueRequest(Struct, frozen=True):

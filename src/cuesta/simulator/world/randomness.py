@@ -6,3 +6,13 @@ from random import Random
 def create_stream(seed: int, *labels: str | int) -> Random:
     """Return the stream that `labels` name. It is the same in every process."""
     return Random("/".join(map(str, (seed, *labels))))
+
+
+def draw_event(stream: Random, probability: float) -> bool:
+    """Return True with `probability`. A probability of 0 leaves the stream unchanged."""
+    return probability > 0 and stream.random() < probability
+
+
+def draw_uuid(stream: Random) -> str:
+    digits = f"{stream.getrandbits(120):030x}"
+    return f"{digits[:8]}-{digits[8:12]}-4{digits[12:15]}-8{digits[15:18]}-{digits[18:]}"

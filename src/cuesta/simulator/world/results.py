@@ -31,6 +31,10 @@ class EditResult(Struct, frozen=True):
     refusal_count: int
     assignments: list[AssignmentResult]
 
+    @property
+    def reachable_assignments(self) -> list[AssignmentResult]:
+        return [assignment for assignment in self.assignments if assignment.is_reachable]
+
 
 class GatewayResult(Struct):
     gateway_id: str

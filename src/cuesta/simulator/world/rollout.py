@@ -1,7 +1,7 @@
 """Measures the rollout in one cell, from outside the backend.
 
 An assignment is pending from the farmer's first attempt until the backend has accepted a webhook with the
-collar's genuine acknowledgement of that version or a later one. Each method records at the cell's current time.
+collar's genuine acknowledgement of that version or a later one. Methods record at the cell's current time.
 """
 
 from dataclasses import dataclass, field

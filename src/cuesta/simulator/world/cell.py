@@ -1,0 +1,76 @@
+"""One radio cell: a deterministic discrete-event model without I/O.
+
+The caller advances the clock, sends the emitted webhooks to a backend, and passes back their outcomes and the
+backend's queue requests. Every call acts at `time_s`. Equal arguments and calls give equal outputs.
+"""
+
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.layout import CellLayout
+from cuesta.simulator.world.messages import Output, QueueRequest, QueueResponse, Webhook
+from cuesta.simulator.world.network_server.chirpstack import ChirpStackServer
+from cuesta.simulator.world.network_server.tts import TtsServer
+from cuesta.simulator.world.radio_network import RadioNetwork
+from cuesta.simulator.world.results import CellResult
+
+
+class RadioCell:
+    """The part of a cell that is the same behind a simulated and a real network server."""
+
+    def __init__(self, context: CellContext, radio: RadioNetwork) -> None:
+        self.rollout = context.rollout
+        self._events = context.events
+        self._radio = radio
+
+    @property
+    def time_s(self) -> float:
+        return self._events.time_s
+
+    def get_next_event_time(self) -> float:
+        """Return the time of the next event; inf if there is none."""
+        return self._events.get_next_event_time()
+
+    def advance(self, until_s: float) -> list[Output]:
+        """Run to `until_s`, or only to the first instant that emits a Webhook."""
+        return self._events.advance(until_s)
+
+    def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
+        """`succeeded` means a 2xx response within `network_server.webhook_timeout_s`."""
+        if succeeded and webhook.report:
+            self.rollout.record_ingestion(webhook.dev_eui, webhook.report)
+
+    def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
+        self._radio.set_gateway_online(gateway_id, is_online)
+
+    def is_converged(self) -> bool:
+        return self.rollout.is_converged()
+
+    def stop_collars(self) -> None:
+        """End all uplinks, so that only delayed webhooks and scheduled downlinks remain."""
+        self._radio.stop_collars()
+
+    def get_result(self) -> CellResult:
+        return self._radio.get_result()
+
+
+class Cell(RadioCell):
+    """A cell with a simulated network server. The arguments are those of CellContext."""
+
+    def __init__(
+        self, scenario: Scenario, layout: CellLayout, edits: list[PlannedEdit], fleet_key: bytes, epoch: float
+    ) -> None:
+        context = CellContext(scenario, layout, edits, fleet_key, epoch)
+        server_type = TtsServer if scenario.network_server.dialect == "tts" else ChirpStackServer
+        self._server = server_type(context)
+        super().__init__(context, self._server.radio)
+
+    def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
+        super().complete_webhook(webhook, succeeded)
+        self._server.webhook_sender.complete_webhook(webhook, succeeded)
+
+    def update_queue(self, request: QueueRequest) -> QueueResponse:
+        return self._server.update_queue(request)
+
+    def set_network_server_online(self, is_online: bool) -> None:
+        self._server.set_online(is_online)

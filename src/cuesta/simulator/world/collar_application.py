@@ -1,0 +1,141 @@
+"""Runs the protocol's collar state machine on a simulated animal, and injects the collar's faults.
+
+Reboots, rejoins and storage losses take effect just before the collar's next uplink, which is the first
+moment at which the network can observe them.
+"""
+
+from math import inf
+from random import Random
+
+from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.fragment import PORT, decode_fragment
+from cuesta.protocol.report import MIN_REPORT_LIMIT_BYTES, decode_report
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.simulator.world.animal import Animal
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
+from cuesta.simulator.world.layout import CollarLayout
+from cuesta.simulator.world.mac import ApplicationPayload
+from cuesta.simulator.world.messages import CollarFault, FenceEnforced, ReportedState
+from cuesta.simulator.world.randomness import draw_event
+
+DAY_S = 86_400
+BATTERY_RANGE_PERCENT = (55, 100)
+
+
+class CollarApplication:
+    def __init__(self, context: CellContext, layout: CollarLayout, stream: Random) -> None:
+        self._context = context
+        self._events = context.events
+        self._settings = context.scenario.collar
+        self._dev_eui = layout.dev_eui
+        self._stream = stream
+        self._collar = Collar(layout.dev_eui, derive_collar_key(context.fleet_key, layout.dev_eui))
+        self._enforced = self._collar.flash.active
+        self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
+        self._activation_event_id: int | None = None
+        self._storage_loss_at_s = layout.storage_loss_at_s
+        self._next_reboot_s = self._draw_fault_time(self._settings.reboots_per_day)
+        self._next_rejoin_s = self._draw_fault_time(self._settings.rejoins_per_day)
+        self._last_fragment_version = 0
+        self._reported_state: ReportedState | None = None
+        self.animal = Animal(
+            layout.position, context.scenario.fleet.herd_radius_m, context.layout.projection, stream
+        )
+
+    def prepare_uplink(self) -> bool:
+        """Bring the collar and its animal up to the current time. Return whether the collar must rejoin."""
+        time_s = self._events.time_s
+        must_rejoin = self._apply_due_faults(time_s)
+        self._collar.advance_time(self._context.epoch + time_s)
+        self._observe_enforcement()
+        self.animal.advance_time(time_s, self._collar)
+        return must_rejoin
+
+    def build_payload(self, max_payload_bytes: int) -> ApplicationPayload | None:
+        settings, collar = self._settings, self._collar
+        if max_payload_bytes < MIN_REPORT_LIMIT_BYTES or draw_event(
+            self._stream, settings.empty_uplink_probability
+        ):
+            return None
+        unconfirmed_version = max(self._last_fragment_version, collar.flash.active.version + 1)
+        if faulty_payload := draw_faulty_payload(settings, unconfirmed_version, self._stream):
+            return faulty_payload
+        data = collar.build_report(self.animal.point, self._battery_percent, max_payload_bytes)
+        report = decode_report(data)
+        state = ReportedState(
+            report.active.receipt.version if report.active else 0,
+            report.stored.version if report.stored else 0,
+        )
+        self._reported_state = state if any(state) else None
+        return ApplicationPayload(PORT, data)
+
+    def pop_reported_state(self) -> ReportedState | None:
+        """Return what the latest payload genuinely acknowledges, once."""
+        state, self._reported_state = self._reported_state, None
+        return state
+
+    def receive_payload(self, payload: ApplicationPayload) -> None:
+        self._context.rollout.record_payload_size(len(payload.data))
+        if payload.port != PORT:
+            return
+        self._record_fragment(payload.data)
+        self._collar.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
+        self._observe_enforcement()
+        self.cancel_activation_timer()
+        if (stored := self._collar.flash.stored) and stored.activate_at is not None:
+            self._activation_event_id = self._events.schedule(
+                stored.activate_at - self._context.epoch, self._activate_stored_fence, stored.activate_at
+            )
+
+    def get_report_interval(self) -> float:
+        return self._collar.get_report_interval(
+            self._settings.idle_interval_s, self._settings.transfer_interval_s
+        )
+
+    def cancel_activation_timer(self) -> None:
+        self._events.cancel(self._activation_event_id)
+        self._activation_event_id = None
+
+    def _activate_stored_fence(self, activate_at: int) -> None:
+        self._activation_event_id = None
+        self._collar.advance_time(activate_at)
+        self._observe_enforcement()
+
+    def _observe_enforcement(self) -> None:
+        active = self._collar.flash.active
+        if active is self._enforced:
+            return
+        self._enforced = active
+        if active.version:
+            self._context.rollout.record_enforcement(self._dev_eui, active.version)
+            self._events.emit(FenceEnforced(self._events.time_s, self._dev_eui, active.version, active.fence))
+
+    def _record_fragment(self, data: bytes) -> None:
+        try:
+            transfer = decode_fragment(data).transfer
+        except DecodeError:
+            return
+        self._last_fragment_version = transfer.version
+        self._context.rollout.record_fragment(self._dev_eui, transfer.version, transfer.fragment_count)
+
+    def _apply_due_faults(self, time_s: float) -> bool:
+        if time_s >= self._storage_loss_at_s:
+            self._storage_loss_at_s = inf
+            self._collar.erase_storage()
+            self._context.rollout.record_storage_loss(self._dev_eui)
+            self._events.emit(CollarFault(time_s, self._dev_eui, "storage_loss"))
+        elif time_s >= self._next_reboot_s:
+            self._next_reboot_s = self._draw_fault_time(self._settings.reboots_per_day)
+            self._collar.reboot()
+            self._events.emit(CollarFault(time_s, self._dev_eui, "reboot"))
+        elif time_s >= self._next_rejoin_s:
+            self._next_rejoin_s = self._draw_fault_time(self._settings.rejoins_per_day)
+            self._events.emit(CollarFault(time_s, self._dev_eui, "rejoin"))
+        else:
+            return False
+        return True
+
+    def _draw_fault_time(self, rate_per_day: float) -> float:
+        return self._events.time_s + self._stream.expovariate(rate_per_day / DAY_S) if rate_per_day else inf

@@ -1,0 +1,191 @@
+"""The Class A cycle of one collar: when it transmits, on which channel and data rate, and when it listens.
+
+A report interval runs from the start of one regular uplink to the start of the next. Data rate adaptation is
+ideal: each uplink uses the lowest spreading factor that leaves `link_margin_db` on the mean RX1 downlink of
+the best online gateway.
+"""
+
+from collections.abc import Callable
+from math import inf
+from random import Random
+from typing import Any, Literal, NamedTuple
+
+from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_airtime_s
+from cuesta.lorawan.duty_cycle import TransmitBudget
+from cuesta.lorawan.regions import RX2_OFFSET_S, Channel, Region
+from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
+from cuesta.protocol.report import MAX_REPORT_BYTES
+from cuesta.simulator.world.air import UplinkSignal
+from cuesta.simulator.world.collar_application import CollarApplication
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.layout import CollarLayout
+from cuesta.simulator.world.mac import DeviceMac, MacUplink
+from cuesta.simulator.world.messages import ReportedState
+from cuesta.simulator.world.propagation import Links
+from cuesta.simulator.world.randomness import draw_event
+
+MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
+MAX_BACKOFF_S = 2.0  # Spreads the uplinks that are sent as soon as possible.
+
+
+class Window(NamedTuple):
+    name: Literal["rx1", "rx2"]
+    start_s: float
+    channel: Channel
+
+
+class Transmission(NamedTuple):
+    """One uplink, with the ground truth that is not visible in its frame."""
+
+    dev_eui: str
+    signal: UplinkSignal
+    uplink: MacUplink
+    report: ReportedState | None
+
+    def get_receive_windows(self, region: Region) -> tuple[Window, Window]:
+        signal = self.signal
+        rx1_start_s = signal.end_s + self.uplink.rx1_delay_s
+        return (
+            Window("rx1", rx1_start_s, region.get_rx1_channel(signal.frequency_hz, signal.data_rate)),
+            Window(
+                "rx2", rx1_start_s + RX2_OFFSET_S, region.get_rx2_channel(self.uplink.rx2_spreading_factor)
+            ),
+        )
+
+
+class DataRateSelector:
+    def __init__(self, context: CellContext, gateways: list[Gateway]) -> None:
+        region, radio = context.region, context.scenario.radio
+        self._gateways = gateways
+        self.slowest_data_rate = DataRate(region.max_uplink_spreading_factor)
+        self._max_losses_db: dict[DataRate, float] = {}
+        for spreading_factor in range(radio.min_spreading_factor, region.max_uplink_spreading_factor):
+            rx1 = region.get_rx1_channel(region.uplink_frequencies_hz[0], DataRate(spreading_factor))
+            eirp_dbm = region.get_sub_band(rx1.frequency_hz).gateway_eirp_dbm
+            link_budget_db = eirp_dbm - get_device_sensitivity_dbm(rx1.data_rate)
+            self._max_losses_db[DataRate(spreading_factor)] = link_budget_db - radio.link_margin_db
+
+    def select_data_rate(self, links: Links) -> DataRate:
+        losses_db = links.mean_losses_db
+        loss_db = min(
+            [losses_db[gateway.index] for gateway in self._gateways if gateway.is_online], default=inf
+        )
+        for data_rate, max_loss_db in self._max_losses_db.items():
+            if loss_db <= max_loss_db:
+                return data_rate
+        return self.slowest_data_rate
+
+
+class EndDevice:
+    def __init__(
+        self,
+        context: CellContext,
+        layout: CollarLayout,
+        mac: DeviceMac,
+        links: Links,
+        selector: DataRateSelector,
+        stream: Random,
+        start_transmission: Callable[[Transmission], None],
+    ) -> None:
+        radio = context.scenario.radio
+        self.links = links
+        self.initial_spreading_factor = selector.select_data_rate(links).spreading_factor
+        self._events = context.events
+        self._region = context.region
+        self._settings = context.scenario.collar
+        self._layout = layout
+        self._mac = mac
+        self._selector = selector
+        self._stream = stream
+        self._start_transmission = start_transmission
+        self._application = CollarApplication(context, layout, stream)
+        self._frequencies_hz = context.region.uplink_frequencies_hz[: radio.channel_count]
+        self._budget = TransmitBudget(context.region, radio.duty_cycle_model)
+        self._interval_start_s = 0.0
+        self._jitter_factor = 1.0
+        self._windows_end_s = 0.0
+        self._stop_time_s = layout.silent_from_s
+        self._uplink_event_id: int | None = None
+        self._schedule_uplink(layout.first_uplink_s, is_regular=True)
+
+    def stop_transmitting(self) -> None:
+        self._stop_time_s = -inf
+        self._cancel_uplink()
+        self._application.cancel_activation_timer()
+
+    def receive_frame(self, frame: Any) -> None:
+        if self._layout.is_deaf or self._events.time_s >= self._stop_time_s:
+            return
+        if payload := self._mac.receive_downlink(frame):
+            self._application.receive_payload(payload)
+        self._cancel_uplink()
+        self._schedule_next_uplink()
+
+    def _transmit_uplink(self, is_regular: bool) -> None:
+        self._uplink_event_id = None
+        time_s, application = self._events.time_s, self._application
+        if application.prepare_uplink():
+            self._mac.reset_session()
+        data_rate = self._select_data_rate()
+        max_payload_bytes = self._region.uplink_payload_limits[data_rate]
+        # The payload is built only once a channel is free, so this assumes the longest report.
+        start_s, frequency_hz = self._select_channel(
+            compute_uplink_airtime_s(min(MAX_REPORT_BYTES, max_payload_bytes), data_rate)
+        )
+        if start_s > time_s:
+            self._schedule_uplink(start_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular)
+            return
+        uplink = self._mac.build_uplink(max_payload_bytes, application.build_payload)
+        airtime_s = compute_airtime_s(uplink.phy_payload_bytes, data_rate)
+        if self._settings.enforce_duty_cycle:
+            self._budget.record_transmission(time_s, airtime_s, frequency_hz)
+        signal = UplinkSignal(
+            time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, self._region.device_eirp_dbm
+        )
+        self._start_transmission(
+            Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
+        )
+        self._windows_end_s = signal.end_s + uplink.rx1_delay_s + RX2_OFFSET_S + MAX_DOWNLINK_AIRTIME_S
+        if is_regular:
+            self._interval_start_s = time_s
+            self._jitter_factor = 1 + self._settings.interval_jitter * self._stream.uniform(-1, 1)
+        self._schedule_next_uplink()
+
+    def _select_data_rate(self) -> DataRate:
+        self.links.set_position(self._application.animal.position)
+        if draw_event(self._stream, self._settings.data_rate_drop_probability):
+            return self._selector.slowest_data_rate
+        return self._selector.select_data_rate(self.links)
+
+    def _select_channel(self, airtime_s: float) -> tuple[float, int]:
+        """Return the earliest start that the duty cycle permits, and a random channel that is free then."""
+        time_s = self._events.time_s
+        frequency_hz = self._stream.choice(self._frequencies_hz)
+        if self._budget.can_transmit(time_s, airtime_s, frequency_hz):
+            return time_s, frequency_hz
+        start_s, _, frequency_hz = min(
+            (
+                self._budget.get_earliest_start(time_s, airtime_s, candidate_hz),
+                self._stream.random(),
+                candidate_hz,
+            )
+            for candidate_hz in self._frequencies_hz
+        )
+        return start_s, frequency_hz
+
+    def _schedule_next_uplink(self) -> None:
+        earliest_s = max(self._windows_end_s, self._events.time_s)
+        report_s = self._interval_start_s + self._jitter_factor * self._application.get_report_interval()
+        if self._mac.needs_uplink:
+            self._schedule_uplink(earliest_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular=False)
+        else:
+            self._schedule_uplink(max(earliest_s, report_s), is_regular=True)
+
+    def _schedule_uplink(self, time_s: float, is_regular: bool) -> None:
+        if time_s < self._stop_time_s:
+            self._uplink_event_id = self._events.schedule(time_s, self._transmit_uplink, is_regular)
+
+    def _cancel_uplink(self) -> None:
+        self._events.cancel(self._uplink_event_id)
+        self._uplink_event_id = None

@@ -1,0 +1,224 @@
+"""The behaviour that both network servers share: deduplication, joins, MAC commands and the queue API."""
+
+from abc import ABC, abstractmethod
+from typing import ClassVar, NamedTuple, Protocol
+
+from msgspec.structs import replace
+
+from cuesta.lorawan.airtime import compute_airtime_s
+from cuesta.simulator.world.air import GatewayReception, UplinkSignal
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.end_device import Transmission, Window
+from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.messages import (
+    DownlinkTransmitted,
+    EventType,
+    QueueItem,
+    QueueRequest,
+    QueueResponse,
+    ReportedState,
+    Webhook,
+)
+from cuesta.simulator.world.network_server.frames import (
+    MAC_REQUEST_BYTES,
+    DataFrame,
+    JoinAccept,
+    JoinRequest,
+    SimulatedMac,
+)
+from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
+from cuesta.simulator.world.network_server.webhook_sender import WebhookSender
+from cuesta.simulator.world.radio_network import RadioNetwork
+from cuesta.simulator.world.randomness import draw_event, draw_uuid
+
+DEDUPLICATION_WINDOW_S = 0.2
+
+
+class EncodedEvent(NamedTuple):
+    event_type: EventType
+    body: bytes
+    query: str = ""
+    content_type: str = "application/json"
+
+
+class EventEncoder(Protocol):
+    def encode_uplink(
+        self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
+    ) -> EncodedEvent: ...
+
+    def encode_unknown_event(self, session: Session) -> EncodedEvent: ...
+
+
+class NetworkServer(ABC):
+    default_rx1_delay_s: ClassVar[int]
+    flushes_queue_on_join: ClassVar[bool]
+
+    def __init__(self, context: CellContext, encoder: EventEncoder) -> None:
+        self._events = context.events
+        self._region = context.region
+        self._settings = context.scenario.network_server
+        self._encoder = encoder
+        self._stream = context.create_stream("network_server")
+        self._is_online = True
+        self._sessions = {
+            device.dev_eui: Session(device.dev_eui, ranch.ranch_id)
+            for ranch in context.layout.ranches
+            for device in ranch.list_devices()
+        }
+        rx1_delay_s = self._settings.rx1_delay_s or self.default_rx1_delay_s
+        rx2_spreading_factor = context.scenario.radio.rx2_spreading_factor
+        self.webhook_sender = WebhookSender(context)
+        self.radio = RadioNetwork(
+            context, lambda _: SimulatedMac(rx1_delay_s, rx2_spreading_factor), self._receive_uplink
+        )
+
+    def set_online(self, is_online: bool) -> None:
+        """A stopped server loses its downlink queues and its unsent webhooks, but keeps its sessions."""
+        self._is_online = is_online
+        if not is_online:
+            self.webhook_sender.discard_webhooks()
+            for session in self._sessions.values():
+                session.queue.clear()
+                session.open_uplink = None
+
+    def update_queue(self, request: QueueRequest) -> QueueResponse:
+        settings, time_s = self._settings, self._events.time_s
+        outage_start_s, outage_end_s = settings.queue_api_outage_s
+        if not self._is_online or outage_start_s <= time_s < outage_end_s:
+            return QueueResponse(503)
+        if draw_event(self._stream, settings.queue_api_rate_limit_probability):
+            return QueueResponse(429)
+        delay_s = settings.queue_api_delay_s
+        if draw_event(self._stream, settings.queue_api_error_probability):
+            return QueueResponse(503, delay_s)
+        session = self._sessions.get(request.dev_eui)
+        if session is None:
+            return QueueResponse(404, delay_s)
+        items = [
+            item if item.item_id else replace(item, item_id=draw_uuid(self._stream)) for item in request.items
+        ]
+        self._events.schedule(time_s + delay_s, self._apply_queue_request, session, items, request.replace)
+        return QueueResponse(200, delay_s, items[-1].item_id if items else "")
+
+    @abstractmethod
+    def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None: ...
+
+    @abstractmethod
+    def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
+        """Decide when the queue is read for a data uplink."""
+
+    @abstractmethod
+    def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
+        """Read the queue, and attempt a downlink if there is something to send."""
+
+    @abstractmethod
+    def _report_oversized_item(self, session: Session, item: QueueItem) -> None: ...
+
+    def _activate_session(self, session: Session, session_number: int) -> None:
+        session.number = session_number
+        session.downlink_counter = session.mac_command_bytes = 0
+
+    def _apply_queue_request(self, session: Session, items: list[QueueItem], is_replacement: bool) -> None:
+        if self._is_online:
+            session.queue = items if is_replacement else session.queue + items
+
+    def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
+        uplink = ReceivedUplink(transmission, receptions)
+        self._events.schedule(self._events.time_s + DEDUPLICATION_WINDOW_S, self._process_uplink, uplink)
+
+    def _process_uplink(self, uplink: ReceivedUplink) -> None:
+        if not self._is_online:
+            return
+        transmission, receptions = uplink
+        session, frame = self._sessions[transmission.dev_eui], transmission.uplink.frame
+        if isinstance(frame, JoinRequest):
+            self._process_join_request(session, uplink)
+            return
+        if frame.session_number != session.number:
+            self._activate_session(session, frame.session_number)
+        if frame.mac_command_bytes:
+            session.mac_command_bytes = 0
+        elif draw_event(self._stream, self._settings.mac_command_probability):
+            session.mac_command_bytes = MAC_REQUEST_BYTES
+        for group in (
+            [receptions] if self._settings.deduplicate else [[reception] for reception in receptions]
+        ):
+            event = self._encoder.encode_uplink(session, frame, transmission.signal, group)
+            self._send_event(session, event, transmission.report)
+        if draw_event(self._stream, self._settings.unknown_event_probability):
+            self._send_event(session, self._encoder.encode_unknown_event(session))
+        session.open_uplink = uplink
+        self._open_receive_windows(session, uplink)
+
+    def _process_join_request(self, session: Session, uplink: ReceivedUplink) -> None:
+        flush_setting = self._settings.flush_queue_on_join
+        if self.flushes_queue_on_join if flush_setting is None else flush_setting:
+            session.queue.clear()
+        session.open_uplink = None
+        session.join_count += 1
+        self._answer_join(session, uplink, JoinAccept(session.join_count))
+
+    def _schedule_queue_read(self, session: Session, delay_s: float) -> None:
+        """Schedule the device's only downlink task. This postpones one that is already scheduled."""
+        self._events.cancel(session.task_event_id)
+        session.task_event_id = self._events.schedule(
+            self._events.time_s + delay_s, self._read_queue, session
+        )
+
+    def _read_queue(self, session: Session) -> None:
+        session.task_event_id = None
+        if session.open_uplink and (session.queue or session.mac_command_bytes):
+            self._answer_uplink(session, session.open_uplink)
+
+    def _select_item(self, session: Session, limit_bytes: int) -> QueueItem | None:
+        """Drop leading items above `limit_bytes`. Return the next one, unless MAC commands displace it."""
+        queue = session.queue
+        while queue and len(queue[0].payload) > limit_bytes:
+            self._report_oversized_item(session, queue.pop(0))
+        return (
+            queue[0] if queue and len(queue[0].payload) + session.mac_command_bytes <= limit_bytes else None
+        )
+
+    def _get_payload_limit(self, window: Window) -> int:
+        return self._region.downlink_payload_limits[window.channel.data_rate]
+
+    def _can_transmit(
+        self, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept, ceiling: float = 1.0
+    ) -> bool:
+        frequency_hz, data_rate = window.channel
+        airtime_s = compute_airtime_s(frame.phy_payload_bytes, data_rate, crc_enabled=False)
+        if self._settings.enforce_duty_cycle and not gateway.budget.can_transmit(
+            window.start_s, airtime_s, frequency_hz, ceiling
+        ):
+            return False
+        return gateway.is_online and not gateway.has_conflict(window.start_s, airtime_s)
+
+    def _transmit_frame(
+        self, uplink: ReceivedUplink, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept
+    ) -> bool:
+        """Pass `frame` to the gateway. Return False on a negative transmit acknowledgement."""
+        if draw_event(self._stream, self._settings.tx_failure_probability):
+            return False
+        self.radio.transmit_downlink(gateway, uplink.transmission, window, frame, frame.phy_payload_bytes)
+        if isinstance(frame, DataFrame) and (payload := frame.payload):
+            dev_eui, gateway_id = uplink.transmission.dev_eui, gateway.layout.gateway_id
+            self._events.emit(
+                DownlinkTransmitted(
+                    self._events.time_s, dev_eui, gateway_id, window.name, payload.port, payload.data
+                )
+            )
+        return True
+
+    def _send_event(self, session: Session, event: EncodedEvent, report: ReportedState | None = None) -> None:
+        self.webhook_sender.send_webhook(
+            Webhook(
+                self._events.time_s,
+                session.ranch_id,
+                session.dev_eui,
+                event.event_type,
+                event.query,
+                event.content_type,
+                event.body,
+                report=report,
+            )
+        )

@@ -1,0 +1,95 @@
+"""The Class A downlink scheduling of ChirpStack v4.
+
+The queue is read once per uplink, after 100 ms plus each second of RX1 delay above the first. The server
+selects one gateway, which tries RX1 and then RX2. An item leaves the queue, and the frame counter advances,
+only on a positive transmit acknowledgement.
+"""
+
+from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.end_device import Window
+from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.messages import QueueItem
+from cuesta.simulator.world.network_server.base import NetworkServer
+from cuesta.simulator.world.network_server.chirpstack_format import ChirpStackEncoder
+from cuesta.simulator.world.network_server.frames import DataFrame, JoinAccept
+from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
+from cuesta.simulator.world.randomness import draw_event
+
+DOWNLINK_DATA_DELAY_S = 0.1
+PREFERRED_GATEWAY_MARGIN_DB = 10.0
+
+
+class ChirpStackServer(NetworkServer):
+    default_rx1_delay_s = 1
+    flushes_queue_on_join = True
+    _encoder: ChirpStackEncoder
+
+    def __init__(self, context: CellContext) -> None:
+        super().__init__(context, ChirpStackEncoder(context))
+
+    def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
+        gateway = self._select_gateway(uplink)
+        for window in uplink.transmission.get_receive_windows(self._region):
+            if self._attempt_window(uplink, gateway, window, accept):
+                return
+
+    def _activate_session(self, session: Session, session_number: int) -> None:
+        super()._activate_session(session, session_number)
+        self._send_event(session, self._encoder.encode_join(session))
+
+    def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
+        added_delay_s = uplink.transmission.uplink.rx1_delay_s - self.default_rx1_delay_s
+        self._schedule_queue_read(session, DOWNLINK_DATA_DELAY_S + added_delay_s)
+
+    def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
+        windows = uplink.transmission.get_receive_windows(self._region)
+        item = self._select_item(session, self._get_payload_limit(windows[0]))
+        if item is None and not session.mac_command_bytes:
+            return
+        gateway = self._select_gateway(uplink)
+        for window in windows:
+            if item and len(item.payload) + session.mac_command_bytes > self._get_payload_limit(window):
+                item = None  # RX2 then carries a frame without the payload.
+            if self._attempt_window(uplink, gateway, window, session.build_frame(item)):
+                self._acknowledge_transmission(session, item, gateway, window, uplink)
+                return
+        self._send_event(session, self._encoder.encode_log(session, "DOWNLINK_GATEWAY", {}))
+
+    def _report_oversized_item(self, session: Session, item: QueueItem) -> None:
+        context = {"queue_item_id": item.item_id, "item_size": str(len(item.payload))}
+        self._send_event(session, self._encoder.encode_log(session, "DOWNLINK_PAYLOAD_SIZE", context))
+
+    def _attempt_window(
+        self, uplink: ReceivedUplink, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept
+    ) -> bool:
+        return self._can_transmit(gateway, window, frame) and self._transmit_frame(
+            uplink, gateway, window, frame
+        )
+
+    def _acknowledge_transmission(
+        self,
+        session: Session,
+        item: QueueItem | None,
+        gateway: Gateway,
+        window: Window,
+        uplink: ReceivedUplink,
+    ) -> None:
+        if draw_event(self._stream, self._settings.tx_ack_loss_probability):
+            return
+        if item:
+            session.queue.pop(0)
+            delay_s = round(window.start_s - uplink.transmission.signal.end_s)
+            self._send_event(
+                session,
+                self._encoder.encode_tx_ack(session, item, gateway.layout.eui, window.channel, delay_s),
+            )
+        session.downlink_counter += 1
+
+    def _select_gateway(self, uplink: ReceivedUplink) -> Gateway:
+        """Select a random gateway among those with the preferred margin, otherwise the best by SNR."""
+        spreading_factor = uplink.transmission.signal.data_rate.spreading_factor
+        min_snr_db = REQUIRED_SNR_DB[spreading_factor] + PREFERRED_GATEWAY_MARGIN_DB
+        if preferred := [reception for reception in uplink.receptions if reception.snr_db >= min_snr_db]:
+            return self._stream.choice(preferred).gateway
+        return max(uplink.receptions, key=lambda reception: reception.snr_db).gateway

@@ -1,0 +1,96 @@
+"""The Class A downlink scheduling of The Things Stack v3.
+
+The queue is read 200 ms after an uplink if it holds something, and 200 ms after each enqueue. The first
+attempt closes both windows. It tries RX1 and then RX2 on each gateway, the best signal first. An item that
+cannot be scheduled stays queued without an event; one that a gateway then refuses is lost.
+"""
+
+from cuesta.lorawan.duty_cycle import PRIORITY_CEILINGS
+from cuesta.simulator.world.air import GatewayReception
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.end_device import Window
+from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.messages import QueueItem
+from cuesta.simulator.world.network_server.base import NetworkServer
+from cuesta.simulator.world.network_server.frames import DataFrame, JoinAccept
+from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
+from cuesta.simulator.world.network_server.tts_format import TtsEncoder
+from cuesta.simulator.world.randomness import draw_event
+
+TASK_DELAY_S = 0.2
+GATEWAY_LEAD_TIME_S = 0.1325  # A window that starts sooner than this cannot be scheduled.
+
+
+class TtsServer(NetworkServer):
+    default_rx1_delay_s = 5
+    flushes_queue_on_join = False
+    _encoder: TtsEncoder
+
+    def __init__(self, context: CellContext) -> None:
+        super().__init__(context, TtsEncoder(context))
+
+    def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
+        if path := self._find_path(uplink, self._get_open_windows(uplink), accept, ceiling=1.0):
+            self._transmit_frame(uplink, *path, accept)
+            self._send_event(session, self._encoder.encode_join_accept(session, accept.session_number))
+
+    def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
+        if session.queue or session.mac_command_bytes:
+            self._schedule_queue_read(session, TASK_DELAY_S)
+
+    def _apply_queue_request(self, session: Session, items: list[QueueItem], is_replacement: bool) -> None:
+        super()._apply_queue_request(session, items, is_replacement)
+        if items:
+            self._schedule_queue_read(session, TASK_DELAY_S)
+
+    def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
+        windows = self._get_open_windows(uplink)
+        if not windows:
+            return
+        item = self._select_item(session, max(map(self._get_payload_limit, windows)))
+        if item is None and not session.mac_command_bytes:
+            return
+        session.open_uplink = None
+        frame = session.build_frame(item)
+        ceiling = PRIORITY_CEILINGS[item.priority if item and not session.mac_command_bytes else "HIGHEST"]
+        size_bytes = session.mac_command_bytes + (len(item.payload) if item else 0)
+        windows = [window for window in windows if size_bytes <= self._get_payload_limit(window)]
+        if path := self._find_path(uplink, windows, frame, ceiling):
+            session.downlink_counter += 1
+            is_transmitted = self._transmit_frame(uplink, *path, frame)
+            if item:
+                self._finish_item(session, frame.frame_counter, is_transmitted)
+
+    def _report_oversized_item(self, session: Session, item: QueueItem) -> None:
+        self._send_event(
+            session, self._encoder.encode_downlink_failed(session, item, "application_downlink_too_long")
+        )
+
+    def _finish_item(self, session: Session, frame_counter: int, is_transmitted: bool) -> None:
+        item = session.queue.pop(0)
+        if draw_event(self._stream, self._settings.tx_ack_loss_probability):
+            return
+        if is_transmitted:
+            self._send_event(session, self._encoder.encode_downlink_sent(session, item, frame_counter))
+        else:
+            self._send_event(session, self._encoder.encode_downlink_failed(session, item, "transmission"))
+
+    def _get_open_windows(self, uplink: ReceivedUplink) -> list[Window]:
+        earliest_start_s = self._events.time_s + GATEWAY_LEAD_TIME_S
+        windows = uplink.transmission.get_receive_windows(self._region)
+        return [window for window in windows if window.start_s >= earliest_start_s]
+
+    def _find_path(
+        self, uplink: ReceivedUplink, windows: list[Window], frame: DataFrame | JoinAccept, ceiling: float
+    ) -> tuple[Gateway, Window] | None:
+        for reception in sorted(uplink.receptions, key=_get_adjusted_rssi_dbm, reverse=True):
+            for window in windows:
+                if self._can_transmit(reception.gateway, window, frame, ceiling):
+                    return reception.gateway, window
+        return None
+
+
+def _get_adjusted_rssi_dbm(reception: GatewayReception) -> float:
+    if reception.snr_db <= -5:
+        return reception.rssi_dbm + reception.snr_db
+    return reception.rssi_dbm + min(reception.snr_db - 10, 0) / 3

@@ -1,0 +1,116 @@
+"""The collars, gateways and air of one cell, without a network server."""
+
+from collections.abc import Callable
+from typing import Any
+
+from cuesta.lorawan.airtime import compute_airtime_s
+from cuesta.simulator.world.air import Air, DownlinkSignal, GatewayReception
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.end_device import DataRateSelector, EndDevice, Transmission, Window
+from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.interference import CollisionModel
+from cuesta.simulator.world.mac import DeviceMac
+from cuesta.simulator.world.propagation import Links
+from cuesta.simulator.world.results import CellResult
+
+WINDOW_TOLERANCE_S = 0.005  # A device detects a preamble that starts within a few symbols of its window.
+
+
+class RadioNetwork:
+    """`create_mac` takes a DevEUI. `handle_uplink` is called at the end of each decoded uplink."""
+
+    def __init__(
+        self,
+        context: CellContext,
+        create_mac: Callable[[str], DeviceMac],
+        handle_uplink: Callable[[Transmission, list[GatewayReception]], None],
+    ) -> None:
+        self._context = context
+        self._events = context.events
+        self._handle_uplink = handle_uplink
+        layouts = [gateway for ranch in context.layout.ranches for gateway in ranch.gateways]
+        gateways = [Gateway(index, layout, context.scenario.radio) for index, layout in enumerate(layouts)]
+        self.gateways = {gateway.layout.gateway_id: gateway for gateway in gateways}
+        self._air = Air(gateways, CollisionModel())
+        self._devices = self._create_devices(gateways, create_mac)
+
+    def transmit_downlink(
+        self, gateway: Gateway, transmission: Transmission, window: Window, frame: Any, phy_payload_bytes: int
+    ) -> None:
+        """Schedule `frame` for the sender of `transmission`, which listens only in its own receive windows.
+
+        The caller checks that `window` is in the future, and that it suits the gateway's schedule and budget.
+        """
+        frequency_hz, data_rate = window.channel
+        region = self._context.region
+        airtime_s = compute_airtime_s(phy_payload_bytes, data_rate, crc_enabled=False)
+        gateway.reserve_transmission(self._events.time_s, window.start_s, airtime_s, frequency_hz)
+        self._context.rollout.record_downlink(transmission.dev_eui)
+        is_listening = any(
+            own.channel == window.channel and abs(own.start_s - window.start_s) <= WINDOW_TOLERANCE_S
+            for own in transmission.get_receive_windows(region)
+        )
+        eirp_dbm = region.get_sub_band(frequency_hz).gateway_eirp_dbm
+        signal = DownlinkSignal(
+            window.start_s, window.start_s + airtime_s, frequency_hz, data_rate, gateway, eirp_dbm
+        )
+        device = self._devices[transmission.dev_eui]
+        self._events.schedule(signal.start_s, self._air.start_downlink, signal)
+        self._events.schedule(signal.end_s, self._finish_downlink, signal, device, frame, is_listening)
+
+    def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
+        gateway = self.gateways[gateway_id]
+        gateway.is_online = is_online
+        if not is_online:
+            self._air.abort_receptions(gateway, "gateway_offline")
+
+    def stop_collars(self) -> None:
+        for device in self._devices.values():
+            device.stop_transmitting()
+
+    def get_result(self) -> CellResult:
+        spreading_factors = {
+            dev_eui: device.initial_spreading_factor for dev_eui, device in self._devices.items()
+        }
+        return CellResult(
+            duration_s=self._events.time_s,
+            edits=self._context.rollout.get_edit_results(spreading_factors),
+            gateways=[gateway.result for gateway in self.gateways.values()],
+            traffic=self._context.rollout.traffic,
+        )
+
+    def _create_devices(
+        self, gateways: list[Gateway], create_mac: Callable[[str], DeviceMac]
+    ) -> dict[str, EndDevice]:
+        context, radio = self._context, self._context.scenario.radio
+        positions = [gateway.layout.position for gateway in gateways]
+        # One stream per gateway, so that an extra gateway leaves the other links unchanged.
+        shadowing_streams = [context.create_stream("shadowing", gateway_id) for gateway_id in self.gateways]
+        channel_stream, collar_stream = context.create_stream("channel"), context.create_stream("collars")
+        selector = DataRateSelector(context, gateways)
+        devices = {}
+        for ranch in context.layout.ranches:
+            for layout in ranch.list_devices():
+                shadowing_db = [stream.gauss(0, radio.shadowing_sigma_db) for stream in shadowing_streams]
+                links = Links(radio, layout.position, positions, shadowing_db, channel_stream)
+                mac = create_mac(layout.dev_eui)
+                devices[layout.dev_eui] = EndDevice(
+                    context, layout, mac, links, selector, collar_stream, self._start_uplink
+                )
+        return devices
+
+    def _start_uplink(self, transmission: Transmission) -> None:
+        self._air.start_uplink(transmission.signal)
+        self._events.schedule(transmission.signal.end_s, self._finish_uplink, transmission)
+
+    def _finish_uplink(self, transmission: Transmission) -> None:
+        receptions = self._air.finish_uplink(transmission.signal)
+        self._context.rollout.record_uplink(transmission.dev_eui, transmission.signal.get_loss_cause())
+        if receptions:
+            self._handle_uplink(transmission, receptions)
+
+    def _finish_downlink(
+        self, signal: DownlinkSignal, device: EndDevice, frame: Any, is_listening: bool
+    ) -> None:
+        if self._air.finish_downlink(signal, device.links) and is_listening:
+            device.receive_frame(frame)
