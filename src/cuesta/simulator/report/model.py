@@ -1,0 +1,83 @@
+"""The structure of report.json. docs/scenarios.md defines every key."""
+
+from typing import Any
+
+from msgspec import Struct
+
+from cuesta.simulator.report.percentiles import Percentiles
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.results import LossCause
+
+
+class FaultResult(Struct, frozen=True):
+    action: str
+    target: str
+    delivery_gap_s: float | None
+    write_gap_s: float | None
+
+
+class RanchSummary(Struct, frozen=True):
+    ranch_id: str
+    gateway_count: int
+    assignment_count: int
+    latency_s: Percentiles
+    ideal_latency_s: Percentiles
+
+
+class ScheduledMoves(Struct, frozen=True):
+    assignment_count: int
+    stored_latency_s: Percentiles
+    switch_delay_s: Percentiles
+    within_5_s_ratio: float | None
+
+
+class EstimateAccuracy(Struct, frozen=True):
+    edit_count: int
+    relative_error: Percentiles
+    within_25_percent_ratio: float | None
+
+
+class Timeline(Struct, frozen=True):
+    """Element i of each list covers the simulated time from i * `step_s` to (i + 1) * `step_s`."""
+
+    step_s: int
+    assigned_counts: list[int]  # Cumulative, like the next two.
+    delivered_counts: list[int]
+    confirmed_counts: list[int]
+    mean_downlinks_per_minute: list[float]
+    p90_downlinks_per_minute: list[float]
+    max_downlinks_per_minute: list[float]
+    uplink_counts: list[int]
+    lost_uplink_counts: dict[LossCause, list[int]]
+
+
+class Report(Struct, frozen=True):
+    assignment_count: int
+    unconfirmed_count: int
+    unreachable_count: int
+    latency_s: Percentiles
+    ideal_latency_s: Percentiles
+    herd_latency_s: Percentiles
+    herd_spread_s: Percentiles
+    urgent_latency_s: Percentiles
+    worst_ranch_p99_s: float | None
+    downlinks_per_confirmation: float | None
+    uplinks_per_confirmation: float | None
+    uplink_delivery_ratio: float | None
+    max_downlink_payload_bytes: int
+    refused_edit_count: int
+    faults: list[FaultResult]
+    violations: list[Any]
+    wall_time_s: float
+    simulated_time_s: float
+    confirmations_per_minute: float | None
+    unreachable_downlink_count: int
+    duty_cycle_violation_count: int
+    scheduled_moves: ScheduledMoves
+    completion_estimates: EstimateAccuracy
+    settings: dict[str, Any]
+    scenario: Scenario
+    ranches: list[RanchSummary]  # The worst p99 first.
+    latency_quantiles_s: list[float]  # Percentiles 1 to 100, like the next.
+    ideal_latency_quantiles_s: list[float]
+    timeline: Timeline

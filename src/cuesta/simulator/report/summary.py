@@ -1,0 +1,160 @@
+"""Computes the report from the cells' measurements. Figures cover measured edits and reachable collars."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
+from math import inf
+from typing import Any
+
+from cuesta.simulator.report.ideal import compute_ideal_latencies
+from cuesta.simulator.report.model import EstimateAccuracy, FaultResult, RanchSummary, Report, ScheduledMoves
+from cuesta.simulator.report.percentiles import compute_percentiles, compute_quantiles, compute_ratio
+from cuesta.simulator.report.timeline import build_timeline
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.results import CellResult, EditResult
+
+SWITCH_TOLERANCE_S = 5.0
+ESTIMATE_TOLERANCE = 0.25
+THROUGHPUT_PERCENT = 90  # The confirmation rate excludes the tail, in which gateways are idle.
+
+
+def build_report(
+    scenario: Scenario,
+    cells: Sequence[CellResult],
+    *,
+    wall_time_s: float,
+    settings: Mapping[str, Any],
+    faults: Sequence[FaultResult] = (),
+    violations: Sequence[Any] = (),
+) -> Report:
+    """`settings` names the options of the run that are not in `scenario`, such as the scheduler."""
+    edits = [result for cell in cells for result in cell.edits if result.edit.measured]
+    reachable_edits = [result for result in edits if result.reachable_assignments]
+    latencies = _list_latencies(edits)
+    ideal_latencies = dict(
+        chain.from_iterable(compute_ideal_latencies(scenario, cell).items() for cell in cells)
+    )
+    assignment_count = sum(len(result.assignments) for result in edits)
+    confirmed_count = len(latencies) - latencies.count(inf)
+    traffic = [cell.traffic for cell in cells]
+    ranches = _summarize_ranches(cells, reachable_edits, ideal_latencies)
+    timeline = build_timeline(cells, edits)
+    uplink_count = sum(timeline.uplink_counts)
+    lost_uplink_count = sum(chain(*timeline.lost_uplink_counts.values()))
+    return Report(
+        assignment_count=assignment_count,
+        unconfirmed_count=len(latencies) - confirmed_count,
+        unreachable_count=assignment_count - len(latencies),
+        latency_s=compute_percentiles(latencies),
+        ideal_latency_s=compute_percentiles(chain(*ideal_latencies.values())),
+        herd_latency_s=compute_percentiles(max(_list_latencies([result])) for result in reachable_edits),
+        herd_spread_s=compute_percentiles(map(_get_spread_s, reachable_edits)),
+        urgent_latency_s=compute_percentiles(
+            _list_latencies(result for result in edits if result.edit.urgent)
+        ),
+        worst_ranch_p99_s=ranches[0].latency_s.p99 if ranches else None,
+        downlinks_per_confirmation=compute_ratio(
+            sum(counts.measured_downlink_count for counts in traffic), confirmed_count
+        ),
+        uplinks_per_confirmation=compute_ratio(
+            sum(counts.measured_uplink_count for counts in traffic), confirmed_count
+        ),
+        uplink_delivery_ratio=compute_ratio(uplink_count - lost_uplink_count, uplink_count),
+        max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
+        refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
+        faults=list(faults),
+        violations=list(violations),
+        wall_time_s=round(wall_time_s, 3),
+        simulated_time_s=round(max(cell.duration_s for cell in cells), 3),
+        confirmations_per_minute=_compute_confirmation_rate(reachable_edits),
+        unreachable_downlink_count=sum(counts.unreachable_downlink_count for counts in traffic),
+        duty_cycle_violation_count=sum(
+            gateway.duty_cycle_violation_count for cell in cells for gateway in cell.gateways
+        ),
+        scheduled_moves=_summarize_scheduled_moves(edits),
+        completion_estimates=_summarize_estimates(reachable_edits),
+        settings=dict(settings),
+        scenario=scenario,
+        ranches=ranches,
+        latency_quantiles_s=compute_quantiles(latencies, range(1, 101)),
+        ideal_latency_quantiles_s=compute_quantiles(chain(*ideal_latencies.values()), range(1, 101)),
+        timeline=timeline,
+    )
+
+
+def _list_latencies(edits: Iterable[EditResult]) -> list[float]:
+    return [
+        assignment.confirmed_at_s - result.edit.at_s
+        for result in edits
+        for assignment in result.reachable_assignments
+    ]
+
+
+def _get_spread_s(result: EditResult) -> float:
+    latencies = _list_latencies([result])
+    return inf if inf in latencies else max(latencies) - min(latencies)
+
+
+def _compute_confirmation_rate(edits: list[EditResult]) -> float | None:
+    if not edits:
+        return None
+    times_s = [assignment.confirmed_at_s for result in edits for assignment in result.reachable_assignments]
+    (end_s,) = compute_quantiles(times_s, [THROUGHPUT_PERCENT])
+    start_s = min(result.edit.at_s for result in edits)
+    return (
+        compute_ratio(len(times_s) * THROUGHPUT_PERCENT / 100, (end_s - start_s) / 60)
+        if end_s < inf
+        else None
+    )
+
+
+def _summarize_ranches(
+    cells: Sequence[CellResult], edits: list[EditResult], ideal_latencies: dict[str, list[float]]
+) -> list[RanchSummary]:
+    gateway_counts = Counter(gateway.ranch_id for cell in cells for gateway in cell.gateways)
+    latencies: dict[str, list[float]] = defaultdict(list)
+    for result in edits:
+        latencies[result.edit.ranch_id] += _list_latencies([result])
+    ranches = [
+        RanchSummary(
+            ranch_id,
+            gateway_counts[ranch_id],
+            len(samples),
+            compute_percentiles(samples),
+            compute_percentiles(ideal_latencies[ranch_id]),
+        )
+        for ranch_id, samples in sorted(latencies.items())
+    ]
+    return sorted(ranches, key=lambda ranch: ranch.latency_s.p99 or 0, reverse=True)
+
+
+def _summarize_scheduled_moves(edits: list[EditResult]) -> ScheduledMoves:
+    stored_latencies_s, switch_delays_s = [], []
+    for result in edits:
+        if (activate_at_s := result.edit.activate_at_s) is not None:
+            for assignment in result.reachable_assignments:
+                stored_latencies_s.append(assignment.delivered_at_s - result.edit.at_s)
+                switch_delays_s.append(assignment.enforced_at_s - activate_at_s)
+    punctual_count = sum(abs(delay_s) <= SWITCH_TOLERANCE_S for delay_s in switch_delays_s)
+    return ScheduledMoves(
+        assignment_count=len(switch_delays_s),
+        stored_latency_s=compute_percentiles(stored_latencies_s),
+        switch_delay_s=compute_percentiles(switch_delays_s),
+        within_5_s_ratio=compute_ratio(punctual_count, len(switch_delays_s)),
+    )
+
+
+def _summarize_estimates(edits: list[EditResult]) -> EstimateAccuracy:
+    errors = [_get_estimate_error(result) for result in edits if result.saved_at_s < inf]
+    accurate_count = sum(error <= ESTIMATE_TOLERANCE for error in errors)
+    return EstimateAccuracy(
+        len(errors), compute_percentiles(errors), compute_ratio(accurate_count, len(errors))
+    )
+
+
+def _get_estimate_error(result: EditResult) -> float:
+    """Return the error relative to the time from saving to completion; inf if either time is missing."""
+    completed_at_s = max(assignment.confirmed_at_s for assignment in result.reachable_assignments)
+    if result.estimated_completion_s is None or not result.saved_at_s < completed_at_s < inf:
+        return inf
+    return abs(result.estimated_completion_s - completed_at_s) / (completed_at_s - result.saved_at_s)
