@@ -16,6 +16,7 @@ RegionName = Literal["EU868", "US915", "AU915"]
 RX2_OFFSET_S = 1.0  # RX2 opens this long after RX1.
 JOIN_ACCEPT_DELAY_S = 5.0  # The RX1 delay of a join accept, in every region.
 UPLINK_CHANNEL_SPACING_HZ = 200_000
+MIN_PAYLOAD_LIMIT_BYTES = 11  # Of any data rate in any region: SF10 under the dwell time limit.
 
 
 class SubBand(NamedTuple):

@@ -159,7 +159,7 @@ class NetworkServerSettings(_Table, frozen=True):
 
 
 class BackendSettings(_Table, frozen=True):
-    node_count: Annotated[int, Meta(ge=1, le=64)] = 3
+    node_count: Annotated[int, Meta(ge=1, le=16)] = 3
     database_node_count: Literal[1, 3] = 1
     ranch_queue_limit: Annotated[int, Meta(ge=1)] | None = None
 

@@ -20,11 +20,11 @@ WORST_RANCH_COUNT = 12
 BLUE, SKY, GREEN, ORANGE, RED, PURPLE = "#0072b2", "#56b4e9", "#009e73", "#e69f00", "#d55e00", "#cc79a7"
 GREY, BLACK = "#7b8794", "#1f2933"
 LOSS_STYLES: dict[LossCause, tuple[str, str]] = {
-    "frame_loss": ("Random and burst loss", SKY),
+    "frame_loss": ("Link loss", SKY),
     "below_sensitivity": ("Below sensitivity", PURPLE),
-    "half_duplex": ("Gateway transmitting", ORANGE),
+    "half_duplex": ("Half duplex", ORANGE),
     "collision": ("Collision", RED),
-    "no_demodulator": ("No free demodulator", GREEN),
+    "no_demodulator": ("No demodulator", GREEN),
     "gateway_offline": ("Gateway offline", GREY),
 }
 
@@ -44,14 +44,16 @@ def render_plots(report: Report) -> list[Plot]:
 
 def _render_svg(draw: Callable[[Axes, Report], None], report: Report) -> str:
     with rc_context({"svg.fonttype": "none", "svg.hashsalt": draw.__name__, "font.size": 9}):
-        figure = Figure(figsize=(5.8, 3.4), layout="constrained")
+        figure = Figure(figsize=(5.8, 3.7), layout="constrained")
         axes = figure.add_subplot(axisbelow=True)
         axes.spines[["top", "right"]].set_visible(False)
         axes.spines[["left", "bottom"]].set_color(GREY)
         axes.tick_params(color=GREY)
         axes.grid(color="#e9ecef")
         draw(axes, report)
-        figure.legend(loc="outside lower center", ncols=3, frameon=False, columnspacing=1.2)
+        entry_count = len(axes.get_legend_handles_labels()[1])
+        column_count = entry_count if entry_count <= 4 else 3
+        figure.legend(loc="outside lower center", ncols=column_count, frameon=False, columnspacing=1.2)
         buffer = StringIO()
         figure.savefig(buffer, format="svg", metadata=dict.fromkeys(("Creator", "Date", "Format", "Type")))
     document = buffer.getvalue()

@@ -4,8 +4,11 @@ Downlinks use inverted IQ, so they interfere with each other but not with uplink
 loses every uplink that overlaps its transmission, on any channel.
 """
 
+from math import log10
+
 from msgspec import Struct, field
 
+from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.sensitivity import (
     get_device_sensitivity_dbm,
     get_gateway_noise_floor_dbm,
@@ -78,11 +81,7 @@ class Air:
             if not self._model.is_decodable(signal.data_rate.spreading_factor, power_dbm, interferers):
                 signal.loss_causes[index] = "collision"
                 continue
-            snr_db = min(power_dbm - get_gateway_noise_floor_dbm(signal.data_rate), MAX_REPORTED_SNR_DB)
-            # A gateway reports RSSI in whole dB, and SNR in steps of 0.25 dB.
-            receptions.append(
-                GatewayReception(self._gateways[index], round(power_dbm), round(4 * snr_db) / 4)
-            )
+            receptions.append(_measure_reception(self._gateways[index], power_dbm, signal.data_rate))
         return receptions
 
     def start_downlink(self, signal: DownlinkSignal) -> None:
@@ -133,3 +132,10 @@ class Air:
         if signal.start_s < gateway.transmitting_until_s:
             return "half_duplex"
         return None if gateway.acquire_demodulator(signal.start_s, signal.end_s) else "no_demodulator"
+
+
+def _measure_reception(gateway: Gateway, power_dbm: float, data_rate: DataRate) -> GatewayReception:
+    """A concentrator reports the sum of signal and noise in whole dB, and the SNR in steps of 0.25 dB."""
+    snr_db = power_dbm - get_gateway_noise_floor_dbm(data_rate)
+    rssi_dbm = power_dbm + 10 * log10(1 + 10 ** (-snr_db / 10))
+    return GatewayReception(gateway, round(rssi_dbm), round(4 * min(snr_db, MAX_REPORTED_SNR_DB)) / 4)

@@ -7,10 +7,11 @@ moment at which the network can observe them.
 from math import inf
 from random import Random
 
+from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT, decode_fragment
-from cuesta.protocol.report import MIN_REPORT_LIMIT_BYTES, decode_report
+from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.world.animal import Animal
 from cuesta.simulator.world.context import CellContext
@@ -31,7 +32,9 @@ class CollarApplication:
         self._settings = context.scenario.collar
         self._dev_eui = layout.dev_eui
         self._stream = stream
-        self._collar = Collar(layout.dev_eui, derive_collar_key(context.fleet_key, layout.dev_eui))
+        self._collar = Collar(
+            layout.dev_eui, layout.key or derive_collar_key(context.fleet_key, layout.dev_eui)
+        )
         self._enforced = self._collar.flash.active
         self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
         self._activation_event_id: int | None = None
@@ -55,7 +58,7 @@ class CollarApplication:
 
     def build_payload(self, max_payload_bytes: int) -> ApplicationPayload | None:
         settings, collar = self._settings, self._collar
-        if max_payload_bytes < MIN_REPORT_LIMIT_BYTES or draw_event(
+        if max_payload_bytes < MIN_PAYLOAD_LIMIT_BYTES or draw_event(
             self._stream, settings.empty_uplink_probability
         ):
             return None

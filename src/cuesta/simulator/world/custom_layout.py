@@ -22,9 +22,11 @@ def build_custom_cell(
     cell_index: int,
     ranch_id: str,
     herds: Mapping[str, tuple[float, float, Sequence[str]]],
+    keys: Mapping[str, bytes],
 ) -> CellLayout:
     """`herds` maps at least one herd id to its longitude, latitude and DevEUIs.
 
+    `keys` holds, by DevEUI, the keys that are not derived from the fleet key.
     A herd gets a gateway at its centre unless it is within the coverage area of an earlier one.
     """
     stream = create_stream(scenario.seed, "custom_ranch", ranch_id)
@@ -40,6 +42,7 @@ def build_custom_cell(
                 animal_id="",
                 position=draw_disc_position(center, scenario.fleet.herd_radius_m, stream),
                 first_uplink_s=stream.uniform(0, scenario.collar.idle_interval_s),
+                key=keys.get(dev_eui),
             )
             for dev_eui in dev_euis
         ]

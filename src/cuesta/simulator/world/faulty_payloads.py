@@ -2,10 +2,10 @@
 
 from random import Random
 
+from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import (
-    MIN_REPORT_LIMIT_BYTES,
     ActiveSection,
     Containment,
     Receipt,
@@ -36,7 +36,7 @@ def draw_faulty_payload(
 
 def _draw_malformed_report(stream: Random) -> bytes:
     while True:
-        payload = stream.randbytes(stream.randint(1, MIN_REPORT_LIMIT_BYTES))
+        payload = stream.randbytes(stream.randint(1, MIN_PAYLOAD_LIMIT_BYTES))
         try:
             decode_report(payload)
         except DecodeError:

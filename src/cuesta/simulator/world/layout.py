@@ -50,6 +50,7 @@ class CollarLayout(Struct, frozen=True, gc=False):
     silent_from_s: float = inf
     is_deaf: bool = False
     storage_loss_at_s: float = inf
+    key: bytes | None = None  # None derives the key from the fleet key.
 
     @property
     def is_reachable(self) -> bool:
