@@ -1,11 +1,16 @@
 """Runs a local cluster for synchronous fixtures."""
 
+import asyncio
 import contextlib
+import itertools
+import time
 
 import asyncpg
 from anyio.from_thread import start_blocking_portal
+from pyreqwest.client import ClientBuilder
 
 from cuesta.cluster.local import LocalCluster
+from cuesta.cluster.tasks import wait_until
 
 
 @contextlib.contextmanager
@@ -36,3 +41,60 @@ def execute_statement(url, statement):
 
     with start_blocking_portal() as portal:
         portal.call(execute)
+
+
+class RowWriter:
+    """Inserts rows through every database node continuously, and records those that are acknowledged.
+
+    Its connections bypass partitions, so it also writes to an isolated former primary.
+    """
+
+    def __init__(self, database):
+        self._database = database
+        self._row_ids = itertools.count()
+        self.acknowledged_at = {}
+
+    async def __aenter__(self):
+        async with await self._connect_primary() as connection:
+            await connection.execute("DROP TABLE IF EXISTS rows; CREATE TABLE rows (id bigint PRIMARY KEY)")
+        self._tasks = [asyncio.create_task(self._insert_rows(node)) for node in self._database.nodes]
+        await self.wait_for_commits()
+        return self
+
+    async def __aexit__(self, *_):
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.wait(self._tasks)
+
+    async def wait_for_commits(self):
+        expected_count = len(self.acknowledged_at) + 20
+
+        async def has_committed():
+            return len(self.acknowledged_at) >= expected_count
+
+        await wait_until("20 more rows are acknowledged", has_committed)
+
+    async def find_lost_rows(self):
+        expected_ids = set(self.acknowledged_at)
+        async with await self._connect_primary() as connection:
+            return expected_ids - {row["id"] for row in await connection.fetch("SELECT id FROM rows")}
+
+    async def _connect_primary(self):
+        return connect_database(self._database.nodes[await self._database.find_primary()].superuser_url)
+
+    async def _insert_rows(self, node):
+        while True:
+            with contextlib.suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+                async with connect_database(node.superuser_url) as connection:
+                    for row_id in self._row_ids:
+                        await connection.execute(f"INSERT INTO rows VALUES ({row_id})")
+                        self.acknowledged_at[row_id] = time.monotonic()
+                        await asyncio.sleep(0.01)
+            await asyncio.sleep(0.5)
+
+
+async def send_request(url, method="GET", body=b""):
+    """Send one request on a new connection, and return its status, headers and decoded JSON body."""
+    async with ClientBuilder().no_proxy().build() as client:
+        response = await client.request(method, url).body_bytes(body).build().send()
+        return response.status, response.headers, await response.json()

@@ -45,6 +45,8 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("cooperative", "cuesta.cli.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.
     CommandEntry("serve", "cuesta.cli.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
+    CommandEntry("cluster", "cuesta.cli.cluster:app", OPERATE, "Run a complete cluster on this machine."),
+    CommandEntry("deploy", "cuesta.cli.deploy:app", OPERATE, "Configure three production hosts."),
     # Commands that generate load.
 ]
 

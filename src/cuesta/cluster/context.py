@@ -8,9 +8,8 @@ from pathlib import Path
 
 from pyreqwest.client import Client
 
-from cuesta.cluster.credentials import Secrets, TlsIdentity
+from cuesta.cluster.credentials import Secrets, TlsIdentity, load_credentials
 from cuesta.cluster.errors import ClusterError
-from cuesta.cluster.files import load_state
 from cuesta.cluster.network import Network
 from cuesta.cluster.ports import LOOPBACK_HOST
 from cuesta.cluster.probes import create_client
@@ -44,10 +43,7 @@ def _lock_directory(directory: Path) -> Iterator[None]:
 async def open_context(directory: Path, *, partitionable: bool = False) -> AsyncIterator[ClusterContext]:
     """Lock the data directory, and load or generate its secrets."""
     with _lock_directory(directory):
-        secrets = load_state(directory / "secrets.json", Secrets, Secrets.generate)
-        identity = load_state(
-            directory / "tls.json", TlsIdentity, lambda: TlsIdentity.generate([LOOPBACK_HOST])
-        )
+        secrets, identity = load_credentials(directory, [LOOPBACK_HOST])
         network = Network(directory, partitionable=partitionable)
         try:
             async with create_client(identity) as http_client:

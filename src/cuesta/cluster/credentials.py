@@ -4,6 +4,7 @@ import datetime
 import ipaddress
 import secrets
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import Self
 
 import msgspec
@@ -11,6 +12,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from cuesta.cluster.files import load_state
 
 CERTIFICATE_VALIDITY = datetime.timedelta(days=3650)
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
@@ -104,3 +107,11 @@ class TlsIdentity(msgspec.Struct, frozen=True):
             "member.crt": self.certificate,
             "member.key": self.private_key,
         }
+
+
+def load_credentials(directory: Path, ip_addresses: Iterable[str]) -> tuple[Secrets, TlsIdentity]:
+    """Read the credentials in `directory`, which are generated on first use."""
+    return (
+        load_state(directory / "secrets.json", Secrets, Secrets.generate),
+        load_state(directory / "tls.json", TlsIdentity, lambda: TlsIdentity.generate(ip_addresses)),
+    )

@@ -53,7 +53,7 @@ class ReplicatedDatabase(Database):
 
     def __init__(self, context: ClusterContext) -> None:
         self.etcd = EtcdCluster(context, REPLICATED_NODE_COUNT)
-        addresses = [member.client_endpoint.address for member in self.etcd.members]
+        addresses = [member.endpoint.address for member in self.etcd.members]
         names = [f"database-{index}" for index in range(REPLICATED_NODE_COUNT)]
         super().__init__(context, [PatroniNode(name, context, addresses) for name in names])
 

@@ -58,8 +58,8 @@ class EtcdMember(Service):
         self._cluster = cluster
         # Peer addresses are stored in the replicated log.
         self.peer_endpoint = context.network.create_endpoint(self, "peer", is_fixed=True)
-        self.client_endpoint = context.network.create_endpoint(self, "client")
-        self.client_url = f"https://{self.client_endpoint.listen_address}"
+        self.endpoint = context.network.create_endpoint(self, "client")
+        self.client_url = f"https://{self.endpoint.listen_address}"
 
     async def prepare_command(self) -> Command:
         program = await find_program("etcd")
@@ -72,7 +72,7 @@ class EtcdMember(Service):
             name=self.name,
             peer_addresses={member.name: member.peer_endpoint.address for member in self._cluster.members},
             peer=self.peer_endpoint,
-            client=self.client_endpoint,
+            client=self.endpoint,
             config_directory=".",
             data_directory="data",
             is_new_cluster=self._cluster.is_new,

@@ -9,26 +9,17 @@ import re
 import socket
 import sys
 from collections.abc import Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from cuesta.cluster.errors import ClusterError
-from cuesta.cluster.ports import LOOPBACK_HOST, PortAllocator
+from cuesta.cluster.ports import LOOPBACK_HOST, Endpoint, PortAllocator
 from cuesta.cluster.process import Command, ProcessTree
 from cuesta.cluster.proxy import ProxyState, Route
 from cuesta.cluster.service import Service
 
 LOOPBACK_ADDRESS_PATTERN = re.compile(r"\b(?:127\.0\.0\.1|localhost):(\d+)")
-
-
-@dataclass(frozen=True)
-class Endpoint:
-    address: str
-    """The host:port to which other services connect."""
-    listen_address: str
-    """The host:port of the service's own socket. It is reachable during a partition."""
 
 
 class ProxyProcess:

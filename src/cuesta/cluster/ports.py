@@ -8,6 +8,7 @@ import errno
 import json
 import random
 import socket
+from dataclasses import dataclass
 from pathlib import Path
 
 from cuesta.cluster.errors import ClusterError
@@ -16,6 +17,14 @@ from cuesta.cluster.files import load_state, write_private_file
 LOOPBACK_HOST = "127.0.0.1"
 PORT_RANGE = range(12000, 32768)  # Below Linux's ephemeral ports, which outgoing connections occupy.
 MAX_BIND_ATTEMPTS = 100
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    address: str
+    """The host:port to which other services connect."""
+    listen_address: str
+    """The host:port of the service's own socket. It is reachable during a partition."""
 
 
 class PortAllocator:

@@ -32,7 +32,10 @@ class Bundle:
 BUNDLES = (
     Bundle(
         "postgresql-18-nginx-1",
-        programs=("postgres", "initdb", "psql", "pg_dump", "pg_restore", "nginx"),
+        programs=(
+            *("nginx", "postgres", "initdb", "psql", "pg_dump", "pg_restore"),
+            *("pg_basebackup", "pg_controldata", "pg_ctl", "pg_isready", "pg_rewind", "pg_waldump"),
+        ),
         conda_packages=("postgresql 18.*", "nginx >=1.28,<2"),
     ),
     Bundle(
@@ -58,6 +61,21 @@ async def find_program(name: str) -> Path:
         raise ClusterError(f"a local cluster requires Linux or WSL 2, but the platform is {sys.platform}")
     search_path = os.environ.get("CUESTA_PROGRAM_DIR") or await _install_bundle(name)
     return _resolve_program(name, search_path)
+
+
+async def link_programs(bin_directory: Path) -> None:
+    """Create or update a symbolic link in `bin_directory` for each program of BUNDLES."""
+    for bundle in BUNDLES:
+        for name in bundle.programs:
+            _replace_link(bin_directory / name, await find_program(name))
+
+
+def _replace_link(link: Path, target: Path) -> None:
+    if link.resolve() != target:
+        link.parent.mkdir(parents=True, exist_ok=True)
+        if link.is_symlink():
+            link.unlink()
+        link.symlink_to(target)
 
 
 def _resolve_program(name: str, search_path: str) -> Path:

@@ -17,6 +17,7 @@ import psutil
 import structlog
 
 from cuesta.cluster.errors import ClusterError
+from cuesta.cluster.ports import Endpoint
 from cuesta.cluster.process import Command, ProcessTree
 from cuesta.cluster.reaper import list_descendants
 from cuesta.cluster.tasks import wait_until
@@ -31,6 +32,8 @@ logger = structlog.get_logger()
 class Service(ABC):
     """Subclasses supply the command and the readiness probe."""
 
+    endpoint: Endpoint
+    """Where the service accepts its clients."""
     stop_signal = signal.SIGTERM
 
     def __init__(self, name: str, data_directory: Path) -> None:

@@ -1,0 +1,67 @@
+"""Routing, retries and error responses of nginx."""
+
+import pytest
+
+from cuesta.cluster.local import LocalCluster
+from tests.support.cluster import send_request
+
+WEBHOOK_PATH = "/v1/webhooks/tts/north"
+
+
+@pytest.fixture
+async def cluster(create_config):
+    async with LocalCluster(create_config(partitionable=True)) as running_cluster:
+        yield running_cluster
+
+
+async def find_serving_index(cluster, url):
+    status, _, body = await send_request(url, "POST", b"{}")
+    assert status == 200
+    return [node.endpoint.address for node in cluster.nodes].index(body["address"])
+
+
+async def test_every_load_balancer_routes_a_ranch_to_the_same_node(cluster):
+    owners = set()
+    for ranch_index in range(12):
+        paths = [
+            f"/v1/webhooks/chirpstack/ranch-{ranch_index}?event=up",
+            f"/v1/ranches/ranch-{ranch_index}/edits",
+        ]
+        indexes = {await find_serving_index(cluster, url + path) for url in cluster.urls for path in paths}
+        assert len(indexes) == 1
+        owners |= indexes
+    assert len(owners) > 1
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "partition"])
+async def test_webhook_reaches_another_node_when_the_machine_of_its_owner_fails(cluster, action):
+    owner_index = await find_serving_index(cluster, cluster.url + WEBHOOK_PATH)
+    fault = await cluster.inject_fault(action, "machine", owner_index)
+    assert await find_serving_index(cluster, cluster.urls[owner_index - 1] + WEBHOOK_PATH) != owner_index
+    await cluster.recover_fault(fault)
+    assert await find_serving_index(cluster, cluster.urls[owner_index] + WEBHOOK_PATH) == owner_index
+
+
+async def test_outage_is_a_problem_response_and_ends_with_the_first_recovered_node(cluster):
+    faults = [await cluster.inject_fault("kill", "backend", index) for index in range(3)]
+    status, headers, problem = await send_request(cluster.url + WEBHOOK_PATH, "POST")
+    assert (status, problem["status"], headers["retry-after"]) == (503, 503, "1")
+    assert headers["content-type"] == "application/problem+json"
+
+    await cluster.recover_fault(faults[1])  # nginx still has all three nodes marked as failed.
+    assert await find_serving_index(cluster, cluster.url + WEBHOOK_PATH) == 1
+
+
+async def test_refusals_are_problem_responses(cluster):
+    cases = [
+        ("POST", "/v1/ranches/north/edits", bytes(18 * 2**20), 413),
+        ("GET", "/v1/" + "x" * 9000, b"", 414),
+        ("GET", "/v1/%00", b"", 400),
+        ("TRACE", "/v1/ranches", b"", 405),
+        ("GET", "/metrics", b"", 404),
+        ("POST", "//%69nternal/events", b"", 404),
+    ]
+    for method, path, body, expected_status in cases:
+        status, headers, problem = await send_request(cluster.url + path, method, body)
+        assert status == problem["status"] == expected_status
+        assert headers["content-type"] == "application/problem+json"

@@ -1,0 +1,138 @@
+"""No fault of the replicated store loses an acknowledged row."""
+
+import asyncio
+import ssl
+import subprocess
+
+import psutil
+import pytest
+import pytest_asyncio
+
+from cuesta.cluster.local import ClusterConfig, LocalCluster
+from cuesta.cluster.probes import fetch_json
+from cuesta.cluster.tasks import run_concurrently, wait_until
+from tests.support.cluster import RowWriter, connect_database
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def shared_store(tmp_path_factory):
+    config = ClusterConfig(tmp_path_factory.mktemp("store"), node_count=0, partitionable=True)
+    async with LocalCluster(config) as cluster:
+        yield cluster
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def store(shared_store):
+    await shared_store.database.wait_until_healthy()
+    return shared_store
+
+
+def find_postmaster(node):
+    return psutil.Process(int((node.directory / "data" / "postmaster.pid").read_text().split()[0]))
+
+
+async def copy_directory(source, destination):
+    await asyncio.to_thread(subprocess.run, ["cp", "--archive", source, destination], check=True)
+
+
+async def test_etcd_and_patroni_refuse_clients_without_the_certificate(store):
+    member, node = store.database.etcd.members[0], store.database.nodes[0]
+    context = ssl.create_default_context(cadata=store.context.identity.authority)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2  # TLS 1.3 reports the refusal after the handshake.
+    for endpoint in (member.endpoint, member.peer_endpoint, node.api_endpoint):
+        host, port = endpoint.listen_address.split(":")
+        with pytest.raises((ssl.SSLError, ConnectionResetError)):
+            await asyncio.open_connection(host, port, ssl=context)
+
+
+async def test_faults_reach_the_postmaster_although_patroni_is_not_its_parent(store):
+    pause = await store.inject_fault("pause", "database_replica")
+    node = store.database.nodes[pause.index]
+    postmaster = find_postmaster(node)
+    assert postmaster.ppid() != node.pid
+
+    async def is_stopped():
+        processes = [postmaster, *postmaster.children()]
+        return {process.status() for process in processes} <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+
+    await wait_until("the postmaster and its children are stopped", is_stopped)
+    kill = await store.inject_fault("kill", "database_replica", pause.index)
+    assert not postmaster.is_running()
+    await store.recover_fault(kill)
+
+
+async def test_primary_that_restarts_without_standbys_acknowledges_nothing(store):
+    primary_index = await store.database.find_primary()
+
+    async def is_commit_blocked_or_acknowledged():
+        async with connect_database(store.database.nodes[primary_index].superuser_url) as connection:
+            is_blocked = await connection.fetchval(
+                "SELECT true FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+            )
+        return is_blocked or len(writer.acknowledged_at) > row_count
+
+    async with RowWriter(store.database) as writer:
+        standby_indexes = {0, 1, 2} - {primary_index}
+        faults = [await store.inject_fault("kill", "database_replica", index) for index in standby_indexes]
+        await asyncio.sleep(3)  # Patroni records the loss of the standbys.
+        primary_fault = await store.inject_fault("kill", "database_primary", primary_index)
+        row_count = len(writer.acknowledged_at)
+        await store.recover_fault(primary_fault)
+        await wait_until("a commit is attempted", is_commit_blocked_or_acknowledged)
+        await asyncio.sleep(3)  # Patroni rewrites synchronous_standby_names once a second.
+        acknowledged_count = len(writer.acknowledged_at) - row_count
+
+        await run_concurrently(store.recover_fault(fault) for fault in faults)
+        await writer.wait_for_commits()
+        assert acknowledged_count == 0
+        assert not await writer.find_lost_rows()
+
+
+async def test_primary_that_returns_with_an_old_disk_does_not_resume_as_primary(store, tmp_path):
+    async with RowWriter(store.database) as writer:
+        pause = await store.inject_fault("pause", "database_primary")
+        node = store.database.nodes[pause.index]
+        await copy_directory(node.directory, tmp_path / "snapshot")
+        await store.recover_fault(pause)
+        await writer.wait_for_commits()
+        await store.database.wait_until_healthy()
+
+        wipe = await store.inject_fault("wipe", "database_primary", pause.index)
+        (tmp_path / "snapshot").rename(node.directory)
+        await store.recover_fault(wipe)
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+        assert await store.database.find_primary() != wipe.index
+
+
+async def test_partitioned_primary_is_replaced_and_rejoins(store):
+    async with RowWriter(store.database) as writer:
+        fault = await store.inject_fault("partition", "machine")
+        await writer.wait_for_commits()
+        assert await store.database.find_primary() != fault.index
+        await store.recover_fault(fault)
+        await store.database.wait_until_healthy()
+        assert not await writer.find_lost_rows()
+
+
+async def test_wiped_machine_rebuilds_its_standby_and_joins_etcd_as_a_new_member(store):
+    async def list_member_ids():
+        listing = await fetch_json(
+            store.context.http_client, f"{member.client_url}/v3/cluster/member/list", {}
+        )
+        return {entry["name"]: entry["ID"] for entry in listing["members"]}
+
+    index = await store.database.find_replica()
+    member = store.database.etcd.members[index]
+    initial_ids = await list_member_ids()
+    async with RowWriter(store.database) as writer:
+        fault = await store.inject_fault("wipe", "machine", index)
+        await writer.wait_for_commits()
+        await store.recover_fault(fault)
+        await store.database.wait_until_healthy()
+        assert not await writer.find_lost_rows()
+    final_ids = await list_member_ids()
+    assert final_ids.pop(member.name) != initial_ids.pop(member.name)
+    assert final_ids == initial_ids
