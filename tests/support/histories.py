@@ -14,7 +14,7 @@ OTHER_FENCE = build_polygon((0, 0), (2, 0), (2, 2))
 class HistoryBuilder:
     """One ranch with collars "A" and "B", each in a herd of the same name. Events are one second apart."""
 
-    def __init__(self, queue_limit=None):
+    def __init__(self, queue_limit=100):
         self.events = []
         self.listed_edits = []
         self._desired_versions = {}

@@ -15,7 +15,7 @@ def check_backpressure(ranch: RanchHistory) -> Iterator[Violation]:
     yield from _check_listing(ranch)
     for edit in ranch.edits.values():
         yield from _check_refusals(edit)
-        if edit.success and ranch.creation.queue_limit is not None:
+        if edit.success:
             yield from _check_admission(ranch, edit, edit.success, ranch.creation.queue_limit)
 
 
@@ -46,7 +46,7 @@ def _check_refusals(edit: EditHistory) -> Iterator[Violation]:
 def _check_admission(
     ranch: RanchHistory, edit: EditHistory, response: EditResponse, queue_limit: int
 ) -> Iterator[Violation]:
-    """Requires that the queue may have had room at some instant of the request that saved `edit`."""
+    """Require that the queue may have had room at some instant of the request that saved `edit`."""
     request = edit.request
     targets = [ranch.collars[dev_eui] for dev_eui in request.dev_euis]
     # An attempt with an unknown outcome may have committed the edit before the successful one started.
@@ -69,7 +69,7 @@ def _check_admission(
 
 
 def _may_be_pending(collar: CollarHistory, redraw: EditHistory, started_at: float) -> bool:
-    """Returns whether `redraw` may have replaced an unconfirmed assignment, which is always admitted."""
+    """Return whether `redraw` may have replaced an unconfirmed assignment, which is always admitted."""
     ingested = max((v for v, response in collar.ingestions.items() if response.time < started_at), default=0)
     earlier_edits = collar.edits[: collar.edits.index(redraw)]
     return bool(earlier_edits and collar.reassignment_limit) or any(

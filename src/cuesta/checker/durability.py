@@ -45,7 +45,7 @@ def _check_read_back(ranch: RanchHistory) -> Iterator[Violation]:
 
 
 def _check_assignments(collar: CollarHistory) -> Iterator[Violation]:
-    """Requires every read that starts after an edit's response to show at least that version."""
+    """Require every read that starts after an edit's response to show at least that version."""
     for edit in collar.edits:
         if edit.success is None or edit.saved is None:
             continue

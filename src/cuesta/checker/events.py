@@ -34,7 +34,7 @@ class _RanchEvent(_Record, frozen=True):
 
 
 class RanchCreation(_RanchEvent, frozen=True):
-    queue_limit: int | None  # None if the ranch has no fixed limit.
+    queue_limit: int
 
 
 class Registration(_RanchEvent, frozen=True):
@@ -124,6 +124,14 @@ class StatusRead(_RanchEvent, frozen=True):
     stored_version: int = 0
 
 
+class Replay(_RanchEvent, frozen=True):
+    """The effects of sending all of the ranch's accepted webhooks again after the run."""
+
+    webhook_count: int
+    enqueued_dev_euis: list[str]
+    changes: list[tuple[dict[str, Any], dict[str, Any]]]  # API resources before and after.
+
+
 Event = (
     RanchCreation
     | Registration
@@ -136,6 +144,7 @@ Event = (
     | Acknowledgement
     | WebhookResponse
     | StatusRead
+    | Replay
 )
 
 

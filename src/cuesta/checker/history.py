@@ -53,7 +53,7 @@ class SegmentWriter:
 
 
 def write_history(path: Path, scenario: str, seed: int, segments: Sequence[Segment]) -> None:
-    """Joins `segments` into a history file."""
+    """Join `segments` into a history file."""
     with path.open("wb") as output:
         output.write(_compress_line(Header(FORMAT_VERSION, scenario, seed)))
         for segment in segments:
@@ -63,7 +63,7 @@ def write_history(path: Path, scenario: str, seed: int, segments: Sequence[Segme
 
 
 def read_history(path: Path) -> Iterator[Event]:
-    """Yields the events of a history file, and raises `HistoryError` unless the file is complete."""
+    """Yield the events of a history file, and raise `HistoryError` unless the file is complete."""
     try:
         with gzip.GzipFile(path) as compressed, io.BufferedReader(compressed, _BUFFER_BYTES) as file:
             yield from _strip_framing(_decode_lines(iter(lambda: file.readline(_MAX_LINE_BYTES), b"")))

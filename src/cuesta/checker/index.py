@@ -47,7 +47,7 @@ class CollarHistory:
         return sum(edit.is_scheduled for edit in self.edits)
 
     def allow_reassignment(self) -> None:
-        """Allows a new version for the current fence and for each scheduled one."""
+        """Allow a new version for the current fence and for each scheduled one."""
         if self.edits:
             self.reassignment_limit += 1 + self.count_scheduled_edits()
 
@@ -57,6 +57,7 @@ class RanchHistory:
         self.creation = creation
         self.edits: dict[str, EditHistory] = {}
         self.collars: dict[str, CollarHistory] = {}
+        self.replays: list[events.Replay] = []
         self._listing: events.EditListing | None = None
         self._herd_edits: defaultdict[str, list[EditHistory]] = defaultdict(list)
         self._geometries: dict[int, Geometry] = {}
@@ -72,7 +73,7 @@ class RanchHistory:
         return self._listing
 
     def get_fingerprint(self, geometry: Geometry) -> tuple[bytes, ...]:
-        """Returns the cached fingerprint of a geometry that this history holds."""
+        """Return the cached fingerprint of a geometry that this history holds."""
         if id(geometry) not in self._fingerprints:
             self._fingerprints[id(geometry)] = compute_fingerprint(geometry)
         return self._fingerprints[id(geometry)]
@@ -97,6 +98,8 @@ class RanchHistory:
                 self._add_edit_response(event)
             case events.EditListing():
                 self._listing = event
+            case events.Replay():
+                self.replays.append(event)
             case _:
                 self._add_collar_event(self._get_collar(event.dev_eui), event)
 

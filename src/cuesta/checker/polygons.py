@@ -13,7 +13,7 @@ _Ring = list[tuple[int, int]]
 
 
 def compute_fingerprint(geometry: Geometry) -> tuple[bytes, ...]:
-    """Returns a value that is equal for two geometries exactly if they are the same polygon."""
+    """Return a value that is equal for two geometries exactly if they are the same polygon."""
     rings = [
         array("q", chain.from_iterable(_normalize_ring(ring))).tobytes() for ring in _parse_rings(geometry)
     ]
@@ -21,7 +21,7 @@ def compute_fingerprint(geometry: Geometry) -> tuple[bytes, ...]:
 
 
 def is_snapped_copy(submitted: Geometry, saved: Geometry) -> bool:
-    """Returns whether `saved` is `submitted` with each coordinate moved by at most the snapping tolerance."""
+    """Return whether `saved` is `submitted` with each coordinate moved by at most the snapping tolerance."""
     submitted_rings, saved_rings = _parse_rings(submitted), _parse_rings(saved)
     return len(submitted_rings) == len(saved_rings) and all(
         any(_are_close(submitted_ring, ordering) for ordering in _list_orderings(saved_ring))
@@ -30,7 +30,7 @@ def is_snapped_copy(submitted: Geometry, saved: Geometry) -> bool:
 
 
 def _parse_rings(geometry: Geometry) -> list[_Ring]:
-    """Returns open rings of integer coordinates."""
+    """Return open rings of integer coordinates."""
     if geometry is None:
         return []
     try:

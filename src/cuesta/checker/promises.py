@@ -14,6 +14,6 @@ _CHECKS = (check_durability, check_safety, check_status, check_convergence, chec
 
 
 def find_violations(history: Iterable[Event]) -> list[Violation]:
-    """Returns the violations in order of promise. Raises `HistoryError` if `history` is incomplete."""
+    """Return the violations in order of promise. Raise `HistoryError` if `history` is incomplete."""
     ranches = index_events(history)
     return [violation for check in _CHECKS for ranch in ranches for violation in check(ranch)]

@@ -34,7 +34,7 @@ def _check_fences(ranch: RanchHistory, collar: CollarHistory, edit_versions: set
 
 
 def _list_reassignable_edits(collar: CollarHistory, version: int) -> list[SavedEdit]:
-    """Returns the edits whose fence may be assigned again as `version`: the current and the scheduled ones."""
+    """Return the edits whose fence may be assigned again as `version`: the current and scheduled ones."""
     if not collar.reassignment_limit:
         return []
     immediate: list[SavedEdit] = []

@@ -17,11 +17,18 @@ _MONOTONIC_VALUES: dict[str, Callable[[StatusRead], tuple[int, ...]]] = {
 
 
 def check_status(ranch: RanchHistory) -> Iterator[Violation]:
-    """Yields the first violation of each rule for each collar: later reads would only repeat it."""
+    """Yield the first violation of each rule for each collar: later reads would only repeat it."""
     for collar in ranch.collars.values():
         for check_rule in (_check_evidence, _check_ingestions, _check_monotonicity, _check_reassignments):
             if violation := next(check_rule(collar), None):
                 yield violation
+    for replay in ranch.replays:
+        if replay.changes or replay.enqueued_dev_euis:
+            message = (
+                f"replayed webhooks changed {len(replay.changes)} resources of ranch {replay.ranch_id} "
+                f"and enqueued {len(replay.enqueued_dev_euis)} downlinks"
+            )
+            yield Violation("P3", message, [replay])
 
 
 def _check_evidence(collar: CollarHistory) -> Iterator[Violation]:
@@ -53,7 +60,7 @@ def _check_ingestions(collar: CollarHistory) -> Iterator[Violation]:
 
 
 def _check_monotonicity(collar: CollarHistory) -> Iterator[Violation]:
-    """Compares each read with the highest one that ended before it started. Overlapping reads may differ."""
+    """Compare each read with the highest one that ended before it started. Overlapping reads may differ."""
     end_times = [read.time for read in collar.reads]
     for name, get_value in _MONOTONIC_VALUES.items():
         values = [(get_value(read), index) for index, read in enumerate(collar.reads)]
@@ -67,7 +74,7 @@ def _check_monotonicity(collar: CollarHistory) -> Iterator[Violation]:
 
 
 def _check_reassignments(collar: CollarHistory) -> Iterator[Violation]:
-    """Finds versions that nothing caused, as when a replayed report is mistaken for a storage loss."""
+    """Find versions that nothing caused, as when a replayed report is mistaken for a storage loss."""
     edit_versions = {0} | {edit.saved.version for edit in collar.edits if edit.saved}
     reads = {read.desired_version: read for read in collar.reads if read.desired_version not in edit_versions}
     if len(reads) > collar.reassignment_limit:

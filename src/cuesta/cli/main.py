@@ -48,6 +48,9 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("cluster", "cuesta.cli.cluster:app", OPERATE, "Run a complete cluster on this machine."),
     CommandEntry("deploy", "cuesta.cli.deploy:app", OPERATE, "Configure three production hosts."),
     # Commands that generate load.
+    CommandEntry("demo", "cuesta.cli.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
+    CommandEntry("simulate", "cuesta.cli.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
+    CommandEntry("check", "cuesta.cli.check:check_history", SIMULATE, "Check a history against P1 to P5."),
 ]
 
 

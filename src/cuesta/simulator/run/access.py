@@ -1,0 +1,35 @@
+"""The addresses and credentials with which the simulated parties reach the backend."""
+
+from typing import Self
+
+from msgspec import Struct
+
+from cuesta.client.api import CuestaClient
+from cuesta.client.transport import RetryPolicy
+from cuesta.cluster.local import LocalCluster
+
+# For callers that record and repeat each attempt themselves.
+SINGLE_ATTEMPT = RetryPolicy(timeout_s=0, attempt_timeout_s=10)
+
+
+class BackendAccess(Struct, frozen=True):
+    load_balancer_urls: list[str]
+    node_urls: list[str]  # These reach a node even while it is partitioned from the rest of the cluster.
+    admin_token: str
+    webhook_token: str
+    fleet_key: bytes
+
+    @classmethod
+    def from_cluster(cls, cluster: LocalCluster) -> Self:
+        secrets = cluster.secrets
+        node_urls = [node.direct_url for node in cluster.nodes]
+        return cls(
+            cluster.urls,
+            node_urls,
+            secrets.admin_token,
+            secrets.webhook_token,
+            bytes.fromhex(secrets.fleet_key),
+        )
+
+    def create_client(self, retry: RetryPolicy | None = None) -> CuestaClient:
+        return CuestaClient(self.load_balancer_urls, self.admin_token, retry=retry)

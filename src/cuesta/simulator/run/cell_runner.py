@@ -1,0 +1,107 @@
+"""Performs the I/O of one cell: sends its webhooks, runs its farmers, and records what happens."""
+
+import time
+from math import inf
+
+from cuesta.checker import events
+from cuesta.client.api import CuestaClient
+from cuesta.simulator.run.clock import CellClock, CellLimiter
+from cuesta.simulator.run.farmer import Farmer
+from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.run.webhooks import WebhookSender, is_success
+from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.layout import CellLayout
+from cuesta.simulator.world.messages import (
+    CollarFault,
+    FenceEnforced,
+    Output,
+    QueueRequest,
+    QueueResponse,
+    Webhook,
+)
+
+
+class ConnectedCell:
+    """A cell with a clock, whose network server is connected to the backend."""
+
+    def __init__(self, cell: Cell, layout: CellLayout, sender: WebhookSender) -> None:
+        self.cell = cell
+        self.layout = layout
+        self.clock = CellClock(cell, self._handle_output)
+        self.ranch_ids = {  # By DevEUI, for all devices that the network server knows.
+            collar.dev_eui: ranch.ranch_id
+            for ranch in layout.ranches
+            for collar in (
+                *(collar for herd in ranch.herds for collar in herd.collars),
+                *(replacement.collar for replacement in ranch.replacements),
+                *ranch.unregistered_devices,
+            )
+        }
+        self._sender = sender
+
+    def update_queue(self, request: QueueRequest) -> QueueResponse:
+        self.clock.synchronize()
+        return self.cell.update_queue(request)
+
+    def _handle_output(self, output: Output) -> None:
+        if isinstance(output, Webhook):
+            self.clock.start_task(self._deliver_webhook(output))
+
+    async def _deliver_webhook(self, webhook: Webhook) -> None:
+        self._complete_webhook(webhook, await self._sender.send_webhook(webhook))
+
+    def _complete_webhook(self, webhook: Webhook, status: int | None) -> None:
+        self.clock.synchronize()
+        self.cell.complete_webhook(webhook, is_success(status))
+
+
+class CellRunner(ConnectedCell):
+    """A connected cell that follows a scenario to its end and records a history."""
+
+    def __init__(self, cell: Cell, layout: CellLayout, sender: WebhookSender, recorder: Recorder) -> None:
+        super().__init__(cell, layout, sender)
+        self.is_finished = False
+        self._recorder = recorder
+        self._are_collars_stopped = False
+
+    def start_farmers(self, client: CuestaClient, edits: list[PlannedEdit], epoch: float) -> None:
+        for ranch in self.layout.ranches:
+            ranch_client = client.select_ranch(ranch.ranch_id)
+            ranch_edits = [edit for edit in edits if edit.ranch_id == ranch.ranch_id]
+            for herd in ranch.herds:
+                farmer = Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, herd, epoch)
+                self.clock.start_task(farmer.perform_actions([*ranch_edits, *ranch.replacements]))
+
+    async def run_until(self, until_s: float, limiter: CellLimiter | None) -> None:
+        """Run until `until_s` or until completion: in real time, or accelerated under `limiter`."""
+        if limiter is None:
+            await self.clock.run_paced(1, lambda: self.cell.time_s >= until_s or self._check_completion())
+        else:
+            await self.clock.run_accelerated(until_s, limiter, self._check_completion)
+
+    def _check_completion(self) -> bool:
+        """Stop the collars once the cell has converged, and return whether no webhook remains."""
+        if not self._are_collars_stopped and self.cell.is_converged():
+            self._are_collars_stopped = True
+            self.cell.stop_collars()
+        self.is_finished = (
+            self._are_collars_stopped and not self.clock.tasks and self.cell.get_next_event_time() == inf
+        )
+        return self.is_finished
+
+    def _handle_output(self, output: Output) -> None:
+        match output:
+            case Webhook(report=report) if report is not None:
+                self._recorder.record_report(output.ranch_id, output.dev_eui, report)
+            case FenceEnforced():
+                self._recorder.record_enforcement(self.ranch_ids[output.dev_eui], output)
+            case CollarFault(kind="storage_loss", dev_eui=dev_eui):
+                self._recorder.write_event(
+                    events.StorageLoss(time.monotonic(), self.ranch_ids[dev_eui], dev_eui)
+                )
+        super()._handle_output(output)
+
+    def _complete_webhook(self, webhook: Webhook, status: int | None) -> None:
+        self._recorder.record_webhook_response(webhook, status)
+        super()._complete_webhook(webhook, status)

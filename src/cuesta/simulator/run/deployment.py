@@ -1,0 +1,40 @@
+"""Configures a local cluster for a scenario, as an operator would configure it for that radio network."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+
+from cuesta.cluster.local import ClusterConfig
+from cuesta.simulator.run.options import RunOptions
+from cuesta.simulator.scenario import Scenario
+
+
+def configure_cluster(
+    scenario: Scenario,
+    options: RunOptions,
+    data_directory: Path,
+    queue_api_key: str,
+    default_queue_url: str,
+    ranch_queue_urls: Mapping[str, str],
+) -> ClusterConfig:
+    radio = scenario.radio
+    settings = {
+        "network_server": scenario.network_server.dialect,
+        "network_server_url": default_queue_url,
+        "network_server_urls": json.dumps(ranch_queue_urls),
+        "network_server_key": queue_api_key,
+        "network_enforces_duty_cycle": scenario.network_server.enforce_duty_cycle,
+        "region": radio.region,
+        "rx2_spreading_factor": radio.rx2_spreading_factor,
+        "max_downlinks_per_minute": radio.max_downlinks_per_minute,
+        "duty_cycle_model": radio.duty_cycle_model,
+        **options.policy,
+    }
+    return ClusterConfig(
+        data_directory,
+        scenario.backend.node_count,
+        scenario.backend.database_node_count,
+        environment={f"CUESTA_{name.upper()}": str(value) for name, value in settings.items()},
+        partitionable=any(fault.action == "partition" for fault in scenario.faults),
+        backend_command=options.backend_command,
+    )

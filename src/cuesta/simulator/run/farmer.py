@@ -1,0 +1,168 @@
+"""The farmers: they register a ranch, save its edits and replace its collars, through the public API."""
+
+import contextlib
+import time
+from datetime import UTC, datetime
+from http import HTTPStatus
+from typing import Protocol
+
+import structlog
+
+from cuesta.checker import events
+from cuesta.client.ranch import RanchClient
+from cuesta.client.transport import ApiError, ClientError, UnavailableError
+from cuesta.schema.collars import CollarRegistration, CollarReplacement
+from cuesta.schema.edits import EditRequest, SavedEdit
+from cuesta.schema.ranches import Ranch, RanchRequest
+from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout, Replacement
+from cuesta.simulator.world.rollout import RolloutTracker
+
+_DEFAULT_RETRY_DELAY_S = 1.0  # After a failure that has no Retry-After.
+
+_logger = structlog.get_logger()
+
+
+class Clock(Protocol):
+    def synchronize(self) -> float:
+        """Advance the cell to the present, and return that time."""
+
+    async def sleep_until(self, time_s: float) -> None: ...
+
+
+async def register_ranch(client: RanchClient, ranch: RanchLayout, queue_limit: int | None) -> Ranch:
+    await client.put_ranch(RanchRequest(name=ranch.name, queue_limit=queue_limit))
+    await client.register_collars(
+        _build_registration(herd.herd_id, collar) for herd in ranch.herds for collar in herd.collars
+    )
+    return await client.get_ranch()
+
+
+class Farmer:
+    """Acts on one herd, in order: a redraw waits until the edit before it is saved.
+
+    `client` must not retry. The farmer repeats a failed request after Retry-After, in simulated seconds.
+    """
+
+    def __init__(
+        self,
+        client: RanchClient,
+        recorder: Recorder,
+        clock: Clock,
+        rollout: RolloutTracker,
+        herd: HerdLayout,
+        epoch: float,
+    ) -> None:
+        self._client = client
+        self._recorder = recorder
+        self._clock = clock
+        self._rollout = rollout
+        self._herd_id = herd.herd_id
+        self._dev_euis = [collar.dev_eui for collar in herd.collars]
+        self._epoch = epoch
+
+    async def perform_actions(self, ranch_actions: list[PlannedEdit | Replacement]) -> None:
+        actions = [action for action in ranch_actions if action.herd_id == self._herd_id]
+        for action in sorted(actions, key=lambda action: action.at_s):
+            await self._clock.sleep_until(action.at_s)
+            await (
+                self._save_edit(action) if isinstance(action, PlannedEdit) else self._replace_collar(action)
+            )
+
+    async def _save_edit(self, edit: PlannedEdit) -> None:
+        key = f"edit-{edit.index}"
+        activate_at = (
+            None
+            if edit.activate_at_s is None
+            else datetime.fromtimestamp(self._epoch + edit.activate_at_s, UTC)
+        )
+        request = EditRequest(
+            herd_id=edit.herd_id,
+            geometry=edit.to_geojson(),
+            urgent=edit.urgent,
+            activate_at=activate_at,
+            scheduled_moves="keep",
+        )
+        self._recorder.write_event(
+            events.EditRequest(
+                time.monotonic(),
+                edit.ranch_id,
+                key,
+                edit.herd_id,
+                self._dev_euis,
+                request.geometry,
+                edit.at_s,
+                edit.urgent,
+                edit.activate_at_s,
+            )
+        )
+        while True:
+            try:
+                saved = await self._attempt_edit(edit.ranch_id, key, request)
+            except ClientError as error:
+                if error.attempt.status == HTTPStatus.TOO_MANY_REQUESTS:
+                    self._rollout.record_refusal(edit)
+                elif isinstance(error, ApiError):
+                    _logger.warning(
+                        "edit_rejected",
+                        ranch_id=edit.ranch_id,
+                        status=error.attempt.status,
+                        detail=str(error),
+                    )
+                    return
+                await self._wait_for_retry(error)
+            else:
+                self._rollout.record_saved_edit(edit, saved.version, await self._fetch_estimate(saved))
+                return
+
+    async def _attempt_edit(self, ranch_id: str, key: str, request: EditRequest) -> SavedEdit:
+        started_at = time.monotonic()
+
+        def record_response(
+            status: int | None, retry_after_s: float | None, edit: events.SavedEdit | None
+        ) -> None:
+            simulated_s = self._clock.synchronize()
+            self._recorder.write_event(
+                events.EditResponse(
+                    time.monotonic(), ranch_id, key, started_at, simulated_s, status, retry_after_s, edit
+                )
+            )
+
+        self._recorder.recent_collars.append((ranch_id, self._dev_euis[0]))
+        try:
+            saved = await self._client.save_edit(request, idempotency_key=key)
+        except ClientError as error:
+            record_response(error.attempt.status, error.attempt.retry_after_s, None)
+            raise
+        record_response(HTTPStatus.CREATED, None, events.SavedEdit(saved.id, saved.version, saved.geometry))
+        return saved
+
+    async def _fetch_estimate(self, saved: SavedEdit) -> float | None:
+        """Return the estimated time of completion on the cell's clock, if the backend gives one now."""
+        with contextlib.suppress(UnavailableError):
+            if estimate := (await self._client.get_edit(saved.id)).estimated_completion_at:
+                return estimate.timestamp() - self._epoch
+        return None
+
+    async def _replace_collar(self, replacement: Replacement) -> None:
+        collar = replacement.collar
+        self._recorder.record_registration(replacement.ranch_id, self._herd_id, [collar])
+        while True:
+            try:
+                registered = await self._client.replace_collar(
+                    replacement.old_dev_eui, CollarReplacement(dev_eui=collar.dev_eui)
+                )
+                break
+            except UnavailableError as error:
+                await self._wait_for_retry(error)
+        self._dev_euis[self._dev_euis.index(replacement.old_dev_eui)] = collar.dev_eui
+        self._rollout.record_replacement(replacement, registered.desired_version)
+
+    async def _wait_for_retry(self, error: ClientError) -> None:
+        delay_s = error.attempt.retry_after_s or _DEFAULT_RETRY_DELAY_S
+        await self._clock.sleep_until(self._clock.synchronize() + delay_s)
+
+
+def _build_registration(herd_id: str, collar: CollarLayout) -> CollarRegistration:
+    return CollarRegistration(dev_eui=collar.dev_eui, herd_id=herd_id, animal_id=collar.animal_id)

@@ -1,0 +1,159 @@
+"""Keeps a simulated fleet running behind a local cluster, for a user who works with the console or the API.
+
+Nothing is recorded or measured. Collars that the user registers are simulated as well, from the moment that
+their herd has a fence or their ranch has a paddock, which says where on earth they are.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import tempfile
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from statistics import fmean
+
+from cuesta.client.ranch import RanchClient
+from cuesta.cluster.local import LocalCluster
+from cuesta.protocol.fence import convert_to_degrees, snap_point
+from cuesta.schema.base import Geometry
+from cuesta.schema.edits import EditRequest
+from cuesta.schema.features import FeatureRequest
+from cuesta.simulator.run.access import BackendAccess
+from cuesta.simulator.run.cell_runner import ConnectedCell
+from cuesta.simulator.run.deployment import configure_cluster
+from cuesta.simulator.run.errors import translate_errors
+from cuesta.simulator.run.farmer import register_ranch
+from cuesta.simulator.run.options import RunOptions
+from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.webhooks import WebhookSender
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.custom_layout import build_custom_cell
+from cuesta.simulator.world.edit_plan import plan_edits
+from cuesta.simulator.world.layout import CellLayout, build_layout
+from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+from cuesta.simulator.world.projection import Projection
+
+_DISCOVERY_INTERVAL_S = 1.0
+
+
+class InteractiveFleet:
+    def __init__(self, scenario: Scenario, cluster: LocalCluster, cells: dict[str, ConnectedCell]) -> None:
+        """`cells` is the queue API's table of cells by DevEUI, which this fleet fills."""
+        self.cluster = cluster
+        self._access = BackendAccess.from_cluster(cluster)
+        self.client = self._access.create_client()
+        self._sender = WebhookSender(cluster.urls, self._access.webhook_token, scenario.network_server)
+        self._scenario = scenario
+        self._cells = cells
+
+    async def aclose(self) -> None:
+        for cell in set(self._cells.values()):
+            await cell.clock.stop()
+        await self._sender.aclose()
+        await self.client.close()
+
+    async def register_example_ranches(self) -> None:
+        """Create the scenario's ranches. Its edits become paddocks, and each herd gets its first one."""
+        for layout in build_layout(self._scenario):
+            for ranch in layout.ranches:
+                await register_ranch(self.client.select_ranch(ranch.ranch_id), ranch, queue_limit=None)
+        paddock_counts: Counter[str] = Counter()
+        fenced_herds = set()
+        for edit in plan_edits(self._scenario):
+            ranch_client = self.client.select_ranch(edit.ranch_id)
+            paddock_counts[edit.ranch_id] += 1
+            number = paddock_counts[edit.ranch_id]
+            request = FeatureRequest(name=f"Paddock {number}", geometry=edit.to_geojson())
+            paddock = await ranch_client.put_feature("paddock", f"paddock-{number}", request)
+            if (edit.ranch_id, edit.herd_id) not in fenced_herds:
+                fenced_herds.add((edit.ranch_id, edit.herd_id))
+                await ranch_client.save_edit(EditRequest(herd_id=edit.herd_id, paddock_id=paddock.id))
+
+    async def simulate_collars(self, speed: float, show_message: Callable[[str], None]) -> None:
+        """Run until cancelled, at `speed` simulated seconds per second."""
+        async with asyncio.TaskGroup() as tasks:
+            layouts = build_layout(self._scenario)
+            while True:
+                for layout in layouts:
+                    cell = await self._create_cell(layout)
+                    tasks.create_task(cell.clock.run_paced(speed, should_stop=lambda: False))
+                    show_message(f"Simulating {len(cell.ranch_ids)} collars of {layout.ranches[0].ranch_id}")
+                await asyncio.sleep(_DISCOVERY_INTERVAL_S)
+                layouts = [
+                    new
+                    async for ranch in self.client.list_ranches()
+                    if (new := await self._lay_out_new_collars(ranch.id))
+                ]
+
+    async def _create_cell(self, layout: CellLayout) -> ConnectedCell:
+        ranch = await self.client.select_ranch(layout.ranches[0].ranch_id).get_ranch()
+        cell = ConnectedCell(
+            Cell(self._scenario, layout, [], self._access.fleet_key, ranch.time.timestamp()),
+            layout,
+            self._sender,
+        )
+        self._cells |= dict.fromkeys(cell.ranch_ids, cell)
+        return cell
+
+    async def _lay_out_new_collars(self, ranch_id: str) -> CellLayout | None:
+        ranch = self.client.select_ranch(ranch_id)
+        keys = {
+            entry.dev_eui: bytes.fromhex(entry.key)
+            async for entry in ranch.list_collar_keys()
+            if entry.dev_eui not in self._cells
+        }
+        if not keys:
+            return None
+        new_dev_euis = defaultdict(list)
+        async for collar in ranch.list_collars():
+            if collar.dev_eui in keys:
+                new_dev_euis[collar.herd_id].append(collar.dev_eui)
+        herds = {
+            herd_id: (*_compute_center(geometry), dev_euis)
+            for herd_id, dev_euis in new_dev_euis.items()
+            if (geometry := await _find_pasture(ranch, herd_id))
+        }
+        return build_custom_cell(self._scenario, 0, ranch_id, herds, keys) if herds else None
+
+
+@contextlib.asynccontextmanager
+async def start_interactive_fleet(scenario: Scenario) -> AsyncIterator[InteractiveFleet]:
+    """Start a cluster in a temporary directory, with the ranches of `scenario`."""
+    cells: dict[str, ConnectedCell] = {}
+
+    def update_queue(request: QueueRequest) -> QueueResponse:
+        return (
+            cells[request.dev_eui].update_queue(request) if request.dev_eui in cells else QueueResponse(404)
+        )
+
+    key = secrets.token_hex(16)
+    with tempfile.TemporaryDirectory(prefix="cuesta-") as directory, translate_errors():
+        async with (
+            serve_queue_api(scenario.network_server.dialect, key, update_queue) as queue_url,
+            LocalCluster(
+                configure_cluster(scenario, RunOptions(), Path(directory), key, queue_url, {})
+            ) as cluster,
+            contextlib.aclosing(InteractiveFleet(scenario, cluster, cells)) as fleet,
+        ):
+            await fleet.register_example_ranches()
+            yield fleet
+
+
+async def _find_pasture(ranch: RanchClient, herd_id: str) -> Geometry | None:
+    """Return the herd's current or next fence, or else any paddock of the ranch."""
+    herd = await ranch.get_herd(herd_id)
+    geometries = [
+        edit.geometry for edit in (herd.current_edit, *herd.scheduled_edits) if edit and edit.geometry
+    ]
+    geometries += [paddock.geometry async for paddock in ranch.list_features("paddock")]
+    return geometries[0] if geometries else None
+
+
+def _compute_center(polygon: Geometry) -> tuple[float, float]:
+    """Return the longitude and latitude of the mean of the outer ring's corners."""
+    corners = polygon["coordinates"][0][1:]
+    projection = Projection.from_degrees(*corners[0])
+    east_m, north_m = zip(*(projection.to_position(snap_point(*corner)) for corner in corners), strict=True)
+    return convert_to_degrees(projection.to_point((fmean(east_m), fmean(north_m))))

@@ -1,0 +1,28 @@
+"""What the caller of a run chooses besides the scenario, and how it learns of the run's progress."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from cuesta.cluster.local import ClusterConfig
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    policy: Mapping[str, str | bool] = field(default_factory=dict)
+    """Delivery settings of `cuesta serve` by name, such as {"scheduler": "greedy"}."""
+    is_accelerated: bool = True
+    worker_count: int | None = None
+    """None leaves half of the cores to the cluster."""
+    replays_webhooks: bool = False
+    """Also checks that a replay of all webhooks changes nothing. Off by default, because it keeps them in
+    memory and doubles the wall time; turn it on after a change to ingestion (journal/history-checker.md)."""
+    backend_command: Sequence[str] = ClusterConfig.backend_command
+
+
+class RunObserver(Protocol):
+    def show_message(self, message: str) -> None:
+        """Announce a phase of the run, a fault or a recovery."""
+
+    def show_progress(self, time_s: float, confirmed_count: int, assignment_count: int) -> None:
+        """`time_s` is the simulated time of the cell that is furthest behind."""

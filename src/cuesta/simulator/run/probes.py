@@ -1,0 +1,146 @@
+"""Measures the gaps that faults cause in delivery and in writes.
+
+Each node owns one probe ranch. Every 250 ms, whether or not the previous probe has returned, a pending collar
+of each sends an uplink and its farmer saves an edit. A gap is the longest interval, on any one ranch, between
+two enqueues or between two saved edits. Probes are not retried.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from cuesta.client.api import CuestaClient
+from cuesta.client.transport import UnavailableError
+from cuesta.schema.collars import CollarRegistration
+from cuesta.schema.edits import EditRequest
+from cuesta.schema.ranches import RanchRequest
+from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
+from cuesta.simulator.run.errors import SimulationError
+from cuesta.simulator.run.probe_uplinks import build_probe_uplink
+from cuesta.simulator.run.webhooks import WebhookSender
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+
+PROBE_INTERVAL_S = 0.25
+_PENDING_COLLAR_COUNT = 1200  # They take turns, so each reports at the usual idle interval of 300 s.
+_MAX_CANDIDATE_COUNT = 1000  # Hashing covers 16 nodes with about 60 ranch ids.
+_RECOVERY_TIMEOUT_S = 150  # Several times the duration of a database failover.
+_FENCE = {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01], [0, 0]]]}
+
+
+class SuccessLog:
+    """The monotonic times at which one kind of probe succeeded on one ranch."""
+
+    def __init__(self) -> None:
+        self.latest_start = 0.0  # Of any successful probe.
+        self._times: list[float] = []
+
+    def record_success(self, started_at: float, succeeded_at: float) -> None:
+        self.latest_start = max(self.latest_start, started_at)
+        self._times.append(succeeded_at)
+
+    def get_longest_gap(self, since: float) -> float:
+        """Return the longest interval between successes that ended after `since`."""
+        return round(max(end - start for start, end in pairwise(self._times) if end > since), 3)
+
+
+@dataclass
+class _ProbeRanch:
+    ranch_id: str
+    dev_euis: list[str]
+    deliveries: SuccessLog = field(default_factory=SuccessLog)
+    writes: SuccessLog = field(default_factory=SuccessLog)
+
+
+class Probes:
+    def __init__(self, scenario: Scenario) -> None:
+        self.is_network_server_online = True
+        self._scenario = scenario
+        self._ranches: list[_ProbeRanch] = []
+        self._ticks = itertools.count()
+        self._unanswered_uplinks: dict[str, tuple[SuccessLog, float]] = {}  # By DevEUI, with the start time.
+
+    async def create_ranches(self, client: CuestaClient) -> None:
+        """Create ranches until every node owns one."""
+        owners = set()
+        for number in range(_MAX_CANDIDATE_COUNT):
+            ranch_id = f"probe-{number}"
+            ranch = client.select_ranch(ranch_id)
+            await ranch.put_ranch(RanchRequest(name=ranch_id, queue_limit=2 * _PENDING_COLLAR_COUNT))
+            if (owner := (await ranch.get_ranch()).owner) is None or owner in owners:
+                continue
+            owners.add(owner)
+            edited, *pending = (
+                f"02CF{number:04X}{serial:08X}" for serial in range(_PENDING_COLLAR_COUNT + 1)
+            )
+            herd_ids = {edited: "write", **dict.fromkeys(pending, "delivery")}
+            await ranch.register_collars(
+                CollarRegistration(dev_eui=dev_eui, herd_id=herd_id) for dev_eui, herd_id in herd_ids.items()
+            )
+            await ranch.save_edit(EditRequest(herd_id="delivery", geometry=_FENCE))
+            self._ranches.append(_ProbeRanch(ranch_id, pending))
+            if len(owners) == self._scenario.backend.node_count:
+                return
+        raise SimulationError(f"only nodes {sorted(owners)} own any of {_MAX_CANDIDATE_COUNT} probe ranches")
+
+    def update_queue(self, request: QueueRequest) -> QueueResponse:
+        """Handle a request to the queue API. No item is transmitted, so collars stay pending."""
+        if not self.is_network_server_online:
+            return QueueResponse(503)
+        if request.items and request.dev_eui in self._unanswered_uplinks:
+            log, started_at = self._unanswered_uplinks.pop(request.dev_eui)
+            log.record_success(started_at, time.monotonic())
+        return QueueResponse(200)
+
+    async def send_probes(self, access: BackendAccess) -> None:
+        """Send probes until cancelled."""
+        sender = WebhookSender(access.load_balancer_urls, access.webhook_token, self._scenario.network_server)
+        async with (
+            contextlib.aclosing(sender),
+            access.create_client(SINGLE_ATTEMPT) as client,
+            asyncio.TaskGroup() as tasks,
+        ):
+            for tick in self._ticks:
+                for ranch in self._ranches:
+                    tasks.create_task(self._save_edit(client, ranch))
+                    if self.is_network_server_online:
+                        tasks.create_task(self._send_uplink(sender, ranch, tick))
+                await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def wait_for_success(self) -> None:
+        """Wait until each kind of probe that is being sent has started and succeeded on every ranch."""
+        started_at = time.monotonic()
+        while True:
+            logs = [ranch.writes for ranch in self._ranches]
+            logs += [ranch.deliveries for ranch in self._ranches if self.is_network_server_online]
+            if all(log.latest_start >= started_at for log in logs):
+                return
+            if time.monotonic() > started_at + _RECOVERY_TIMEOUT_S:
+                raise SimulationError(
+                    f"the backend did not resume deliveries and writes within {_RECOVERY_TIMEOUT_S} s"
+                )
+            await asyncio.sleep(PROBE_INTERVAL_S / 5)
+
+    def get_delivery_gap(self, since: float) -> float | None:
+        """Return None if delivery has not resumed."""
+        if any(ranch.deliveries.latest_start < since for ranch in self._ranches):
+            return None
+        return max(ranch.deliveries.get_longest_gap(since) for ranch in self._ranches)
+
+    def get_write_gap(self, since: float) -> float:
+        return max(ranch.writes.get_longest_gap(since) for ranch in self._ranches)
+
+    async def _send_uplink(self, sender: WebhookSender, ranch: _ProbeRanch, tick: int) -> None:
+        frame_counter, index = divmod(tick, len(ranch.dev_euis))
+        dev_eui = ranch.dev_euis[index]
+        self._unanswered_uplinks[dev_eui] = ranch.deliveries, time.monotonic()
+        await sender.send_webhook(build_probe_uplink(self._scenario, ranch.ranch_id, dev_eui, frame_counter))
+
+    async def _save_edit(self, client: CuestaClient, ranch: _ProbeRanch) -> None:
+        started_at = time.monotonic()
+        with contextlib.suppress(UnavailableError):
+            await client.select_ranch(ranch.ranch_id).save_edit(EditRequest(herd_id="write", geometry=_FENCE))
+            ranch.writes.record_success(started_at, time.monotonic())

@@ -1,0 +1,135 @@
+"""Serves the downlink queue API on loopback: HTTP for The Things Stack, gRPC for ChirpStack."""
+
+import asyncio
+import contextlib
+import hmac
+import re
+import socket
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterator, Callable
+from contextlib import AbstractAsyncContextManager
+from http import HTTPStatus
+from typing import Any
+
+import grpc
+import uvicorn
+from chirpstack_api import api
+from google.protobuf.empty_pb2 import Empty
+from starlette.requests import ClientDisconnect, Request
+from starlette.types import Receive, Scope, Send
+
+from cuesta.cluster.ports import LOOPBACK_HOST
+from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+from cuesta.simulator.world.network_server import chirpstack_format, tts_format
+
+QueueHandler = Callable[[QueueRequest], QueueResponse]
+
+_TTS_PATH = re.compile(
+    r"/api/v3/as/applications/[^/]+(?:/webhooks/[^/]+)?/devices/([^/]+)/down/(push|replace)"
+)
+_KEEP_ALIVE_TIMEOUT_S = 3600  # Closing an idle connection would race with the backend's next request on it.
+_GRPC_CODES = {
+    404: grpc.StatusCode.NOT_FOUND,
+    429: grpc.StatusCode.RESOURCE_EXHAUSTED,
+    503: grpc.StatusCode.UNAVAILABLE,
+}
+
+
+def serve_queue_api(dialect: str, key: str, handle_request: QueueHandler) -> AbstractAsyncContextManager[str]:
+    """Return a context that serves the API to holders of `key`, and yields its URL."""
+    server_type = {"tts": _TtsServer, "chirpstack": _ChirpStackServer}[dialect]
+    return server_type(key, handle_request).serve()
+
+
+class _QueueServer(ABC):
+    def __init__(self, key: str, handle_request: QueueHandler) -> None:
+        self._authorization = f"Bearer {key}".encode()
+        self._handle_request = handle_request
+
+    @abstractmethod
+    def serve(self) -> AbstractAsyncContextManager[str]: ...
+
+    def _is_authorized(self, authorization: bytes) -> bool:
+        return hmac.compare_digest(authorization, self._authorization)
+
+    async def _update_queue(self, request: QueueRequest) -> QueueResponse:
+        response = self._handle_request(request)
+        if response.delay_s:
+            await asyncio.sleep(response.delay_s)
+        return response
+
+
+class _EmbeddedServer(uvicorn.Server):
+    def capture_signals(self) -> Any:
+        """Leave signals to the process that embeds this server."""
+        return contextlib.nullcontext()
+
+
+class _TtsServer(_QueueServer):
+    @contextlib.asynccontextmanager
+    async def serve(self) -> AsyncIterator[str]:
+        config = uvicorn.Config(
+            self,
+            lifespan="off",
+            ws="none",
+            log_config=None,
+            access_log=False,
+            proxy_headers=False,
+            timeout_keep_alive=_KEEP_ALIVE_TIMEOUT_S,
+        )
+        server = _EmbeddedServer(config)
+        with socket.create_server((LOOPBACK_HOST, 0)) as listener:
+            task = asyncio.create_task(server.serve([listener]))
+            try:
+                yield f"http://{LOOPBACK_HOST}:{listener.getsockname()[1]}"
+            finally:
+                server.should_exit = server.force_exit = True
+                await task
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        status = await self._process_request(scope, receive)
+        await send({"type": "http.response.start", "status": status, "headers": [(b"content-length", b"0")]})
+        await send({"type": "http.response.body"})
+
+    async def _process_request(self, scope: Scope, receive: Receive) -> int:
+        if not self._is_authorized(dict(scope["headers"]).get(b"authorization", b"")):
+            return HTTPStatus.UNAUTHORIZED
+        route = _TTS_PATH.fullmatch(scope["path"])
+        if route is None or scope["method"] != "POST":
+            return HTTPStatus.NOT_FOUND
+        try:
+            request = tts_format.parse_queue_request(route[1], route[2], await Request(scope, receive).body())
+        except (ValueError, ClientDisconnect):
+            return HTTPStatus.BAD_REQUEST
+        return (await self._update_queue(request)).status
+
+
+class _ChirpStackServer(_QueueServer):
+    @contextlib.asynccontextmanager
+    async def serve(self) -> AsyncIterator[str]:
+        service = api.DeviceServiceServicer()
+        service.Enqueue, service.FlushQueue = self._enqueue_item, self._flush_queue
+        server = grpc.aio.server()
+        api.add_DeviceServiceServicer_to_server(service, server)
+        port = server.add_insecure_port(f"{LOOPBACK_HOST}:0")
+        await server.start()
+        try:
+            yield f"http://{LOOPBACK_HOST}:{port}"
+        finally:
+            await server.stop(grace=None)
+
+    async def _enqueue_item(self, message: Any, context: Any) -> Any:
+        response = await self._process_request(chirpstack_format.parse_enqueue_request(message), context)
+        return api.EnqueueDeviceQueueItemResponse(id=response.item_id)
+
+    async def _flush_queue(self, message: Any, context: Any) -> Empty:
+        await self._process_request(QueueRequest(message.dev_eui.upper(), [], replace=True), context)
+        return Empty()
+
+    async def _process_request(self, request: QueueRequest, context: Any) -> QueueResponse:
+        if not self._is_authorized(dict(context.invocation_metadata()).get("authorization", "").encode()):
+            await context.abort(grpc.StatusCode.UNAUTHENTICATED, "invalid API key")
+        response = await self._update_queue(request)
+        if response.status in _GRPC_CODES:
+            await context.abort(_GRPC_CODES[response.status], HTTPStatus(response.status).phrase)
+        return response

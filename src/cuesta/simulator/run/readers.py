@@ -1,0 +1,70 @@
+"""Status readers, which poll every node during a run, and the read-back at its end."""
+
+import asyncio
+import random
+import time
+from http import HTTPStatus
+
+from cuesta.checker import events
+from cuesta.client.api import CuestaClient
+from cuesta.client.transport import ApiError, UnavailableError
+from cuesta.simulator.run.access import SINGLE_ATTEMPT
+from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.world.layout import RanchLayout
+
+_RECENT_READ_PROBABILITY = 0.8  # A stale or premature status is most likely just around a change.
+_READ_BACK_SERVER = "load balancer"
+
+
+async def poll_status(
+    node_url: str, token: str, recorder: Recorder, ranches: list[RanchLayout], interval_s: float
+) -> None:
+    """Read collars from one node until cancelled."""
+    retired_dev_euis = {replacement.old_dev_eui for ranch in ranches for replacement in ranch.replacements}
+    all_collars = [
+        (ranch.ranch_id, collar.dev_eui)
+        for ranch in ranches
+        for herd in ranch.herds
+        for collar in herd.collars
+    ]
+    async with CuestaClient(node_url, token, retry=SINGLE_ATTEMPT) as client:
+        while True:
+            await asyncio.sleep(random.expovariate(1 / interval_s))
+            is_recent = recorder.recent_collars and random.random() < _RECENT_READ_PROBABILITY
+            ranch_id, dev_eui = random.choice(recorder.recent_collars if is_recent else all_collars)
+            if dev_eui not in retired_dev_euis:
+                await _read_status(client, node_url, recorder, ranch_id, dev_eui)
+
+
+async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: RanchLayout) -> None:
+    """Record all edits and the status of all collars of `ranch`."""
+    ranch_client = client.select_ranch(ranch.ranch_id)
+    edits = [
+        events.SavedEdit(edit.id, edit.version, edit.geometry) async for edit in ranch_client.list_edits()
+    ]
+    recorder.write_event(events.EditListing(time.monotonic(), ranch.ranch_id, edits))
+    started_at = time.monotonic()
+    missing_dev_euis = {collar.dev_eui for herd in ranch.herds for collar in herd.collars}
+    missing_dev_euis |= {replacement.collar.dev_eui for replacement in ranch.replacements}
+    missing_dev_euis -= {replacement.old_dev_eui for replacement in ranch.replacements}
+    async for collar in ranch_client.list_collars():
+        recorder.record_status(ranch.ranch_id, collar, started_at, _READ_BACK_SERVER)
+        missing_dev_euis.discard(collar.dev_eui)
+    for dev_eui in missing_dev_euis & recorder.registered_dev_euis:
+        recorder.record_missing_collar(ranch.ranch_id, dev_eui, started_at, _READ_BACK_SERVER)
+
+
+async def _read_status(
+    client: CuestaClient, node_url: str, recorder: Recorder, ranch_id: str, dev_eui: str
+) -> None:
+    started_at = time.monotonic()
+    try:
+        collar = await client.select_ranch(ranch_id).get_collar(dev_eui)
+    except UnavailableError:
+        return  # No answer is never a wrong answer.
+    except ApiError as error:
+        if error.attempt.status != HTTPStatus.NOT_FOUND:
+            raise
+        recorder.record_missing_collar(ranch_id, dev_eui, started_at, node_url)
+    else:
+        recorder.record_status(ranch_id, collar, started_at, node_url)

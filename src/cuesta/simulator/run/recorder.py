@@ -1,0 +1,95 @@
+"""Translates what the simulated parties observe into history events."""
+
+import time
+from collections import deque
+from functools import lru_cache
+from pathlib import Path
+
+from cuesta.checker import events
+from cuesta.checker.history import SegmentWriter
+from cuesta.protocol.fence import Fence, convert_to_degrees
+from cuesta.schema.collars import Collar
+from cuesta.simulator.run.webhooks import is_success
+from cuesta.simulator.world.layout import CollarLayout, RanchLayout
+from cuesta.simulator.world.messages import FenceEnforced, ReportedState, Webhook
+
+_RECENT_COLLAR_COUNT = 4  # Few enough that several nodes are asked about a collar while its status changes.
+
+
+class Recorder(SegmentWriter):
+    def __init__(self, path: Path, *, retains_webhooks: bool = False) -> None:
+        super().__init__(path)
+        self.retained_webhooks: list[Webhook] = []  # Those that the backend accepted.
+        self._retains_webhooks = retains_webhooks
+        # (ranch_id, dev_eui) of the collars whose status is about to change or has just changed.
+        self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
+        self.registered_dev_euis: set[str] = set()
+        self._reported_states: set[tuple[str, ReportedState]] = set()
+
+    def record_ranch(self, ranch: RanchLayout, queue_limit: int) -> None:
+        self.write_event(events.RanchCreation(time.monotonic(), ranch.ranch_id, queue_limit))
+        for herd in ranch.herds:
+            self.record_registration(ranch.ranch_id, herd.herd_id, herd.collars)
+
+    def record_registration(self, ranch_id: str, herd_id: str, collars: list[CollarLayout]) -> None:
+        dev_euis = [collar.dev_eui for collar in collars]
+        self.registered_dev_euis.update(dev_euis)
+        self.write_event(events.Registration(time.monotonic(), ranch_id, herd_id, dev_euis))
+        for collar in collars:
+            if not collar.is_reachable:
+                self.write_event(events.Exclusion(time.monotonic(), ranch_id, collar.dev_eui))
+
+    def record_enforcement(self, ranch_id: str, enforced: FenceEnforced) -> None:
+        geometry = _convert_to_geojson(enforced.fence)
+        self.write_event(
+            events.Enforcement(time.monotonic(), ranch_id, enforced.dev_eui, enforced.version, geometry)
+        )
+
+    def record_report(self, ranch_id: str, dev_eui: str, report: ReportedState) -> None:
+        """Record the acknowledgements in a report that is about to be sent, unless they are repeated."""
+        if (dev_eui, report) in self._reported_states:
+            return
+        self._reported_states.add((dev_eui, report))
+        for version, is_stored_only in ((report.confirmed_version, False), (report.stored_version, True)):
+            if version:
+                self.write_event(
+                    events.Acknowledgement(time.monotonic(), ranch_id, dev_eui, version, is_stored_only)
+                )
+                self.recent_collars.append((ranch_id, dev_eui))
+
+    def record_webhook_response(self, webhook: Webhook, status: int | None) -> None:
+        if self._retains_webhooks and is_success(status):
+            self.retained_webhooks.append(webhook)
+        version = webhook.report.confirmed_version if webhook.report else 0
+        self.write_event(
+            events.WebhookResponse(
+                time.monotonic(), webhook.ranch_id, webhook.dev_eui, webhook.event_type, status, version
+            )
+        )
+
+    def record_status(self, ranch_id: str, collar: Collar, started_at: float, server: str) -> None:
+        self.write_event(
+            events.StatusRead(
+                time.monotonic(),
+                ranch_id,
+                collar.dev_eui,
+                started_at,
+                server,
+                collar.desired_version,
+                collar.confirmed_version,
+                collar.status,
+                collar.stored_version,
+            )
+        )
+
+    def record_missing_collar(self, ranch_id: str, dev_eui: str, started_at: float, server: str) -> None:
+        """Record that the API does not know a registered collar, and so shows none of its versions."""
+        self.write_event(
+            events.StatusRead(time.monotonic(), ranch_id, dev_eui, started_at, server, 0, 0, "missing")
+        )
+
+
+@lru_cache(maxsize=1024)
+def _convert_to_geojson(fence: Fence) -> events.Geometry:
+    rings = [[convert_to_degrees(corner) for corner in (*ring, ring[0])] for ring in fence.rings]
+    return {"type": "Polygon", "coordinates": rings} if rings else None

@@ -1,0 +1,164 @@
+"""The share of a run that one process performs: some cells, their queue API, farmers and status readers.
+
+The coordinator calls `start_queue_api`, `register_ranches` and `create_cells`, then `run_until` any number
+of times, and finally `finish`.
+"""
+
+import asyncio
+import contextlib
+import gc
+from pathlib import Path
+
+from msgspec import Struct
+
+from cuesta.checker.history import Segment
+from cuesta.cluster.tasks import run_concurrently
+from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
+from cuesta.simulator.run.cell_runner import CellRunner
+from cuesta.simulator.run.clock import CellLimiter
+from cuesta.simulator.run.farmer import register_ranch
+from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.readers import poll_status, read_back_ranch
+from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.run.replay import Replayer
+from cuesta.simulator.run.webhooks import WebhookSender
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.layout import CellLayout
+from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+from cuesta.simulator.world.results import CellResult
+
+
+class WorkerPlan(Struct, frozen=True):
+    scenario: Scenario
+    layouts: list[CellLayout]
+    edits: list[PlannedEdit]
+    segment_path: Path
+    queue_api_key: str
+    concurrent_cell_count: int  # Accelerated cells that may have requests outstanding at once.
+    status_interval_s: float  # The mean time between this worker's reads from one node.
+    replays_webhooks: bool
+
+
+class WorkerProgress(Struct, frozen=True):
+    confirmed_count: int
+    times_s: list[float]  # Of the cells that have not finished.
+
+
+class WorkerResult(Struct, frozen=True):
+    cells: list[CellResult]
+    segment: Segment
+
+
+class Worker:
+    def __init__(self, plan: WorkerPlan) -> None:
+        self._plan = plan
+        self._ranches = [ranch for layout in plan.layouts for ranch in layout.ranches]
+        self._recorder = Recorder(plan.segment_path, retains_webhooks=plan.replays_webhooks)
+        self._resources = contextlib.AsyncExitStack()
+        self._runners: list[CellRunner] = []
+        self._runners_by_dev_eui: dict[str, CellRunner] = {}
+        self._readers: list[asyncio.Task[None]] = []
+        self._clock_tasks: list[asyncio.Task[None]] = []
+        self._replayer: Replayer | None = None
+
+    async def start_queue_api(self) -> str:
+        """Return the URL of the queue API for this worker's ranches."""
+        server = serve_queue_api(
+            self._plan.scenario.network_server.dialect, self._plan.queue_api_key, self._update_queue
+        )
+        return await self._resources.enter_async_context(server)
+
+    async def register_ranches(self, access: BackendAccess) -> None:
+        queue_limit = self._plan.scenario.backend.ranch_queue_limit
+        async with access.create_client() as client:
+            for ranch in self._ranches:
+                created = await register_ranch(client.select_ranch(ranch.ranch_id), ranch, queue_limit)
+                self._recorder.record_ranch(ranch, created.queue_limit)
+
+    async def create_cells(self, access: BackendAccess, epoch: float) -> None:
+        """Create the cells, with stopped clocks. `epoch` is the Unix time of simulated time 0."""
+        plan, recorder = self._plan, self._recorder
+        sender = WebhookSender(access.load_balancer_urls, access.webhook_token, plan.scenario.network_server)
+        self._resources.push_async_callback(sender.aclose)
+        client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
+        for layout in plan.layouts:
+            edits = [edit for edit in plan.edits if edit.cell_index == layout.index]
+            runner = CellRunner(
+                Cell(plan.scenario, layout, edits, access.fleet_key, epoch), layout, sender, recorder
+            )
+            runner.start_farmers(client, edits, epoch)
+            self._runners.append(runner)
+            self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
+        self._readers = [
+            asyncio.create_task(
+                poll_status(url, access.admin_token, recorder, self._ranches, plan.status_interval_s)
+            )
+            for url in access.node_urls
+        ]
+        # A full collection of all collars would pause this process, and count as latency of the backend.
+        gc.freeze()
+
+    async def run_until(self, until_s: float, *, is_accelerated: bool) -> None:
+        """Return when every cell has reached `until_s` or has finished, or when a later call takes over."""
+        await _cancel_tasks(self._clock_tasks)
+        limiter = CellLimiter(self._plan.concurrent_cell_count) if is_accelerated else None
+        runs = (runner.run_until(until_s, limiter) for runner in self._runners)
+        self._clock_tasks = [asyncio.create_task(run_concurrently(runs))]
+        await _join_tasks(self._clock_tasks)
+
+    async def get_progress(self) -> WorkerProgress:
+        return WorkerProgress(
+            sum(runner.cell.rollout.confirmed_count for runner in self._runners),
+            [runner.cell.time_s for runner in self._runners if not runner.is_finished],
+        )
+
+    async def set_network_server_online(self, is_online: bool) -> None:
+        for runner in self._runners:
+            runner.clock.synchronize()
+            runner.cell.set_network_server_online(is_online)
+
+    async def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
+        for runner in self._runners:
+            if any(
+                gateway.gateway_id == gateway_id
+                for ranch in runner.layout.ranches
+                for gateway in ranch.gateways
+            ):
+                runner.clock.synchronize()
+                runner.cell.set_gateway_online(gateway_id, is_online)
+
+    async def finish(self, access: BackendAccess) -> WorkerResult:
+        """Stop all activity, read everything back, and close the history segment."""
+        await run_concurrently(runner.clock.stop() for runner in self._runners)
+        results = [runner.cell.get_result() for runner in self._runners]
+        async with self._resources, access.create_client() as client:
+            self._replayer = Replayer(self._plan.scenario, access)
+            async for replay in self._replayer.replay_webhooks(client, self._recorder.retained_webhooks):
+                self._recorder.write_event(replay)
+            await _cancel_tasks(self._readers)
+            for ranch in self._ranches:
+                await read_back_ranch(client, self._recorder, ranch)
+        return WorkerResult(results, self._recorder.close())
+
+    def _update_queue(self, request: QueueRequest) -> QueueResponse:
+        runner = self._runners_by_dev_eui.get(request.dev_eui)
+        if runner is None:
+            return QueueResponse(404)
+        if self._replayer and request.items:
+            self._replayer.record_enqueue(runner.ranch_ids[request.dev_eui], request.dev_eui)
+        return runner.update_queue(request)
+
+
+async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await _join_tasks(tasks)
+
+
+async def _join_tasks(tasks: list[asyncio.Task[None]]) -> None:
+    """Wait for `tasks`, and raise the first failure other than a cancellation."""
+    for outcome in await asyncio.gather(*tasks, return_exceptions=True):
+        if isinstance(outcome, Exception):
+            raise outcome
