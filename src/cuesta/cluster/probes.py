@@ -1,11 +1,13 @@
 """HTTP requests with which the supervisor observes its services. Failure is an expected result."""
 
+import asyncio
 import json
 from datetime import timedelta
 from typing import Any
 
 from pyreqwest.client import Client, ClientBuilder
 from pyreqwest.exceptions import PyreqwestError
+from pyreqwest.request import RequestBuilder
 
 from cuesta.cluster.credentials import TlsIdentity
 
@@ -27,6 +29,11 @@ def create_client(identity: TlsIdentity) -> Client:
 async def fetch_body(client: Client, url: str, request_body: object = None) -> bytes | None:
     """GET `url`, or POST `request_body` as JSON. Return None unless the response is successful."""
     request = client.get(url) if request_body is None else client.post(url).body_json(request_body)
+    # pyreqwest discards a cancellation that races with the response, so a polling loop would never end.
+    return await asyncio.shield(_send_request(request))
+
+
+async def _send_request(request: RequestBuilder) -> bytes | None:
     try:
         response = await request.build().send()
         return bytes(await response.bytes())
