@@ -25,7 +25,7 @@ def run_demo(
     ] = False,
     speed: Annotated[
         int, typer.Option(min=1, max=100, help="Simulated seconds per second, with --interactive.")
-    ] = 20,
+    ] = 30,
 ) -> None:
     """Run a reduced dawn rush, with a redraw and a killed node, against a new local cluster."""
     scenario = load_scenario("demo")
@@ -45,9 +45,8 @@ async def _run_interactively(scenario: Scenario, speed: int) -> None:
         cluster, ranch_id = fleet.cluster, scenario.fleet.list_ranch_ids()[0]
         ranch_token = await fleet.client.select_ranch(ranch_id).create_token("Demo farmer")
         stdout.print(
-            f"Console: {cluster.url}/console/\n"
-            f"Token of {ranch_id}: {ranch_token.token}\n"
-            f"Administrator token: {cluster.secrets.admin_token}\n\n"
+            f"Console: {cluster.url}/console/#token={cluster.secrets.admin_token}\n"
+            f"That link signs in as the administrator. A farmer's token for {ranch_id}: {ranch_token.token}\n\n"
             "To use the command line, in another terminal:\n"
             f"  export CUESTA_URL={cluster.url} CUESTA_TOKEN={cluster.secrets.admin_token}\n\n"
             f"Time runs at {speed}x. Collars that you register are simulated once their ranch has a "

@@ -28,7 +28,7 @@ class FaultInjector:
         scenario: Scenario,
         layouts: list[CellLayout],
         cluster: LocalCluster,
-        workers: WorkerPool,
+        workers: WorkerPool[Worker],
         probes: Probes,
     ) -> None:
         self._cluster = cluster

@@ -1,4 +1,4 @@
-"""Serves the downlink queue API on loopback: HTTP for The Things Stack, gRPC for ChirpStack."""
+"""Serves the downlink queue API: HTTP for The Things Stack, gRPC for ChirpStack."""
 
 import asyncio
 import contextlib
@@ -35,10 +35,12 @@ _GRPC_CODES = {
 }
 
 
-def serve_queue_api(dialect: str, key: str, handle_request: QueueHandler) -> AbstractAsyncContextManager[str]:
+def serve_queue_api(
+    dialect: str, key: str, handle_request: QueueHandler, address: tuple[str, int] = (LOOPBACK_HOST, 0)
+) -> AbstractAsyncContextManager[str]:
     """Return a context that serves the API to holders of `key`, and yields its URL."""
     server_type = {"tts": _TtsServer, "chirpstack": _ChirpStackServer}[dialect]
-    return server_type(key, handle_request).serve()
+    return server_type(key, handle_request).serve(*address)
 
 
 class _QueueServer(ABC):
@@ -47,7 +49,7 @@ class _QueueServer(ABC):
         self._handle_request = handle_request
 
     @abstractmethod
-    def serve(self) -> AbstractAsyncContextManager[str]: ...
+    def serve(self, host: str, port: int) -> AbstractAsyncContextManager[str]: ...
 
     def _is_authorized(self, authorization: bytes) -> bool:
         return hmac.compare_digest(authorization, self._authorization)
@@ -67,7 +69,7 @@ class _EmbeddedServer(uvicorn.Server):
 
 class _TtsServer(_QueueServer):
     @contextlib.asynccontextmanager
-    async def serve(self) -> AsyncIterator[str]:
+    async def serve(self, host: str, port: int) -> AsyncIterator[str]:
         config = uvicorn.Config(
             self,
             lifespan="off",
@@ -78,10 +80,10 @@ class _TtsServer(_QueueServer):
             timeout_keep_alive=_KEEP_ALIVE_TIMEOUT_S,
         )
         server = _EmbeddedServer(config)
-        with socket.create_server((LOOPBACK_HOST, 0)) as listener:
+        with socket.create_server((host, port)) as listener:
             task = asyncio.create_task(server.serve([listener]))
             try:
-                yield f"http://{LOOPBACK_HOST}:{listener.getsockname()[1]}"
+                yield f"http://{host}:{listener.getsockname()[1]}"
             finally:
                 server.should_exit = server.force_exit = True
                 await task
@@ -106,15 +108,15 @@ class _TtsServer(_QueueServer):
 
 class _ChirpStackServer(_QueueServer):
     @contextlib.asynccontextmanager
-    async def serve(self) -> AsyncIterator[str]:
+    async def serve(self, host: str, port: int) -> AsyncIterator[str]:
         service = api.DeviceServiceServicer()
         service.Enqueue, service.FlushQueue = self._enqueue_item, self._flush_queue
         server = grpc.aio.server()
         api.add_DeviceServiceServicer_to_server(service, server)
-        port = server.add_insecure_port(f"{LOOPBACK_HOST}:0")
+        port = server.add_insecure_port(f"{host}:{port}")
         await server.start()
         try:
-            yield f"http://{LOOPBACK_HOST}:{port}"
+            yield f"http://{host}:{port}"
         finally:
             await server.stop(grace=None)
 

@@ -8,6 +8,7 @@ import secrets
 import shutil
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -86,9 +87,11 @@ class _Simulation:
     ) -> tuple[list[WorkerResult], list[FaultResult]]:
         scenario, key = self._scenario, self._queue_api_key
         plans = self._plan_workers(scratch_directory)
-        self._observer.show_message("Starting the cluster")
+        self._observer.show_message("Starting the cluster (the first run also downloads its programs)")
         async with contextlib.AsyncExitStack() as stack:
-            workers = await stack.enter_async_context(start_worker_pool(plans))
+            workers = await stack.enter_async_context(
+                start_worker_pool([partial(Worker, plan) for plan in plans])
+            )
             probe_url = await stack.enter_async_context(
                 serve_queue_api(scenario.network_server.dialect, key, self._probes.update_queue)
             )
@@ -103,7 +106,7 @@ class _Simulation:
             return await self._run_scenario(await stack.enter_async_context(LocalCluster(config)), workers)
 
     async def _run_scenario(
-        self, cluster: LocalCluster, workers: WorkerPool
+        self, cluster: LocalCluster, workers: WorkerPool[Worker]
     ) -> tuple[list[WorkerResult], list[FaultResult]]:
         scenario, access = self._scenario, BackendAccess.from_cluster(cluster)
         injector = FaultInjector(scenario, self._layouts, cluster, workers, self._probes)
@@ -124,7 +127,7 @@ class _Simulation:
         self._observer.show_message("Reading back every edit and collar")
         return await workers.call_all(Worker.finish, access), run.result()
 
-    async def _show_progress(self, workers: WorkerPool, run: asyncio.Task[list[FaultResult]]) -> None:
+    async def _show_progress(self, workers: WorkerPool[Worker], run: asyncio.Task[list[FaultResult]]) -> None:
         reachable_counts = {
             (ranch.ranch_id, herd.herd_id): sum(collar.is_reachable for collar in herd.collars)
             for layout in self._layouts

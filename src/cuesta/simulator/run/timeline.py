@@ -29,7 +29,7 @@ class Timeline:
     scenario: Scenario
     is_accelerated: bool
     access: BackendAccess
-    workers: WorkerPool
+    workers: WorkerPool[Worker]
     injector: FaultInjector
     probes: Probes
     observer: RunObserver

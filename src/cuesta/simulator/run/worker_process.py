@@ -1,4 +1,4 @@
-"""Runs a `Worker` in a child process, and calls its methods from the parent.
+"""Runs a worker object in a child process, and calls its methods from the parent.
 
 Calls and results are pickled over a socket pair. The child exits when that socket closes, so it never
 outlives its parent.
@@ -13,21 +13,21 @@ import socket
 import struct
 import sys
 import traceback
-from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 import uvloop
 
 from cuesta.simulator.run.errors import SimulationError, translate_errors
-from cuesta.simulator.run.worker import Worker, WorkerPlan
 
 _LENGTH = struct.Struct(">Q")
 
+Worker = TypeVar("Worker")
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 
-class WorkerProcess:
+class WorkerProcess(Generic[Worker]):
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._writer = writer
         self._call_ids = itertools.count()
@@ -58,8 +58,8 @@ class WorkerProcess:
             self._results.pop(call_id).set_result(result)
 
 
-class WorkerPool:
-    def __init__(self, processes: list[WorkerProcess]) -> None:
+class WorkerPool(Generic[Worker]):
+    def __init__(self, processes: list[WorkerProcess[Worker]]) -> None:
         self.processes = processes
 
     async def call_all(
@@ -72,13 +72,14 @@ class WorkerPool:
 
 
 @contextlib.asynccontextmanager
-async def start_worker_pool(plans: list[WorkerPlan]) -> AsyncIterator[WorkerPool]:
+async def start_worker_pool(factories: Sequence[Callable[[], Worker]]) -> AsyncIterator[WorkerPool[Worker]]:
+    """Start one process for each factory, which must be picklable."""
     async with contextlib.AsyncExitStack() as stack:
-        yield WorkerPool([await stack.enter_async_context(_start_process(plan)) for plan in plans])
+        yield WorkerPool([await stack.enter_async_context(_start_process(factory)) for factory in factories])
 
 
 @contextlib.asynccontextmanager
-async def _start_process(plan: WorkerPlan) -> AsyncIterator[WorkerProcess]:
+async def _start_process(factory: Callable[[], Worker]) -> AsyncIterator[WorkerProcess[Worker]]:
     parent_socket, child_socket = socket.socketpair()
     with child_socket:
         # In its own session, the child does not receive the terminal's SIGINT.
@@ -87,7 +88,7 @@ async def _start_process(plan: WorkerPlan) -> AsyncIterator[WorkerProcess]:
         )
     reader, writer = await asyncio.open_connection(sock=parent_socket)
     try:
-        _write_message(writer, plan)
+        _write_message(writer, factory)
         yield WorkerProcess(reader, writer)
     finally:
         writer.close()
@@ -120,7 +121,8 @@ async def _answer_call(writer: asyncio.StreamWriter, call_id: int, call: Awaitab
 async def _serve_parent() -> None:
     reader, writer = await asyncio.open_connection(sock=socket.socket(fileno=sys.stdin.fileno()))
     messages = _read_messages(reader)
-    worker = Worker(await anext(messages))
+    create_worker = await anext(messages)
+    worker = create_worker()
     async with asyncio.TaskGroup() as calls:
         async for call_id, method, args, kwargs in messages:
             calls.create_task(_answer_call(writer, call_id, method(worker, *args, **kwargs)))
