@@ -66,14 +66,14 @@ REQUIRE_SUPPORTED_YEAR = AfterValidator(_require_supported_year)
 class RequestModel(BaseModel):
     """A request body. Unknown fields are errors: a misspelled ``activate_at`` must not move a herd now."""
 
-    model_config = ConfigDict(extra="forbid", frozen=True, defer_build=True)
+    model_config = ConfigDict(extra="forbid", frozen=True)
 
 
 class ResponseModel(BaseModel):
     """A response body. Unknown fields are ignored, so that an old client works with a new server."""
 
     model_config = ConfigDict(
-        frozen=True, defer_build=True, from_attributes=True, json_schema_serialization_defaults_required=True
+        frozen=True, from_attributes=True, json_schema_serialization_defaults_required=True
     )
 
 

@@ -98,7 +98,12 @@ async def replace_collar(
 ) -> Collar:
     """Retire the collar. Another one takes over its herd, ear tag, fence and scheduled moves."""
     key = _decode_key(request.key)
-    await registration.replace_collar(context.database, ranch_id, dev_eui, request.dev_eui, key)
+    try:
+        await registration.replace_collar(context.database, ranch_id, dev_eui, request.dev_eui, key)
+    except collars.CollarNotFoundError:  # An earlier attempt may have retired it.
+        old, new = [await get_collar(context, ranch_id, each) for each in (dev_eui, request.dev_eui)]
+        if (new.herd_id, new.animal_id, new.retired_at) != (old.herd_id, old.animal_id, None):
+            raise
     return await get_collar(context, ranch_id, request.dev_eui)
 
 
@@ -107,7 +112,13 @@ async def transfer_collar(
     context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarTransfer
 ) -> Collar:
     """Move the collar to another ranch. Its earlier edits and receipts remain with this one."""
-    await registration.transfer_collar(context.database, ranch_id, dev_eui, request.ranch_id, request.herd_id)
+    try:
+        await registration.transfer_collar(
+            context.database, ranch_id, dev_eui, request.ranch_id, request.herd_id
+        )
+    except collars.CollarNotFoundError:  # An earlier attempt may have transferred it.
+        if (await get_collar(context, request.ranch_id, dev_eui)).herd_id != request.herd_id:
+            raise
     return await get_collar(context, request.ranch_id, dev_eui)
 
 

@@ -6,6 +6,7 @@ from typing import Annotated, TypeVar
 
 from fastapi import Query, Request
 from pydantic import ValidationError
+from shapely.geometry import shape
 
 from cuesta.geometry.files import paddocks
 from cuesta.geometry.files.collars import parse_collar_csv
@@ -59,8 +60,8 @@ async def import_paddocks(
     """Save the paddocks of a KML, KMZ, GeoJSON, zipped shapefile, GPX or CSV file."""
     existing = await features.list_features(context.database, ranch_id, ["paddock"])
     parsed = await _parse_paddocks(context, await request.body(), filename)
-    ids_by_name = {paddock.name: paddock.id for paddock in existing}
-    imported = [_convert_paddock(paddock, ids_by_name) for paddock in parsed.paddocks]
+    result = await asyncio.to_thread(_merge_paddocks, parsed, existing)
+    imported = result.features
     if not dry_run:
         if not approve_simplification:
             _refuse_simplification(imported)
@@ -68,8 +69,7 @@ async def import_paddocks(
             FeatureRecord(each.id, each.kind, each.name, each.geometry, each.area_ha) for each in imported
         ]
         await features.save_features(context.database, ranch_id, records, replace=replace)
-    notes = [f"{paddock.name}: {note}" for paddock in parsed.paddocks for note in paddock.notes]
-    return ImportResult(features=imported, notes=notes + parsed.skipped)
+    return result
 
 
 def _read_collars(content: bytes, default_herd_id: str | None) -> Iterator[CollarRegistration]:
@@ -90,16 +90,30 @@ async def _parse_paddocks(context: ApiContext, content: bytes, filename: str) ->
         context.import_semaphore.release()
 
 
-def _convert_paddock(paddock: paddocks.ImportedPaddock, ids_by_name: dict[str, str]) -> ImportedFeature:
-    return ImportedFeature.model_validate(
-        {
-            **dict(_validate_entry(FeatureRequest, paddock, paddock.source)),
-            "id": ids_by_name.get(paddock.name) or derive_feature_id(paddock.name),
+def _merge_paddocks(parsed: paddocks.PaddockImport, existing: list[FeatureRecord]) -> ImportResult:
+    """Match the file's paddocks with the saved ones by name."""
+    saved_by_name = {paddock.name: paddock for paddock in existing}
+    imported, notes = [], list(parsed.skipped)
+    for paddock in parsed.paddocks:
+        name = _validate_entry(FeatureRequest, paddock, paddock.source).name
+        geometry = paddock.geometry
+        notes += [f"{name}: {note}" for note in paddock.notes]
+        if saved := saved_by_name.get(name):
+            # Winding and the first corner may differ, as they do in an export.
+            if shape(saved.geometry).normalize() == shape(geometry).normalize():
+                geometry = saved.geometry
+            else:
+                notes.append(f"{name}: differs from the saved paddock of that name, which it replaces")
+        values = {
+            "id": saved.id if saved else derive_feature_id(name),
             "kind": "paddock",
+            "name": name,
+            "geometry": geometry,
             "area_ha": paddock.area_ha,
             "simplification": paddock.simplification,
         }
-    )
+        imported.append(ImportedFeature.model_validate(values))
+    return ImportResult(features=imported, notes=notes)
 
 
 def _refuse_simplification(imported: list[ImportedFeature]) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 
+import structlog
 from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
@@ -10,6 +11,9 @@ from starlette.exceptions import HTTPException
 from cuesta.geometry.errors import InputError, InputTooLargeError
 from cuesta.schema.base import FieldError, Problem, convert_validation_errors, summarize_errors
 from cuesta.storage import errors
+from cuesta.storage.features import FeatureExistsError
+
+logger = structlog.get_logger()
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 
@@ -21,12 +25,11 @@ _STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
     errors.ConflictError: (409, "conflict"),
     errors.StaleVersionError: (409, "stale_version"),
     errors.ScheduledMoveError: (409, "scheduled_move_conflict"),
+    FeatureExistsError: (409, "feature_exists"),
     errors.InvalidInputError: (422, "invalid_request"),
     errors.IdempotencyKeyReusedError: (422, "idempotency_key_reused"),
     errors.BackpressureError: (429, "too_many_edits"),
     errors.QueueFullError: (429, "queue_full"),
-    errors.StoreUnavailableError: (503, "store_unavailable"),
-    errors.OutcomeUnknownError: (503, "outcome_unknown"),
 }
 
 
@@ -48,7 +51,8 @@ class ProblemError(HTTPException):
 
 def add_problem_handlers(app: FastAPI) -> None:
     # Starlette raises an error again after the handler of Exception, so the server logs only unexpected ones.
-    for error_type in (HTTPException, RequestValidationError, InputError, *_STORAGE_PROBLEMS, Exception):
+    expected_types = (HTTPException, RequestValidationError, InputError, errors.StoreUnavailableError)
+    for error_type in (*expected_types, *_STORAGE_PROBLEMS, Exception):
         app.add_exception_handler(error_type, _build_response)
 
 
@@ -70,15 +74,20 @@ def _convert_error(error: Exception) -> ProblemError:
             return ProblemError(422, "invalid_request", summarize_errors(field_errors), None, field_errors)
         case InputError():
             return ProblemError(413 if isinstance(error, InputTooLargeError) else 422, error.code, str(error))
+        case errors.StoreUnavailableError():
+            return _convert_outage(error)
+    headers = {"Retry-After": str(error.retry_after_s)} if isinstance(error, errors.BackpressureError) else {}
     for error_type in type(error).__mro__:
         if error_type in _STORAGE_PROBLEMS:
-            return ProblemError(*_STORAGE_PROBLEMS[error_type], str(error), _build_retry_headers(error))
+            return ProblemError(*_STORAGE_PROBLEMS[error_type], str(error), headers)
     return ProblemError(500, "internal_error", "the request failed unexpectedly; see the node's log")
 
 
-def _build_retry_headers(error: Exception) -> dict[str, str]:
-    if isinstance(error, errors.BackpressureError):
-        return {"Retry-After": str(error.retry_after_s)}
-    if isinstance(error, errors.StoreUnavailableError):
-        return {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)}
-    return {}
+def _convert_outage(error: errors.StoreUnavailableError) -> ProblemError:
+    # The cause names database hosts, and the caller may not be authenticated.
+    logger.warning("api_store_unavailable", cause=str(error))
+    headers = {"Retry-After": str(_UNAVAILABLE_RETRY_AFTER_S)}
+    if isinstance(error, errors.OutcomeUnknownError):
+        detail = "the outcome is unknown: the change may be saved; repeat it with the same Idempotency-Key"
+        return ProblemError(503, "outcome_unknown", detail, headers)
+    return ProblemError(503, "store_unavailable", "the database is unavailable", headers)
