@@ -55,6 +55,7 @@ def format_sexagesimal(degrees):
     return f"{minutes // 60}°{minutes % 60}'{seconds}\""
 
 
+PLAIN_CSV = make_corner_csv("name,lon,lat", "{},{},{}".format)
 EQUIVALENT_FILES = {
     "folders.kml": make_farm_kml(),
     "spaces in tuples.KML": make_farm_kml(template="{}, {}, 0", separator="\n\t"),
@@ -73,7 +74,11 @@ EQUIVALENT_FILES = {
     "tracks.zip": make_zip(
         {"a.gpx": make_gpx("North", NORTH[:2], NORTH[2:4]), "b.gpx": make_gpx("Cañada", SOUTH)}
     ),
-    "plain.csv": make_corner_csv("name,lon,lat", "{},{},{}".format),
+    "plain.csv": PLAIN_CSV,
+    "mixed case.csv": PLAIN_CSV.replace(b"North,172.61", b"NORTH,172.61"),
+    "merged cells.csv": make_corner_csv(
+        "name,lon,lat", lambda name, x, y: f"{name if [x, y] == RINGS[name][0] else ''},{x},{y}"
+    ),
     "latitude first.tsv": make_corner_csv("Latitude (deg)\tLongitude (deg)\tPaddock", "{2}\t{1}\t{0}".format),
     "decimal commas.csv": make_corner_csv("Farm map;;\n\nName;X;Y", "{};{};{}".format).replace(b".", b","),
     "hemispheres.csv": make_corner_csv("name,lon,lat", lambda name, x, y: f"{name},E{x},{-y}° s"),
@@ -131,6 +136,7 @@ INVALID_FILES = {
     "decimal commas.gpx": (make_gpx("North", NORTH).replace(b"172.", b"172,"), "point 1.* decimal commas"),
     "no header.csv": (b"172.6,-43.5\n", "no header row .* latitude and longitude, or wkt"),
     "swapped.csv": (make_corner_csv("name,lat,lon", "{},{},{}".format), "line 2: .* swapped"),
+    "blank name.csv": (PLAIN_CSV.replace("Cañada".encode(), b"", 1), "line 6: the paddock name is missing"),
     "unquoted.csv": (b"lon,lat\n172,6,-43,5\n", "line 2 has 4 values"),
     "two signs.csv": (b"lon,lat\n172.6,-43.5 S\n", "line 2: latitude '-43.5 S'"),
     "wrong hemisphere.csv": (b"lon,lat\n43.5 S,72.6 E\n", "line 2: longitude '43.5 S'"),

@@ -1,8 +1,9 @@
 """Paddocks from CSV: one row per paddock with a WKT column, or one row per corner."""
 
-import itertools
 import re
-from collections.abc import Iterator, Sequence
+import unicodedata
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 
 import shapely
 from shapely.errors import ShapelyError
@@ -37,7 +38,7 @@ def read_csv_features(content: bytes) -> Iterator[Feature]:
     rows = list(read_rows(content, COLUMN_ALIASES, [{"longitude", "latitude"}, {"wkt"}]))
     if rows and "wkt" in rows[0].values:
         return map(_read_wkt_row, rows)
-    return itertools.starmap(_read_corner_rows, _group_corner_rows(rows).items())
+    return map(_read_corner_rows, _group_corner_rows(rows))
 
 
 def _read_wkt_row(row: Row) -> Feature:
@@ -50,17 +51,24 @@ def _read_wkt_row(row: Row) -> Feature:
     return Feature(location, row.values.get("name", ""), geometry)
 
 
-def _group_corner_rows(rows: Sequence[Row]) -> dict[str, list[Row]]:
-    """Group rows by paddock name. A blank name, as merged cells leave, continues the paddock above."""
+def _group_corner_rows(rows: Sequence[Row]) -> Iterable[list[Row]]:
+    """Group rows by paddock name, which is either in every row or, as with merged cells, only in the first."""
+    names = [
+        " ".join(unicodedata.normalize("NFKC", row.values.get("name", "")).casefold().split()) for row in rows
+    ]
+    has_repeated_names = any(name and count > 1 for name, count in Counter(names).items())
     groups: dict[str, list[Row]] = {}
-    name = ""
-    for row in rows:
-        name = " ".join(row.values.get("name", "").split()) or name
-        groups.setdefault(name, []).append(row)
-    return groups
+    group_name = ""
+    for row, name in zip(rows, names, strict=True):
+        if has_repeated_names and not name:
+            raise InputError("malformed_file", f"line {row.line_number}: the paddock name is missing")
+        group_name = name or group_name
+        groups.setdefault(group_name, []).append(row)
+    return groups.values()
 
 
-def _read_corner_rows(name: str, rows: list[Row]) -> Feature:
+def _read_corner_rows(rows: list[Row]) -> Feature:
+    name = rows[0].values.get("name", "")
     location = f"lines {rows[0].line_number} to {rows[-1].line_number}"
     if all(re.fullmatch(_NUMBER, row.values.get("order", "")) for row in rows):
         rows = sorted(rows, key=lambda row: float(row.values["order"]))

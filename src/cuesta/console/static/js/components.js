@@ -1,0 +1,105 @@
+// Stateless building blocks. A tone is "good", "waiting", "bad" or "neutral", and has an icon of that name.
+
+import { createElement, createSvgElement } from "./dom.js";
+import { formatDuration, formatSentence } from "./format.js";
+import { createIcon } from "./symbols.js";
+
+export function createButton(label, onclick, variant = "secondary") {
+  return createElement(`button.button.${variant}`, { type: "button", onclick }, label);
+}
+
+export function createLinkButton(label, href, variant = "secondary") {
+  return createElement(`a.button.${variant}`, { href }, label);
+}
+
+export function createButtonRow(...buttons) {
+  return createElement("div.button-row", {}, buttons);
+}
+
+export function createStack(...children) {
+  return createElement("div.stack", {}, children);
+}
+
+export function createHint(text) {
+  return createElement("p.muted", {}, text);
+}
+
+export function createEmptyState(text) {
+  return createElement("p.empty-state", {}, text);
+}
+
+export function createViewHeader(title, backHref) {
+  const backLink =
+    backHref && createElement("a.back-link", { href: backHref, "aria-label": "Back" }, createIcon("back"));
+  return createElement("div.view-header", {}, backLink, createElement("h2", {}, title));
+}
+
+export function createSection(title, ...children) {
+  return createElement("section.section", {}, createElement("h3", {}, title), children);
+}
+
+function createCaption(title, details) {
+  const lines = details.filter(Boolean).map((detail) => createElement("span.detail", {}, detail));
+  return createElement("span.caption", {}, createElement("strong", {}, title), lines);
+}
+
+export function createNotice(tone, title, ...details) {
+  return createElement(`div.notice.${tone}`, {}, createIcon(tone), createCaption(title, details));
+}
+
+export function createWarning(message) {
+  return createElement("div.notice.waiting", {}, createIcon("bad"), createElement("span", {}, message));
+}
+
+export function createErrorNotice(error) {
+  const advice = error.retryAfterS && `Try again in ${formatDuration(error.retryAfterS)}.`;
+  return createNotice("bad", formatSentence(error.message), advice);
+}
+
+export function createList(rows) {
+  return createElement(
+    "ul.list",
+    {},
+    rows.map((row) => createElement("li", {}, row)),
+  );
+}
+
+export function createRow({ href, leading, title, details = [], trailing }) {
+  return createElement(
+    href ? "a.row" : "div.row",
+    { href },
+    leading,
+    createCaption(title, details),
+    trailing,
+  );
+}
+
+export function createTile({ href, tone, label, value, detail }) {
+  return createElement(
+    `${href ? "a" : "div"}.tile.${tone}`,
+    { href },
+    createElement("span.tile-label", {}, label),
+    createElement("strong", {}, createIcon(tone), value),
+    createElement("span.detail", {}, detail),
+  );
+}
+
+/** A stacked bar. It repeats figures that the text beside it gives, so screen readers skip it. */
+export function createBar(amountsByTone) {
+  let offset = 0;
+  const segments = Object.entries(amountsByTone).map(([tone, width]) => {
+    offset += width;
+    return createSvgElement("rect", { class: tone, x: offset - width, width, height: 1 });
+  });
+  const attributes = { viewBox: `0 0 ${offset || 1} 1`, preserveAspectRatio: "none", "aria-hidden": "true" };
+  return createSvgElement("svg", { class: "bar", ...attributes }, segments);
+}
+
+export function createFacts(valuesByLabel) {
+  const entries = Object.entries(valuesByLabel).filter(([, value]) => value);
+  const items = entries.map(([label, value]) => [
+    createElement("dt", {}, label),
+    createElement("dd", {}, value),
+  ]);
+  return createElement("dl.facts", {}, items);
+}

@@ -1,0 +1,85 @@
+// Draws all animals on one canvas. A DOM marker for each would not scale to thousands of collars.
+
+import { getAnimalName, needsVisit } from "../status.js";
+import { ANIMAL_SYMBOLS, getAnimalSymbol } from "../symbols.js";
+
+const MAX_LABEL_COUNT = 40; // With more animals in view, only those to find are labelled.
+const HIT_RADIUS_PX = 16;
+const FULL_SIZE_ZOOM = 16;
+const SCALE_PER_ZOOM_LEVEL = 0.17;
+const MIN_SCALE = 0.45;
+const PATHS = new Map(Object.values(ANIMAL_SYMBOLS).map(({ path }) => [path, new Path2D(path)]));
+
+export class AnimalLayer {
+  #map;
+  #canvas;
+  #animals = [];
+  #visibleAnimals = [];
+
+  constructor(map) {
+    this.#map = map;
+    this.#canvas = L.DomUtil.create("canvas", "leaflet-zoom-hide", map.createPane("animals"));
+    map.on("moveend", () => this.#draw());
+  }
+
+  /** `animals` is an array of { collar, latLng }. Those that need a visit are drawn on top. */
+  setAnimals(animals) {
+    this.#animals = animals.toSorted((left, right) => needsVisit(left.collar) - needsVisit(right.collar));
+    this.#draw();
+  }
+
+  findCollarAt(containerPoint) {
+    const getDistance = ({ point }) => point.distanceTo(containerPoint);
+    const hits = this.#visibleAnimals.filter((animal) => getDistance(animal) <= HIT_RADIUS_PX);
+    return hits.sort((left, right) => getDistance(left) - getDistance(right))[0]?.collar;
+  }
+
+  #draw() {
+    const size = this.#map.getSize();
+    const viewport = L.bounds([0, 0], size);
+    this.#visibleAnimals = this.#animals
+      .map(({ collar, latLng }) => ({ collar, point: this.#map.latLngToContainerPoint(latLng) }))
+      .filter(({ point }) => viewport.contains(point));
+
+    const context = this.#resetCanvas(size);
+    const scale = Math.max(
+      MIN_SCALE,
+      1 - SCALE_PER_ZOOM_LEVEL * Math.max(0, FULL_SIZE_ZOOM - this.#map.getZoom()),
+    );
+    for (const { collar, point } of this.#visibleAnimals) {
+      drawSymbol(context, getAnimalSymbol(collar), point, needsVisit(collar) ? 1 : scale);
+    }
+    const isCrowded = this.#visibleAnimals.length > MAX_LABEL_COUNT;
+    const labelled = this.#visibleAnimals.filter(({ collar }) => !isCrowded || needsVisit(collar));
+    if (labelled.length <= MAX_LABEL_COUNT) drawLabels(context, labelled);
+  }
+
+  #resetCanvas(size) {
+    L.DomUtil.setPosition(this.#canvas, this.#map.containerPointToLayerPoint([0, 0]));
+    Object.assign(this.#canvas, { width: size.x * devicePixelRatio, height: size.y * devicePixelRatio });
+    Object.assign(this.#canvas.style, { width: `${size.x}px`, height: `${size.y}px` });
+    const context = this.#canvas.getContext("2d");
+    context.scale(devicePixelRatio, devicePixelRatio);
+    context.lineJoin = "round";
+    return context;
+  }
+}
+
+function drawSymbol(context, { path, fill, stroke, width }, point, scale) {
+  context.save();
+  context.transform(scale, 0, 0, scale, point.x, point.y);
+  Object.assign(context, { fillStyle: fill, strokeStyle: stroke, lineWidth: width });
+  context.fill(PATHS.get(path));
+  context.stroke(PATHS.get(path));
+  context.restore();
+}
+
+function drawLabels(context, animals) {
+  const font = `600 11px ${getComputedStyle(document.body).fontFamily}`;
+  Object.assign(context, { font, fillStyle: "#1b241e", strokeStyle: "#fff", lineWidth: 3 });
+  for (const { collar, point } of animals) {
+    const label = [getAnimalName(collar), point.x + 10, point.y + 4];
+    context.strokeText(...label);
+    context.fillText(...label);
+  }
+}

@@ -1,0 +1,65 @@
+// The styles of the map's shapes, and the legend that explains them.
+
+import { createElement, createSvgElement } from "../dom.js";
+import { STATUS_LABELS } from "../status.js";
+import { ANIMAL_SYMBOLS, createSymbol, styleSymbol } from "../symbols.js";
+
+const { synced, pending, stored, unassigned, faulty, escaped } = ANIMAL_SYMBOLS;
+
+export const SHAPE_STYLES = {
+  paddock: { color: "#8b9484", weight: 1.25, fillColor: "#fff", fillOpacity: 0.25 },
+  hazard: { color: faulty.color, weight: 2, opacity: 0.6, fillOpacity: 0.15 },
+  water_point: { color: "#0b7fab", weight: 2, fillOpacity: 0.4, radius: 7 },
+  confirmed: { color: synced.color, weight: 2.5, fillOpacity: 0.1 },
+  unconfirmed: { color: pending.color, weight: 2.5, dashArray: "7 6", fillOpacity: 0.08 },
+  scheduled: { color: stored.color, weight: 2.5, dashArray: "1 6", fillOpacity: 0.05 },
+  draft: { color: "#6a35c2", weight: 3, opacity: 1, fillOpacity: 0.1 },
+  exclusion: { color: faulty.color, weight: 3, opacity: 1, fillOpacity: 0.2 },
+  reference: { color: "#1b241e", weight: 1.5, dashArray: "4 4", fill: false },
+  highlight: { color: "#1b241e", weight: 2.5, fill: false, radius: 14 },
+};
+
+const SYMBOL_ENTRIES = [
+  [styleSymbol(synced, true), STATUS_LABELS.synced],
+  [styleSymbol(pending, true), STATUS_LABELS.pending],
+  [styleSymbol(stored, true), STATUS_LABELS.stored],
+  [styleSymbol(unassigned, false), STATUS_LABELS.unassigned],
+  [styleSymbol(synced, false), "Hollow: not inside"],
+  [styleSymbol(faulty, true), "Collar needs a visit"],
+  [styleSymbol(escaped, true), "Escaped"],
+];
+const LINE_LABELS = {
+  confirmed: "Fence confirmed",
+  unconfirmed: "Fence on its way",
+  scheduled: "Fence scheduled",
+};
+
+function createLineSample({ color, weight, dashArray = "none" }) {
+  const line = createSvgElement("path", {
+    d: "M1 10h19",
+    stroke: color,
+    "stroke-width": weight,
+    "stroke-dasharray": dashArray,
+    "stroke-linecap": "round",
+  });
+  return createSvgElement("svg", { class: "symbol", viewBox: "0 0 20 20", "aria-hidden": "true" }, line);
+}
+
+export function createLegendControl() {
+  const items = [
+    ...SYMBOL_ENTRIES.map(([symbol, label]) => [createSymbol(symbol), label]),
+    ...Object.entries(LINE_LABELS).map(([style, label]) => [createLineSample(SHAPE_STYLES[style]), label]),
+  ];
+  const element = createElement(
+    "details.legend",
+    { open: matchMedia("(min-width: 56rem)").matches },
+    createElement("summary", {}, "Legend"),
+    createElement(
+      "ul",
+      {},
+      items.map((item) => createElement("li", {}, item)),
+    ),
+  );
+  L.DomEvent.disableClickPropagation(element);
+  return Object.assign(L.control({ position: "bottomright" }), { onAdd: () => element });
+}
