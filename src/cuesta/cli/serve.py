@@ -73,7 +73,6 @@ def serve(
 
     Give secrets as variables: other users of the machine can read a command line.
     """
-    configure_logging(log_level)
     delivery = DeliverySettings(
         network_server=network_server.value,
         region=region,
@@ -109,6 +108,7 @@ def serve(
         raise CommandError(str(error)) from None
     except OSError as error:
         raise CommandError(f"cannot listen on {format_address(host, port)}: {error.strerror}") from None
+    configure_logging(log_level)
     try:
         uvloop.run(server.run_node())
     except SchemaError as error:

@@ -23,14 +23,16 @@ class BackgroundTasks:
         """Call `function` for ever, with `interval_s` before each call."""
 
         async def repeat_call() -> None:
-            while True:
+            # pyreqwest can swallow a cancellation that coincides with a response.
+            while not task.cancelling():
                 await asyncio.sleep(interval_s)
                 try:
                     await function()
                 except Exception:
                     logger.exception("task_failed")
 
-        return self.start(repeat_call())
+        task = self.start(repeat_call())
+        return task
 
     async def aclose(self) -> None:
         while self._tasks:

@@ -1,0 +1,80 @@
+# Prometheus alert rules. They expect a scrape job named "cuesta" with every backend node as a target.
+groups:
+  - name: cuesta
+    rules:
+      - alert: CuestaNodeDown
+        expr: up{job="cuesta"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is down. The other nodes, if any, have taken over its ranches."
+
+      - alert: CuestaPeerUnreachable
+        expr: cuesta_peer_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $labels.peer }}. If both run, airtime is wasted."
+
+      - alert: CuestaStoreUnavailable
+        expr: cuesta_store_available == 0
+        for: 1m  # A failover takes less.
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no database, and refuses edits and acknowledgements."
+
+      - alert: CuestaNoWebhooks
+        expr: sum(rate(cuesta_webhooks_total{outcome="handled"}[10m])) == 0 and sum(cuesta_owned_collars) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: No uplink has arrived for 10 minutes. Check the network server and its webhook.
+
+      - alert: CuestaWebhooksRefused
+        expr: >
+          sum by (outcome) (rate(cuesta_webhooks_total{outcome!~"handled|forwarded|ignored|unknown_collar"}[5m]))
+          > 0.01 * scalar(sum(rate(cuesta_webhooks_total[5m])))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of webhooks are refused as {{ $labels.outcome }}."
+
+      - alert: CuestaEnqueuesFailing
+        expr: >
+          sum(rate(cuesta_queue_updates_total{outcome="failed"}[5m]))
+          > 0.05 * sum(rate(cuesta_queue_updates_total[5m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 5% of enqueues fail. The log event queue_update_failed has the cause.
+
+      - alert: CuestaEnqueuesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(cuesta_enqueue_duration_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of enqueues take over 100 ms, and can miss their receive window.
+
+      - alert: CuestaNodeOverloaded
+        expr: avg_over_time(cuesta_overloaded[5m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and positions are written late. Add a node."
+
+      - alert: CuestaReceiptsRefused
+        expr: sum by (outcome) (increase(cuesta_receipt_claims_total{outcome=~"invalid_tag|unknown_version"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Acknowledgements are refused as {{ $labels.outcome }}. See the log event receipt_refused."
+
+      - alert: CuestaGatewayBacklog
+        expr: cuesta_gateway_pending_fragments > 360 and cuesta_gateway_utilization_ratio > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.gateway }} of {{ $labels.ranch }} has over an hour of downlinks, at 6 a minute."
+
+      - alert: CuestaGatewaySilent
+        expr: time() - max by (gateway) (cuesta_gateway_last_seen_timestamp_seconds) > 1800 < 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.gateway }} has heard no collar for 30 minutes."

@@ -1,0 +1,38 @@
+import asyncio
+
+from cuesta.server.batching import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, Batcher
+from cuesta.server.tasks import BackgroundTasks
+
+
+def create_batcher(batches):
+    async def invert_batch(items):
+        batches.append(items)
+        await asyncio.sleep(0.01)
+        return [1 / item for item in items]
+
+    return Batcher(invert_batch, BackgroundTasks(), min_interval_s=0)
+
+
+async def test_items_that_arrive_during_a_batch_form_the_next_and_equal_keys_share_a_result():
+    batches = []
+    batcher = create_batcher(batches)
+    first = batcher.submit(1, 1)
+    while not batches:  # noqa: ASYNC110
+        await asyncio.sleep(0)
+    results = await asyncio.gather(first, *(batcher.submit(item, item) for item in (1, 2, 4, 2)))
+    assert results == [1, 1, 0.5, 0.25, 0.5]
+    assert batches == [[1], [2, 4]]
+
+
+async def test_a_failed_batch_gives_none_and_does_not_stop_later_ones():
+    batcher = create_batcher([])
+    assert await asyncio.gather(batcher.submit(0, 0), batcher.submit(2, 2)) == [None, None]
+    assert await batcher.submit(2, 2) == 0.5
+
+
+async def test_the_queue_and_each_batch_are_bounded():
+    batches = []
+    batcher = create_batcher(batches)
+    results = await asyncio.gather(*(batcher.submit(key, 1) for key in range(MAX_QUEUE_LENGTH + 1)))
+    assert results == [1] * MAX_QUEUE_LENGTH + [None]
+    assert max(map(len, batches)) == MAX_BATCH_SIZE

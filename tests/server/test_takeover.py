@@ -1,0 +1,85 @@
+"""Three nodes under faults of processes and connections."""
+
+import asyncio
+
+import pytest
+import pytest_asyncio
+
+from cuesta.client.api import CuestaClient
+from tests.support.node_harness import start_harness
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def harness(tmp_path_factory):
+    async with start_harness(tmp_path_factory.mktemp("cluster"), 3, partitionable=True) as running_harness:
+        yield running_harness
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def collar(harness):
+    """A collar whose farmer uses the node that is neither the ranch's owner nor its standby."""
+    await harness.wait_until_healthy()
+    new_collar = await harness.create_collar()
+    async with CuestaClient(new_collar.list_nodes()[2].url, harness.cluster.secrets.admin_token) as client:
+        new_collar.ranch = client.select_ranch(new_collar.ranch_id)
+        yield new_collar
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "partition"])
+async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers(harness, collar, action):
+    owner, standby, other = collar.list_nodes()
+    await collar.save_edit()
+    await harness.wait_for_metric(owner, ("cuesta_pending_collars", collar.ranch_id), 1)
+    delayed_uplink = collar.build_uplink()  # A stale owner would answer it with a fragment of version 1.
+    async with harness.inject_fault(action, owner):
+        for node in (standby, other):
+            await harness.wait_for_metric(node, ("cuesta_peer_up", owner.endpoint.address), 0)
+        await collar.confirm_new_edit(other.url)
+        if action == "partition":
+            await harness.wait_for_metric(owner, ("cuesta_store_available",), 0)
+        request_count = len(harness.queue_requests)
+    await harness.post(owner.direct_url + collar.path, delayed_uplink)
+    assert harness.queue_requests[request_count:] == []
+    await harness.wait_until_healthy()
+    await collar.confirm_new_edit(owner.url)
+
+
+async def test_the_standby_delivers_when_the_owner_and_the_database_fail_together(harness, collar):
+    owner, standby, other = collar.list_nodes()
+    collar.path = "/v1/webhooks/tts"  # The receiving node also has to find the ranch without the database.
+    version = await collar.save_edit()
+    await asyncio.sleep(2)  # Two poll intervals.
+    async with harness.inject_fault("kill", owner), harness.inject_fault("kill"):
+        await collar.receive_version(version, other.url)
+        assert await collar.send_uplink(other.url) == 503
+        assert (await harness.http.get(f"{standby.url}/readyz").build().send()).status == 200
+    await harness.wait_until_healthy()
+    assert await collar.send_uplink(other.url) == 204
+    assert (await collar.get_status()).confirmed_version == version
+
+
+async def test_a_rolling_restart_and_a_new_node_fail_no_webhook(harness, collar):
+    collars = [collar, *[await harness.create_collar() for _ in range(5)]]
+    statuses = set()
+
+    async def change_nodes():
+        for node in harness.cluster.nodes:  # The load balancer is not told.
+            await node.stop()
+            await node.start()
+        await harness.cluster.add_node()
+
+    async def send_uplinks(each):
+        version = 0
+        while not change.done():
+            statuses.add(await each.send_uplink())
+            if each.firmware.flash.active.version == version:
+                version = await each.save_edit()
+            await asyncio.sleep(0.1)
+
+    change = asyncio.create_task(change_nodes())
+    await asyncio.gather(change, *map(send_uplinks, collars))
+    assert statuses == {204}
+    assert all("node_stopped" in node.log_path.read_text() for node in harness.cluster.nodes[:3])
+    assert not any("Traceback" in node.log_path.read_text() for node in harness.cluster.nodes)

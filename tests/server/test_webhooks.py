@@ -1,0 +1,176 @@
+"""The webhook route of two healthy nodes behind nginx."""
+
+import asyncio
+import random
+import re
+from importlib.resources import files
+
+import pytest
+import pytest_asyncio
+
+from cuesta.cluster.tasks import wait_until
+from cuesta.schema.ranches import RanchRequest
+from cuesta.server.ingestion import MAX_WAITING_WEBHOOKS_PER_RANCH
+from cuesta.server.webhooks import MAX_WEBHOOK_BYTES
+from cuesta.simulator.world.messages import QueueResponse
+from tests.support.cluster import connect_database
+from tests.support.node_harness import ScriptedCollar, start_harness
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def harness(tmp_path_factory):
+    async with start_harness(tmp_path_factory.mktemp("cluster"), node_count=2) as running_harness:
+        yield running_harness
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def collar(harness):
+    await harness.wait_until_healthy()
+    return await harness.create_collar()
+
+
+async def count_webhooks(harness, outcome):
+    metrics = await asyncio.gather(*map(harness.get_metrics, harness.cluster.nodes))
+    return sum(each.get(("cuesta_webhooks_total", outcome), 0) for each in metrics)
+
+
+async def test_nginx_routes_every_ranch_to_its_owner(harness, collar):
+    forwarded_count = await count_webhooks(harness, "forwarded")
+    for each in [collar, *[await harness.create_collar() for _ in range(12)]]:
+        await each.confirm_new_edit()
+    assert await count_webhooks(harness, "forwarded") == forwarded_count
+
+
+@pytest.mark.parametrize("suffix", ["/{ranch_id}", "", "/another-ranch", "/missing-ranch"])
+async def test_any_node_delivers_whatever_ranch_the_url_names(harness, collar, suffix):
+    await harness.client.select_ranch("another-ranch").put_ranch(RanchRequest(name="Another"))
+    collar.path = "/v1/webhooks/tts" + suffix.format(ranch_id=collar.ranch_id)
+    for node in harness.cluster.nodes:
+        await collar.confirm_new_edit(node.url)
+
+
+async def test_no_copy_of_an_acknowledgement_succeeds_before_its_commit(harness, collar):
+    version = await collar.save_edit()
+    await collar.receive_version(version)
+    body, url = collar.build_uplink(), harness.cluster.url + collar.path
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        await connection.execute("LOCK receipts IN SHARE MODE")
+        responses = await asyncio.gather(*(harness.post(url, body) for _ in range(3)))
+        assert [(each.status, each.get_header("Retry-After")) for each in responses] == [(503, "1")] * 3
+        assert (await collar.get_status()).confirmed_version == 0
+    assert (await harness.post(url, body)).status == 204
+    assert (await collar.get_status()).confirmed_version == version
+
+
+async def test_a_flood_from_one_ranch_is_refused_and_spares_the_others(harness, collar):
+    await collar.receive_version(await collar.save_edit())
+    owner = collar.list_nodes()[0]
+    while (neighbour := await harness.create_collar()).list_nodes()[0] is not owner:
+        pass
+    version = await neighbour.save_edit()
+    body = collar.build_uplink()
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        await connection.execute("LOCK receipts IN SHARE MODE")
+        flood = [
+            harness.post(owner.url + collar.path, body) for _ in range(2 * MAX_WAITING_WEBHOOKS_PER_RANCH)
+        ]
+        await asyncio.gather(*flood, neighbour.receive_version(version))
+    assert await count_webhooks(harness, "overloaded") > 0
+
+
+async def test_a_shuffled_replay_across_nodes_changes_and_enqueues_nothing(harness, collar):
+    for _ in range(3):
+        await collar.confirm_new_edit()
+
+    async def get_final_status():
+        status = await collar.get_status()
+        seen_at = status.last_contact_at
+        return status if seen_at and seen_at.isoformat()[:19].encode() in collar.sent_bodies[-1] else None
+
+    expected = await wait_until("the last contact is written", get_final_status)
+    request_count = len(harness.queue_requests)
+    replay = [(node.url + collar.path, body) for node in harness.cluster.nodes for body in collar.sent_bodies]
+    random.Random(1).shuffle(replay)
+    assert {(await harness.post(url, body)).status for url, body in replay} == {204}
+    await asyncio.sleep(1.5)  # Three contact write intervals.
+    assert await collar.get_status() == expected
+    assert len(harness.queue_requests) == request_count
+
+
+async def test_a_collar_that_lost_its_storage_gets_its_fence_again(collar):
+    await collar.confirm_new_edit()
+    assignment = collar.firmware.flash.active
+    collar.firmware.erase_storage()
+    await collar.receive_version(assignment.version + 1)
+    assert collar.firmware.flash.active.fence == assignment.fence
+
+
+async def test_a_redraw_removes_the_queued_fragment(harness, collar):
+    await collar.receive_version(await collar.save_edit())  # The node gets no event that it was sent.
+    await collar.save_edit()
+
+    async def is_queue_empty():
+        return not [each for each in harness.queue_requests if each.dev_eui == collar.dev_eui][-1].items
+
+    await wait_until("the fragment is removed", is_queue_empty)
+
+
+async def test_a_change_without_a_notification_is_found_by_polling(harness, collar):
+    await collar.save_edit()
+    owner, key = collar.list_nodes()[0], ("cuesta_pending_collars", collar.ranch_id)
+    await harness.wait_for_metric(owner, key, 1)
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        for change in ("collars SET retired_at = 1,", "ranches SET"):
+            await connection.execute(f"UPDATE {change} revision = 99 WHERE ranch_id = $1", collar.ranch_id)
+    await harness.wait_for_metric(owner, key, 0)
+
+
+async def test_a_confirmed_edit_produces_its_event(collar):
+    await collar.confirm_new_edit()
+
+    async def list_event_types():
+        return [event.type async for event in collar.ranch.list_events()]
+
+    assert await wait_until("there is an event", list_event_types) == ["edit_complete"]
+
+
+@pytest.mark.parametrize("response", [QueueResponse(429), QueueResponse(503, delay_s=3)])
+async def test_a_failed_enqueue_fails_no_webhook_and_is_repeated(harness, collar, monkeypatch, response):
+    version = await collar.save_edit()
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "queue_response", response)
+        assert await collar.send_uplink() == 204
+    await collar.receive_version(version)
+
+
+async def test_an_unregistered_device_is_ignored(harness):
+    assert await ScriptedCollar(harness, 10**6).send_uplink() == 204
+    assert await count_webhooks(harness, "unknown_collar") == 1
+
+
+@pytest.mark.parametrize(
+    ("path", "token_name", "body_bytes", "status", "cause"),
+    [
+        ("/v1/webhooks/tts", "admin_token", 1, 401, "WEBHOOK_TOKEN"),
+        ("/v1/webhooks/chirpstack", "webhook_token", 1, 404, "CUESTA_NETWORK_SERVER is tts"),
+        ("/v1/webhooks/tts", "webhook_token", MAX_WEBHOOK_BYTES, 400, "not a JSON message"),
+        ("/v1/webhooks/tts", "webhook_token", MAX_WEBHOOK_BYTES + 1, 413, str(MAX_WEBHOOK_BYTES)),
+        ("/internal/heartbeat", "webhook_token", 1, 401, "node token"),
+        ("/internal/ranch-view", "admin_token", 1, 401, "node token"),
+        ("/internal/collars", "node_token", 2, 400, "Expected `str`"),
+    ],
+)
+async def test_a_bad_request_is_refused_with_its_cause(harness, path, token_name, body_bytes, status, cause):
+    token = getattr(harness.cluster.secrets, token_name)
+    response = await harness.post(harness.cluster.nodes[0].url + path, b"[" * body_bytes, token)
+    assert (response.status, response.get_header("Content-Type")) == (status, "application/problem+json")
+    assert cause in (await response.json())["detail"]
+
+
+async def test_alert_rules_use_only_exported_metrics(harness, collar):
+    await collar.confirm_new_edit()
+    exported_names = {key[0] for key in await harness.get_metrics(collar.list_nodes()[0])}
+    used_names = set(re.findall(r"cuesta_\w+", (files("cuesta.server") / "alerts.yml").read_text()))
+    assert used_names and used_names <= exported_names
