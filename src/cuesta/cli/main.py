@@ -51,6 +51,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("demo", "cuesta.cli.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "cuesta.cli.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
     CommandEntry("check", "cuesta.cli.check:check_history", SIMULATE, "Check a history against P1 to P5."),
+    CommandEntry("bench", "cuesta.cli.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
 ]
 
 

@@ -1,0 +1,148 @@
+"""A minimal HTTP/1.1 client. A general one costs about as much per request as the node under test.
+
+The load is open-loop: a request does not wait for an earlier one while another connection can be opened.
+"""
+
+import asyncio
+import math
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import cast
+from urllib.parse import SplitResult, urlsplit
+
+import httptools
+
+REQUEST_TIMEOUT_S = 5.0  # That of both network servers.
+MAX_CONNECTION_COUNT = 1024  # The number of The Things Stack's webhook workers.
+MAX_CONNECTING_COUNT = 32
+CONNECT_TIMEOUT_S = 1.0
+FAILED_URL_RETRY_S = 3.0
+NO_RESPONSE = 0
+
+# The encoded request, its scheduled time, and a function that receives the status and that time.
+_Request = tuple[bytes, float, Callable[[int, float], None]]
+
+
+@dataclass
+class _Server:
+    url: SplitResult
+    connection_count: int = 0
+    failed_at: float = -math.inf
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self, pool: "HttpPool", server: _Server) -> None:
+        self.server = server
+        self.request: _Request | None = None
+        self._pool = pool
+        self._parser = httptools.HttpResponseParser(self)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._pool.add_connection(self)
+
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed_data(data)
+
+    def on_message_complete(self) -> None:
+        self._finish_request(self._parser.get_status_code())
+        if self._parser.should_keep_alive():
+            self._pool.release_connection(self)
+        else:
+            self.transport.close()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._pool.remove_connection(self)
+        self._finish_request(NO_RESPONSE)
+
+    def send_request(self, request: _Request) -> None:
+        self.request = request
+        self.transport.write(request[0])
+
+    def _finish_request(self, status: int) -> None:
+        if request := self.request:
+            self.request = None
+            request[2](status, request[1])
+
+
+class HttpPool:
+    """Spreads its connections over the reachable ones of equivalent `urls`."""
+
+    def __init__(self, urls: list[str], token: str) -> None:
+        self._servers = [_Server(urlsplit(url)) for url in urls]
+        self._headers = (
+            f"Host: {self._servers[0].url.netloc}\r\nUser-Agent: cuesta-bench\r\nAccept-Encoding: gzip\r\n"
+            f"Authorization: Bearer {token}\r\nContent-Type: application/json\r\nX-Tts-Domain: bench"
+        ).encode()
+        self._connections: set[_Connection] = set()
+        self._idle: dict[_Connection, None] = {}
+        self._backlog: deque[_Request] = deque()
+        self._connect_tasks: set[asyncio.Task[None]] = set()
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._backlog and len(self._idle) == len(self._connections)
+
+    def post(
+        self, path: bytes, body: bytes, scheduled_at: float, on_end: Callable[[int, float], None]
+    ) -> None:
+        data = b"POST %s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s" % (
+            path,
+            self._headers,
+            len(body),
+            body,
+        )
+        if self._idle:
+            self._idle.popitem()[0].send_request((data, scheduled_at, on_end))
+        else:
+            self._backlog.append((data, scheduled_at, on_end))
+            self._start_connecting()
+
+    def expire_requests(self) -> None:
+        expired_before = time.monotonic() - REQUEST_TIMEOUT_S
+        while self._backlog and self._backlog[0][1] < expired_before:
+            _, scheduled_at, on_end = self._backlog.popleft()
+            on_end(NO_RESPONSE, scheduled_at)
+        for connection in self._connections:
+            if connection.request and connection.request[1] < expired_before:
+                connection.transport.abort()
+
+    def add_connection(self, connection: _Connection) -> None:
+        self._connections.add(connection)
+        self.release_connection(connection)
+
+    def release_connection(self, connection: _Connection) -> None:
+        if self._backlog:
+            connection.send_request(self._backlog.popleft())
+        else:
+            self._idle[connection] = None
+
+    def remove_connection(self, connection: _Connection) -> None:
+        connection.server.connection_count -= 1
+        self._connections.discard(connection)
+        self._idle.pop(connection, None)
+
+    def _start_connecting(self) -> None:
+        limit = min(MAX_CONNECTING_COUNT, MAX_CONNECTION_COUNT - len(self._connections))
+        if len(self._connect_tasks) < limit:
+            task = asyncio.create_task(self._open_connection())
+            self._connect_tasks.add(task)
+            task.add_done_callback(self._connect_tasks.discard)
+
+    async def _open_connection(self) -> None:
+        retry_before = time.monotonic() - FAILED_URL_RETRY_S
+        for server in sorted(self._servers, key=lambda s: (s.failed_at > retry_before, s.connection_count)):
+            is_tls = server.url.scheme == "https"
+            address = server.url.hostname or "", server.url.port or (443 if is_tls else 80)
+            server.connection_count += 1
+            try:
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    factory = partial(_Connection, self, server)
+                    await asyncio.get_running_loop().create_connection(factory, *address, ssl=is_tls)
+                    return
+            except OSError:
+                server.connection_count -= 1
+                server.failed_at = time.monotonic()

@@ -1,0 +1,87 @@
+"""The result of a benchmark run."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from cuesta.bench.generator import GeneratorResult
+from cuesta.bench.plan import LoadPlan
+from cuesta.bench.samples import OPERATIONS, Operation, Summary, summarize_samples
+from cuesta.bench.usage import Usage
+
+_BACKEND_PREFIX = "backend-"
+
+
+@dataclass
+class ServiceReport:
+    cpu_cores: float
+    private_mib: float
+
+
+@dataclass
+class PhaseReport:
+    """Figures about processes are empty or None for a cluster that the benchmark did not start."""
+
+    offered_rate: float  # Uplink webhooks. Downlink events add about 1%.
+    webhooks_per_second: float  # Those scheduled in the phase and answered with 2xx within the timeout.
+    operations: dict[Operation, Summary]
+    services: dict[str, ServiceReport]
+    webhooks_per_backend_cpu_second: float | None
+    backend_bytes_per_collar: float | None  # Growth since the nodes were empty, standby copies included.
+
+
+@dataclass
+class BenchReport:
+    collar_count: int
+    phases: list[PhaseReport]
+    timeline: list[Summary]  # Webhooks, for each second of scheduled time.
+    failure_statuses: dict[int, int]
+    confirmation_count: int
+    max_generator_cpu_cores: float  # Near 1, the generator limited the run.
+    violations: list[str]
+
+
+def build_report(
+    collar_count: int,
+    load: LoadPlan,
+    results: list[GeneratorResult],
+    usages: list[dict[str, Usage]],
+    violations: list[str],
+) -> BenchReport:
+    """`usages` were measured on the empty cluster, before the first phase, and after each phase."""
+    duration_s = load.phase_duration_s
+    total_duration_s = len(load.rates) * duration_s
+
+    def summarize(operation: Operation, start_s: int, length_s: int) -> Summary:
+        parts = [result.samples[operation] for result in results]
+        return summarize_samples(parts, range(start_s, start_s + length_s))
+
+    def build_phase(index: int) -> PhaseReport:
+        operations = {name: summarize(name, index * duration_s, duration_s) for name in OPERATIONS}
+        webhook_count = operations["webhook"].success_count
+        empty, before, after = usages[0], usages[index + 1], usages[index + 2]
+        cpu_times_s = {name: after[name].cpu_time_s - before[name].cpu_time_s for name in sorted(after)}
+        backends = [name for name in after if name.startswith(_BACKEND_PREFIX)]
+        growth_bytes = sum(after[name].private_bytes - empty[name].private_bytes for name in backends)
+        return PhaseReport(
+            offered_rate=load.rates[index],
+            webhooks_per_second=webhook_count / duration_s,
+            operations=operations,
+            services={
+                name: ServiceReport(cpu_time_s / duration_s, after[name].private_bytes / 2**20)
+                for name, cpu_time_s in cpu_times_s.items()
+            },
+            webhooks_per_backend_cpu_second=(
+                webhook_count / cpu_s if (cpu_s := sum(cpu_times_s[name] for name in backends)) else None
+            ),
+            backend_bytes_per_collar=growth_bytes / collar_count if backends else None,
+        )
+
+    return BenchReport(
+        collar_count=collar_count,
+        phases=[build_phase(index) for index in range(len(load.rates))],
+        timeline=[summarize("webhook", second, 1) for second in range(total_duration_s)],
+        failure_statuses=dict(sum((result.failure_statuses for result in results), Counter[int]())),
+        confirmation_count=sum(result.confirmation_count for result in results),
+        max_generator_cpu_cores=max(result.cpu_time_s for result in results) / total_duration_s,
+        violations=violations,
+    )

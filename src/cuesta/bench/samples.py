@@ -1,0 +1,56 @@
+"""Latency samples, kept as one logarithmic histogram for each second of a run."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from typing import Literal
+
+Operation = Literal["webhook", "enqueue", "edit", "read"]
+OPERATIONS: tuple[Operation, ...] = ("webhook", "enqueue", "edit", "read")
+
+_BUCKETS_PER_DOUBLING = 32  # A percentile is rounded up by at most 2.2%.
+_FAILED_BUCKET = 10**6  # A failure counts as an infinite latency.
+
+
+@dataclass
+class Summary:
+    """Percentiles are in milliseconds, and None where they fall on a failure or there is no sample."""
+
+    success_count: int
+    failure_count: int
+    p50_ms: float | None
+    p99_ms: float | None
+    p999_ms: float | None
+
+
+@dataclass
+class Samples:
+    started_at: float = 0.0
+    # Counts by bucket, for each second of scheduled time.
+    histograms: defaultdict[int, Counter[int]] = field(default_factory=lambda: defaultdict(Counter))
+
+    def record_success(self, scheduled_at: float, now: float) -> None:
+        bucket = math.ceil(_BUCKETS_PER_DOUBLING * math.log2(max(now - scheduled_at, 1e-6)))
+        self.histograms[int(scheduled_at - self.started_at)][bucket] += 1
+
+    def record_failure(self, scheduled_at: float) -> None:
+        self.histograms[int(scheduled_at - self.started_at)][_FAILED_BUCKET] += 1
+
+
+def summarize_samples(parts: list[Samples], seconds: range) -> Summary:
+    histogram: Counter[int] = Counter()
+    for part in parts:
+        for second in seconds:
+            histogram.update(part.histograms[second])
+    failure_count = histogram[_FAILED_BUCKET]
+    percentiles = (_compute_percentile_ms(histogram, fraction) for fraction in (0.5, 0.99, 0.999))
+    return Summary(histogram.total() - failure_count, failure_count, *percentiles)
+
+
+def _compute_percentile_ms(histogram: Counter[int], fraction: float) -> float | None:
+    remaining_count = fraction * histogram.total()
+    for bucket, count in sorted(histogram.items()):
+        remaining_count -= count
+        if remaining_count <= 0 and bucket != _FAILED_BUCKET:
+            return round(1000 * math.exp2(bucket / _BUCKETS_PER_DOUBLING), 2)
+    return None

@@ -1,0 +1,27 @@
+"""Measures the CPU time and memory of a local cluster's services."""
+
+import contextlib
+from dataclasses import dataclass
+
+import psutil
+
+from cuesta.cluster.local import LocalCluster
+
+
+@dataclass
+class Usage:
+    cpu_time_s: float = 0.0
+    private_bytes: int = 0  # Resident and not shared, so PostgreSQL's buffer cache is excluded.
+
+
+def measure_usage(cluster: LocalCluster | None) -> dict[str, Usage]:
+    """Return the usage of each running service, its exited child processes included, by name."""
+    usages: dict[str, Usage] = {}
+    for service in cluster.services if cluster else []:
+        for process in service.list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                times, memory = process.cpu_times(), process.memory_info()
+                usage = usages.setdefault(service.name, Usage())
+                usage.cpu_time_s += times.user + times.system + times.children_user + times.children_system
+                usage.private_bytes += memory.rss - memory.shared
+    return usages
