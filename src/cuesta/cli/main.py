@@ -47,6 +47,9 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("serve", "cuesta.cli.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
     CommandEntry("cluster", "cuesta.cli.cluster:app", OPERATE, "Run a complete cluster on this machine."),
     CommandEntry("deploy", "cuesta.cli.deploy:app", OPERATE, "Configure three production hosts."),
+    CommandEntry("backup", "cuesta.cli.backup:back_up_database", OPERATE, "Write a backup of the database."),
+    CommandEntry("restore", "cuesta.cli.backup:restore_database", OPERATE, "Restore a backup."),
+    CommandEntry("prune", "cuesta.cli.backup:prune_database", OPERATE, "Delete old history."),
     # Commands that generate load.
     CommandEntry("demo", "cuesta.cli.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "cuesta.cli.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),

@@ -143,13 +143,6 @@ class PlanWriter:
         ]
 
 
-async def reissue_plan(ranch: LockedRanch, dev_euis: Sequence[str], plan: Plan, edit_version: int) -> None:
-    """Replace the plans of `dev_euis` with the edits of `plan`, under new versions."""
-    change = PlanChange(reissued=plan)
-    writer = await PlanWriter.create(ranch, [change])
-    await writer.update_collars([(dev_euis, change)], edit_version)
-
-
 async def fetch_assignments(
     connection: Connection, keys: set[tuple[str, int]]
 ) -> dict[tuple[str, int], Assignment]:

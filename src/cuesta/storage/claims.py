@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 from cuesta.protocol.records import ClaimResult, ReceiptClaim, StorageLoss
 from cuesta.protocol.tags import verify_receipt_tag
-from cuesta.storage.assignments import fetch_assignments, lock_collars, reissue_plan
+from cuesta.storage.assignments import PlanWriter, fetch_assignments, lock_collars
 from cuesta.storage.collars import resolve_key
 from cuesta.storage.database import Connection, Database
-from cuesta.storage.plans import drop_expired_steps
+from cuesta.storage.plans import PlanChange, drop_expired_steps
 from cuesta.storage.versions import lock_ranch
 
 _INSERT_RECEIPTS = """
@@ -103,4 +103,6 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
         plan = tuple(step for step in collar.plan if step.version >= collar.confirmed_version)
         plan = drop_expired_steps(plan, ranch.now)
         if plan[0].version <= max(collar.confirmed_version, stored_version):
-            await reissue_plan(ranch, [loss.dev_eui], plan, collar.edit_version)
+            change = PlanChange(reissued=plan)
+            writer = await PlanWriter.create(ranch, [change])
+            await writer.update_collars([([loss.dev_eui], change)], collar.edit_version)

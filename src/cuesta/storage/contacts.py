@@ -34,6 +34,7 @@ _UPSERT_CONTACTS = f"""
                 WHEN stored.containment = {Containment.ESCAPED} THEN stored.escaped_at
                 ELSE excluded.escaped_at
             END
+        WHERE excluded.seen_at > stored.seen_at
         RETURNING dev_eui, seen_at, escaped_at
     )
     SELECT ranch_id, seen_at, dev_eui FROM written JOIN collars USING (dev_eui) WHERE escaped_at = seen_at

@@ -46,6 +46,7 @@ SERVER_ERRORS = (
 
 _SERVER_SETTINGS = {
     "application_name": "cuesta",
+    "search_path": "cuesta",  # Backup and restore must not touch the tables of another application.
     "synchronous_commit": "on",
     "client_min_messages": "warning",  # `execute_commit` depends on a warning.
     # These four release the locks of a paused or partitioned node, and the backends that wait for them.
@@ -124,8 +125,7 @@ class Primary:
                 raise ConnectionError(self._failure)
             connection = None
             try:
-                connection = self._idle.pop() if self._idle else await _open_connection(self._url)
-                self._connections.add(connection)
+                connection = await self._take_connection()
                 yield connection
                 if self.is_open:
                     self._idle.append(connection)
@@ -142,6 +142,15 @@ class Primary:
         """Wait for a barrier that starts after this call. Concurrent callers share one."""
         if not await asyncio.shield(self._schedule_barrier()):
             raise ConnectionError(self._failure)
+
+    async def _take_connection(self) -> Connection:
+        while self._idle:
+            if not (connection := self._idle.pop()).is_closed():
+                return connection
+            self._connections.remove(connection)
+        connection = await _open_connection(self._url)
+        self._connections.add(connection)
+        return connection
 
     def _schedule_barrier(self) -> asyncio.Task[bool]:
         if self._next_barrier is None:

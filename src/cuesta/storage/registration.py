@@ -13,14 +13,12 @@ from asyncpg import Record
 from msgspec import Struct
 
 from cuesta.protocol.fence import NO_FENCE
-from cuesta.storage.admission import LockedTarget
-from cuesta.storage.assignments import LockedCollar, fetch_herd_plans, lock_collars, reissue_plan
+from cuesta.storage.assignments import LockedCollar, PlanWriter, fetch_herd_plans, lock_collars
 from cuesta.storage.collars import CollarNotFoundError
 from cuesta.storage.database import TIMEOUT_S, Database
-from cuesta.storage.edit_records import EditDraft
-from cuesta.storage.edits import apply_draft
+from cuesta.storage.edit_records import EditDraft, insert_edit
 from cuesta.storage.errors import ConflictError, InvalidInputError
-from cuesta.storage.plans import Plan, drop_expired_steps, get_current_step
+from cuesta.storage.plans import Plan, PlanChange, drop_expired_steps, get_current_step
 from cuesta.storage.versions import LockedRanch, lock_ranch
 
 SYSTEM_AUTHOR = "cuesta"
@@ -134,12 +132,22 @@ async def _register(ranch: LockedRanch, registrations: Sequence[Registration]) -
 async def _adopt_plan(
     ranch: LockedRanch, collars: Sequence[LockedCollar], plan: Plan, edit_version: int
 ) -> None:
-    if get_current_step(plan, ranch.now) is None and (fenced := list(filter(_may_have_fence, collars))):
-        removal = EditDraft(kind="removal", fence=NO_FENCE)
-        await apply_draft(ranch, SYSTEM_AUTHOR, LockedTarget(None, fenced), removal, ranch.now, set())
-    if plan:
-        dev_euis = [collar.dev_eui for collar in collars]
-        await reissue_plan(ranch, dev_euis, drop_expired_steps(plan, ranch.now), edit_version)
+    plan = drop_expired_steps(plan, ranch.now)
+    fenced = (
+        []
+        if get_current_step(plan, ranch.now)
+        else [each.dev_eui for each in collars if _may_have_fence(each)]
+    )
+    others = list({each.dev_eui for each in collars}.difference(fenced))
+    changes = [(others, PlanChange(reissued=plan))] if plan else []
+    if fenced:
+        removal = await insert_edit(
+            ranch, EditDraft(kind="removal", fence=NO_FENCE), SYSTEM_AUTHOR, len(fenced)
+        )
+        changes.append((fenced, PlanChange(added_version=removal.version, reissued=plan)))
+    if changes:
+        writer = await PlanWriter.create(ranch, (change for _, change in changes))
+        await writer.update_collars(changes, edit_version)
 
 
 def _may_have_fence(collar: LockedCollar) -> bool:

@@ -21,6 +21,7 @@ async def migrate(database: Database) -> None:
 
 async def apply_migrations(connection: Connection, migrations: list[str]) -> None:
     await connection.execute("SELECT pg_advisory_xact_lock($1)", _MIGRATION_LOCK_KEY)
+    await connection.execute("CREATE SCHEMA IF NOT EXISTS cuesta")
     await connection.execute("CREATE TABLE IF NOT EXISTS schema_migrations (version integer PRIMARY KEY)")
     schema_version = await get_schema_version(connection)
     if schema_version > len(migrations):

@@ -1,0 +1,122 @@
+import asyncio
+import stat
+import zipfile
+
+import pytest
+
+from cuesta.cli.backup import back_up_database, prune_database, restore_database
+from cuesta.cli.errors import CommandError
+from cuesta.protocol.records import ClaimResult
+from cuesta.storage.backup import restore_backup, write_backup
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.errors import (
+    BackupError,
+    VersionRateError,
+)
+from cuesta.storage.progress import list_edits
+from cuesta.storage.registration import (
+    update_collar,
+)
+from tests.support.storage import (
+    COW_1,
+    FENCE_A,
+    FENCE_B,
+    FENCE_C,
+    SPARE,
+    START,
+    RanchDriver,
+    build_contact,
+)
+
+
+@pytest.fixture
+async def backup_path(database, ranch, tmp_path):
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_1)
+    await update_collar(database, ranch.id, COW_1, animal_id="tab\t ñ \\N")
+    await write_backup(database, tmp_path / "backup.zip")
+    return tmp_path / "backup.zip"
+
+
+async def save_after_restore(ranch, fence):
+    while True:
+        try:
+            return await ranch.save("cows", fence)
+        except VersionRateError:
+            await asyncio.sleep(0.2)
+
+
+async def test_restore_into_a_new_database_reproduces_the_data(
+    open_database, create_database, ranch, backup_path
+):
+    restored = RanchDriver(open_database(create_database()), ranch.id)
+    await restore_backup(restored.database, backup_path, replace=False)
+
+    assert await restored.get_collar(COW_1) == await ranch.get_collar(COW_1)
+    assert await list_edits(restored.database, ranch.id, limit=9) == await list_edits(
+        ranch.database, ranch.id, limit=9
+    )
+    assert stat.S_IMODE(backup_path.stat().st_mode) == 0o600
+
+
+async def test_no_version_is_reused_however_often_a_backup_is_restored(
+    open_database, create_database, ranch, backup_path
+):
+    issued_versions = [(await ranch.save("cows", FENCE_B)).version]
+    for _ in range(2):
+        restored = RanchDriver(open_database(create_database()), ranch.id)
+        await restore_backup(restored.database, backup_path, replace=False)
+        recreated = await RanchDriver(restored.database, "created-later").create(cows=[SPARE])
+        new_versions = [(await save_after_restore(each, FENCE_C)).version for each in (restored, recreated)]
+        assert min(new_versions) > max(issued_versions)
+        issued_versions += new_versions
+
+
+async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(database, ranch, backup_path):
+    await ranch.save("cows", FENCE_B)
+    lost_claim = await ranch.build_claim(COW_1)
+    revision = (await ranch.load_changes()).revision
+    with pytest.raises(BackupError, match="--replace"):
+        await restore_backup(database, backup_path, replace=False)
+    await restore_backup(database, backup_path, replace=True)
+
+    changes = await ranch.load_changes(revision)
+    assert changes.is_complete
+    assert not (await ranch.load_changes(changes.revision)).is_complete
+    assert await ranch.record(lost_claim) == [ClaimResult.UNKNOWN_VERSION]
+    await write_contacts(database, [build_contact(COW_1, START, reported_version=lost_claim.version)])
+    assert (await ranch.get_collar(COW_1)).flags == ["unknown_version"]
+    assert await ranch.list_pending(COW_1) == []
+
+
+async def test_damaged_backup_changes_nothing(database, ranch, backup_path):
+    await ranch.save("cows", FENCE_B)
+    with zipfile.ZipFile(backup_path) as archive:
+        end_of_table = archive.getinfo("idempotency_keys.tsv").header_offset
+    data = bytearray(backup_path.read_bytes())
+    data[end_of_table - 20] ^= 0xFF
+    for damaged in (data, data[:200]):
+        backup_path.write_bytes(damaged)
+        with pytest.raises(BackupError, match="not a valid backup"):
+            await restore_backup(database, backup_path, replace=True)
+    assert await ranch.list_pending(COW_1) == [(2, FENCE_B)]
+
+
+async def test_commands_report_their_results_and_errors(
+    database_url, create_database, ranch, tmp_path, capsys
+):
+    path = tmp_path / "backup.zip"
+    await asyncio.to_thread(back_up_database, path, database_url)
+    await asyncio.to_thread(restore_database, path, create_database())
+    await asyncio.to_thread(prune_database, 30, database_url)
+    assert capsys.readouterr().out.count("5 collars") == 2
+
+    for arguments, message in [
+        ((path, database_url), "already exists"),
+        ((tmp_path / "new.zip", "mysql://"), "must start with postgresql://"),
+        ((tmp_path / "new.zip", create_database()), "no Cuesta tables"),
+        ((tmp_path / "new.zip", f"{database_url}_missing"), "does not exist"),
+    ]:
+        with pytest.raises(CommandError, match=message):
+            await asyncio.to_thread(back_up_database, *arguments)
+    assert list(tmp_path.iterdir()) == [path]

@@ -1,0 +1,63 @@
+import asyncio
+
+from cuesta.protocol.records import KNOWN_FENCE_COUNT
+from cuesta.storage.changes import list_revisions
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.nodes import list_nodes, register_node, remove_node
+from cuesta.storage.registration import (
+    retire_collar,
+)
+from tests.support.storage import (
+    BULL_1,
+    BULLS,
+    COW_1,
+    COW_2,
+    FENCE_A,
+    START,
+    build_contact,
+    build_fence,
+)
+
+
+async def test_incremental_load_returns_only_changed_collars(database, ranch):
+    initial = await ranch.load_changes()
+    assert (initial.is_complete, len(initial.collars)) == (True, 5)
+    await ranch.save("bulls", FENCE_A, urgent=True)
+    await retire_collar(database, ranch.id, COW_1)
+
+    changes = await ranch.load_changes(initial.revision)
+    first, second = changes.collars
+    assert ({first.dev_eui, second.dev_eui}, changes.removed_dev_euis) == (set(BULLS), [COW_1])
+    assert first.assignments[0] is second.assignments[0]
+    assert first.assignments[0].urgent
+    assert not changes.is_complete
+
+    await ranch.acknowledge(BULL_1)
+    await write_contacts(database, [build_contact(BULL_1, START)])
+    assert await list_revisions(database) == {ranch.id: changes.revision}
+
+
+async def test_held_fences_are_the_latest_distinct_ones(ranch):
+    for size in (1, 2, 3, 4, 5, 4):
+        await ranch.save("cows", build_fence(size))
+        await ranch.acknowledge(COW_1)
+    await ranch.save("cows", FENCE_A)
+    expected = tuple(map(build_fence, (4, 5, 3, 2, 1)))[:KNOWN_FENCE_COUNT]
+    assert (await ranch.load_record(COW_1)).held_fences == expected
+    assert (await ranch.load_record(COW_2)).held_fences == ()
+
+
+async def test_another_node_is_notified_of_an_edit(open_database, database_url, ranch):
+    notifications = asyncio.Queue()
+    listener = open_database(database_url)
+    listener.add_change_listener(notifications.put_nowait)
+    await list_revisions(listener)
+    await ranch.save("cows", FENCE_A)
+    assert await notifications.get() == ranch.id
+
+
+async def test_nodes_register_and_leave(database):
+    for address in ("a:1", "b:2", "a:1"):
+        await register_node(database, address)
+    await remove_node(database, "b:2")
+    assert list(await list_nodes(database)) == ["a:1"]

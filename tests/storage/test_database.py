@@ -1,0 +1,64 @@
+import asyncio
+from urllib.parse import urlsplit
+
+import pytest
+
+from cuesta.storage.errors import (
+    InvalidInputError,
+    SchemaError,
+    StoreUnavailableError,
+)
+from cuesta.storage.nodes import list_nodes
+from cuesta.storage.ranches import put_ranch
+from cuesta.storage.schema import migrate
+from tests.support.cluster import connect_database
+
+
+async def test_nodes_migrate_concurrently(open_database, database_url):
+    databases = [open_database(database_url) for _ in range(4)]
+    await asyncio.gather(*map(migrate, databases))
+    assert len(await databases[0].fetch("TABLE installation")) == 1
+
+
+async def test_newer_schema_is_refused(database):
+    async with database.write() as connection:
+        await connection.execute("INSERT INTO schema_migrations VALUES (999)")
+    with pytest.raises(SchemaError, match="schema version 999"):
+        await migrate(database)
+
+
+async def test_error_names_the_host_and_cause_but_not_the_password(open_database, database_url):
+    url = database_url.replace(urlsplit(database_url).password, "wrong-secret")
+    with pytest.raises(
+        StoreUnavailableError, match=r"127\.0\.0\.1:\d+: password authentication failed"
+    ) as failure:
+        await open_database(url).fetch("SELECT 1")
+    assert "wrong-secret" not in str(failure.value)
+
+
+@pytest.mark.parametrize("name", ["a\0b", "a\ud800b"], ids=["null", "surrogate"])
+async def test_text_that_postgresql_cannot_store_is_invalid_input(database, name):
+    with pytest.raises(InvalidInputError):
+        await put_ranch(database, "north", name)
+    assert await put_ranch(database, "north", "North")
+
+
+async def test_timeout_rolls_back_and_spares_other_transactions(database):
+    async def write_slowly():
+        async with database.write(timeout_s=0.2) as connection:
+            await connection.execute("INSERT INTO nodes VALUES ('a:1', now()); SELECT pg_sleep(2)")
+
+    error, rows = await asyncio.gather(
+        write_slowly(), database.fetch("SELECT pg_sleep(0.5)"), return_exceptions=True
+    )
+    assert (type(error), len(rows)) == (StoreUnavailableError, 1)
+    assert await list_nodes(database) == {}
+
+
+async def test_idle_connections_that_the_server_closed_are_replaced(database, database_url):
+    await asyncio.gather(*(database.fetch("SELECT pg_sleep(0.01)") for _ in range(4)))
+    async with connect_database(database_url) as connection:
+        await connection.execute(
+            "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(0.01)'"
+        )
+    assert await list_nodes(database) == {}

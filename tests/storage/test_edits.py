@@ -1,0 +1,173 @@
+import asyncio
+
+import pytest
+
+from cuesta.protocol.fence import NO_FENCE
+from cuesta.protocol.tags import ReceiptKind
+from cuesta.storage.admission import Target
+from cuesta.storage.changes import list_revisions
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.edit_records import EditDraft
+from cuesta.storage.edits import preview_edits, save_edits
+from cuesta.storage.errors import (
+    ConflictError,
+    IdempotencyKeyReusedError,
+    InvalidInputError,
+    NotFoundError,
+    StaleVersionError,
+)
+from cuesta.storage.idempotency import Submission, find_saved_edits
+from cuesta.storage.progress import Progress, get_edit, list_collar_progress, list_edits
+from cuesta.storage.reverts import undo_edit
+from tests.support.storage import (
+    BULL_1,
+    BULL_2,
+    BULLS,
+    COW_1,
+    COW_2,
+    COW_3,
+    COWS,
+    FARMER,
+    FENCE_A,
+    FENCE_B,
+    FENCE_C,
+    FENCE_D,
+    HOUR,
+    SPARE,
+    START,
+    RanchDriver,
+    build_contact,
+)
+
+
+async def test_edit_is_stored_as_submitted_and_as_snapped(database, ranch):
+    geometry = {"type": "Polygon", "coordinates": [[[0.1234567890123456, -1e-9]]], "note": "\0"}
+    draft = EditDraft(kind="fence", fence=FENCE_A, submitted_geometry=geometry, warnings=[{"code": "narrow"}])
+    [edit] = await save_edits(database, ranch.id, FARMER, Target(herd_id="cows"), [draft])
+
+    status = await get_edit(database, ranch.id, edit.edit_id)
+    assert status.edit == edit
+    assert (edit.submitted_geometry, edit.fence, edit.warnings) == (geometry, FENCE_A, [{"code": "narrow"}])
+    assert (edit.author, edit.version, status.progress) == ("farmer", 1, Progress(pending=3))
+    assert (await ranch.get_collar(COW_1)).status == "pending"
+    assert (await ranch.get_collar(BULL_1)).status == "unassigned"
+
+
+@pytest.mark.parametrize(("target", "message"), [("goats", "no herd 'goats'"), ([COW_1, SPARE], SPARE)])
+async def test_unknown_target_is_refused(ranch, target, message):
+    with pytest.raises(InvalidInputError, match=message):
+        await ranch.save(target, FENCE_A)
+    assert await ranch.list_pending(COW_1) == []
+
+
+async def test_edit_is_invisible_to_another_ranch(database, ranch):
+    edit = await ranch.save("cows", FENCE_A)
+    south = await RanchDriver(database, "south").create()
+    with pytest.raises(NotFoundError):
+        await south.get_progress(edit)
+    with pytest.raises(NotFoundError):
+        await undo_edit(database, south.id, FARMER, edit.edit_id)
+    with pytest.raises(InvalidInputError):
+        await south.save([COW_1], FENCE_B)
+
+
+async def test_concurrent_attempts_with_one_key_save_one_edit(database, ranch):
+    submission = Submission("farmer", "key", b"body")
+    attempts = (ranch.save("cows", FENCE_A, submission=submission, expected_version=0) for _ in range(5))
+    edits = await asyncio.gather(*attempts)
+
+    assert edits == await find_saved_edits(database, ranch.id, submission) * 5
+    with pytest.raises(IdempotencyKeyReusedError):
+        await ranch.save("cows", FENCE_B, submission=Submission("farmer", "key", b"other body"))
+
+
+async def test_refusal_does_not_store_the_key(ranch):
+    submission = Submission("farmer", "key", b"body")
+    with pytest.raises(StaleVersionError):
+        await ranch.save("cows", FENCE_A, submission=submission, expected_version=1)
+    await ranch.save("cows", FENCE_B)
+    assert (await ranch.save("cows", FENCE_A, submission=submission, expected_version=1)).version == 2
+
+
+async def test_one_of_several_edits_with_the_same_expected_version_wins(ranch):
+    attempts = (ranch.save("cows", FENCE_A, expected_version=0) for _ in range(4))
+    results = await asyncio.gather(*attempts, return_exceptions=True)
+    assert sorted(type(result).__name__ for result in results) == ["Edit"] + ["StaleVersionError"] * 3
+
+
+async def test_expected_version_refers_to_the_target(ranch):
+    await ranch.save("cows", FENCE_A)
+    await ranch.save("bulls", FENCE_B, expected_version=0)
+    await ranch.save([COW_1], FENCE_C, expected_version=1)
+    with pytest.raises(StaleVersionError, match="version 3"):
+        await ranch.save([COW_1, COW_2], FENCE_D, expected_version=1)
+
+    edit = await ranch.save("cows", FENCE_D, expected_version=1)
+    assert edit.replaced_dev_euis == [COW_1]
+    assert await ranch.list_pending(COW_1) == [(4, FENCE_D)]
+
+
+async def test_preview_changes_nothing(database, ranch):
+    await ranch.save([COW_1], FENCE_A)
+    revisions = await list_revisions(database)
+    [preview] = await preview_edits(
+        database, ranch.id, Target(herd_id="cows"), [EditDraft(kind="fence", fence=FENCE_B)]
+    )
+
+    assert (preview.collar_count, preview.replaced_dev_euis) == (3, [COW_1])
+    assert await list_revisions(database) == revisions
+    assert await ranch.list_pending(COW_2) == []
+
+
+async def test_progress_counts_each_collar_in_one_state(database, ranch):
+    edit = await ranch.save(COWS + BULLS, FENCE_A, activate_at=START + HOUR)
+    await ranch.acknowledge(COW_2, kind=ReceiptKind.STORED)
+    await ranch.set_time(START + 2 * HOUR)
+    await ranch.acknowledge(COW_1)
+    await ranch.save([COW_3], FENCE_B)
+    await write_contacts(database, [build_contact(BULL_1, START + 2 * HOUR), build_contact(BULL_2, START)])
+
+    assert await ranch.get_progress(edit) == Progress(1, 1, 1, 1, 1)
+    page = await list_collar_progress(database, ranch.id, edit.edit_id, after=COW_1, limit=3)
+    assert [row.state for row in page] == ["stored", "superseded", "pending"]
+    [row] = await list_collar_progress(database, ranch.id, edit.edit_id, states=["unreachable"], limit=9)
+    assert (row.dev_eui, row.collar.last_seen_at, row.collar.flags) == (BULL_2, START, ["silent"])
+
+
+async def test_history_is_paged_newest_first(database, ranch):
+    for herd_id in ("cows", "bulls", "cows", "cows"):
+        await ranch.save(herd_id, FENCE_A)
+
+    async def list_versions(**options):
+        return [status.edit.version for status in await list_edits(database, ranch.id, limit=2, **options)]
+
+    assert await list_versions() == [4, 3]
+    assert await list_versions(after=3) == [2, 1]
+    assert await list_versions(after=4, herd_id="cows") == [3, 1]
+
+
+async def test_undo_restores_the_fence_of_the_herd_and_individual_fences(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    await ranch.save([COW_1], FENCE_B)
+    mistake = await ranch.save("cows", FENCE_C)
+    await ranch.register(cows=[SPARE])
+
+    herd_undo, collar_undo = await undo_edit(database, ranch.id, FARMER, mistake.edit_id)
+
+    assert (herd_undo.kind, herd_undo.herd_id, herd_undo.reverted_edit_id) == (
+        "undo",
+        "cows",
+        mistake.edit_id,
+    )
+    assert await ranch.list_pending(COW_1) == [(collar_undo.version, FENCE_B)]
+    assert await ranch.list_pending(COW_2) == await ranch.list_pending(SPARE) == [(5, FENCE_A)]
+    with pytest.raises(ConflictError, match="no longer applies"):
+        await undo_edit(database, ranch.id, FARMER, mistake.edit_id)
+
+
+async def test_undo_of_the_first_fence_removes_it_but_not_a_later_individual_one(database, ranch):
+    edit = await ranch.save("cows", FENCE_A)
+    await ranch.save([COW_1], FENCE_B)
+    await undo_edit(database, ranch.id, FARMER, edit.edit_id)
+    assert await ranch.list_pending(COW_1) == [(2, FENCE_B)]
+    assert await ranch.list_pending(COW_2) == [(3, NO_FENCE)]

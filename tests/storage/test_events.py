@@ -1,0 +1,86 @@
+import asyncio
+
+from cuesta.protocol.records import Condition
+from cuesta.protocol.report import Containment
+from cuesta.storage.collars import list_collars, list_positions
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.event_log import NewEvent, append_events
+from cuesta.storage.rollouts import check_rollouts
+from tests.support.storage import (
+    COW_1,
+    COW_2,
+    COW_3,
+    FENCE_A,
+    FENCE_B,
+    HOUR,
+    START,
+    build_contact,
+)
+
+
+async def test_contacts_are_monotonic_and_keep_unreported_values(database, ranch):
+    await write_contacts(database, [build_contact(COW_1, START + 1, position=(1, 2), battery_percent=80)])
+    await write_contacts(database, [build_contact(COW_1, START + 3), build_contact(COW_1, START)])
+    await write_contacts(database, [build_contact(COW_1, START + 2, position=(9, 9))])
+
+    collar = await ranch.get_collar(COW_1)
+    assert (collar.last_seen_at, collar.battery_percent) == (START + 3, 80)
+    assert await list_positions(database, ranch.id, herd_id="cows") == {COW_1: (1, 2)}
+
+
+async def test_deaf_collar_is_unreachable_but_a_silent_synced_one_stays_synced(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_2)
+    deaf_contact = build_contact(COW_1, START, condition=Condition.NOT_RECEIVING)
+    await write_contacts(database, [deaf_contact, build_contact(COW_2, START - HOUR)])
+    collars = await list_collars(database, ranch.id, is_unreachable=True, limit=9)
+    assert [(each.status, each.flags) for each in collars] == [
+        ("unreachable", ["not_receiving"]),
+        ("synced", ["silent"]),
+    ]
+
+
+async def test_each_escape_is_one_event(database, ranch):
+    names = ["NOT_ENTERED", "CONTAINED", "ESCAPED", "ESCAPED", "CONTAINED", "ESCAPED"]
+    contacts = [
+        build_contact(COW_1, START + index, containment=Containment[name]) for index, name in enumerate(names)
+    ]
+    for contact in contacts * 2:
+        await write_contacts(database, [contact])
+    assert await ranch.list_events() == [("animal_outside", COW_1, None)] * 2
+
+
+async def test_overdue_and_complete_are_reported_once(database, ranch):
+    async def list_events():
+        await asyncio.gather(*(check_rollouts(database, [ranch.id]) for _ in range(3)))
+        return await ranch.list_events()
+
+    edit = await ranch.save("cows", FENCE_A)
+    assert await list_events() == []
+    await ranch.acknowledge(COW_1, COW_3)
+    assert await list_events() == []
+    await ranch.set_time(START + 2 * HOUR)
+    overdue = ("collar_overdue", COW_2, edit.edit_id)
+    assert await list_events() == [overdue]
+    await ranch.acknowledge(COW_2)
+    assert await list_events() == [overdue, ("edit_complete", None, edit.edit_id)]
+
+
+async def test_redrawn_edit_is_not_reported_as_complete(database, ranch):
+    edit = await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_1)
+    await ranch.save("cows", FENCE_B)
+    await check_rollouts(database, [ranch.id])
+    assert await ranch.list_events() == [("edit_superseded", None, edit.edit_id)]
+
+
+async def test_reader_never_sees_a_gap_in_the_sequence(database, ranch):
+    async def append_and_read(commit_delay_s):
+        async with database.write() as connection:
+            await append_events(connection, [NewEvent(ranch.id, "animal_outside", START, COW_1)] * 2)
+            await asyncio.sleep(commit_delay_s)
+        return [row[0] for row in await database.fetch("SELECT sequence FROM events ORDER BY 1")]
+
+    snapshots = await asyncio.gather(*map(append_and_read, (0.1, 0, 0.05, 0, 0.02, 0)))
+    assert all(sequences == list(range(1, len(sequences) + 1)) for sequences in snapshots)
+    assert max(map(len, snapshots)) == 12

@@ -1,0 +1,141 @@
+import pytest
+
+from cuesta.protocol.fence import NO_FENCE
+from cuesta.storage.collars import find_ranch_ids, get_collar_key, list_collars
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.errors import (
+    ConflictError,
+    InvalidInputError,
+)
+from cuesta.storage.herds import list_herds
+from cuesta.storage.progress import list_collar_progress
+from cuesta.storage.ranches import get_ranch, list_ranch_summaries, put_ranch
+from cuesta.storage.registration import (
+    Registration,
+    register_collars,
+    replace_collar,
+    retire_collar,
+    transfer_collar,
+    update_collar,
+)
+from tests.support.storage import (
+    BULL_1,
+    BULLS,
+    COW_1,
+    COW_2,
+    COW_3,
+    FENCE_A,
+    FENCE_B,
+    FENCE_C,
+    FENCE_D,
+    FLEET_KEY,
+    HOUR,
+    SPARE,
+    START,
+    RanchDriver,
+    build_contact,
+)
+
+
+async def test_omitted_ranch_settings_are_kept(database):
+    assert await put_ranch(database, "east", "East", 50, "Europe/Madrid")
+    assert not await put_ranch(database, "east", "Renamed")
+    ranch = await get_ranch(database, "east")
+    assert (ranch.name, ranch.queue_limit, ranch.time_zone) == ("Renamed", 50, "Europe/Madrid")
+
+
+async def test_repeated_registration_keeps_key_ear_tag_and_status(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    assert await register_collars(database, ranch.id, [Registration(SPARE, "cows", b"k" * 16, "ES-17")]) == 1
+    await ranch.acknowledge(SPARE)
+
+    assert await ranch.register(cows=[SPARE, SPARE]) == 0
+
+    collar = await ranch.get_collar(SPARE)
+    assert (collar.status, collar.desired_version, collar.animal_id) == ("synced", 2, "ES-17")
+    assert await get_collar_key(database, ranch.id, SPARE, FLEET_KEY) == b"k" * 16
+
+
+async def test_refused_registration_registers_nothing(database, ranch):
+    south = await RanchDriver(database, "south").create()
+    with pytest.raises(ConflictError, match=f"{COW_1} belongs to another ranch"):
+        await south.register(cows=[SPARE, COW_1])
+    with pytest.raises(InvalidInputError, match=f"{SPARE} is listed 2 times"):
+        await south.register(cows=[SPARE], bulls=[SPARE])
+    assert await find_ranch_ids(database, [SPARE, COW_1]) == {COW_1: ranch.id}
+    assert await list_herds(database, south.id, limit=9) == []
+
+
+async def test_collar_gets_the_fence_and_moves_of_its_new_herd(database, ranch):
+    await ranch.save("bulls", FENCE_A)
+    await ranch.save("bulls", FENCE_B, activate_at=START + HOUR)
+    await ranch.save("cows", FENCE_C)
+    await update_collar(database, ranch.id, COW_1, herd_id="bulls")
+    await update_collar(database, ranch.id, COW_2, herd_id="unfenced")
+
+    assert await ranch.list_pending(COW_1) == [(4, FENCE_A), (5, FENCE_B)]
+    assert await ranch.list_pending(COW_2) == [(6, NO_FENCE)]
+
+
+async def test_old_fence_is_removed_until_the_first_move_of_the_new_herd(database, ranch):
+    await ranch.save("bulls", FENCE_B, activate_at=START + HOUR)
+    await ranch.save("cows", FENCE_A)
+    await ranch.register(bulls=[COW_1, SPARE])
+    assert [fence for _, fence in await ranch.list_pending(COW_1)] == [NO_FENCE, FENCE_B]
+    assert [fence for _, fence in await ranch.list_pending(SPARE)] == [FENCE_B]
+
+
+async def test_transfer_assigns_a_version_above_all_earlier_ones(database, ranch):
+    south = await RanchDriver(database, "south").create(heifers=[SPARE])
+    await south.save("heifers", FENCE_D)
+    for fence in (FENCE_A, FENCE_B, FENCE_C):
+        edit = await ranch.save("cows", fence)
+    late_claim = await ranch.build_claim(COW_1)
+    await write_contacts(database, [build_contact(COW_1, START, position=(1, 2))])
+    revision = (await ranch.load_changes()).revision
+
+    await transfer_collar(database, ranch.id, COW_1, south.id, "heifers")
+
+    assert await south.list_pending(COW_1) == [(4, FENCE_D)]
+    assert (await south.get_collar(COW_1)).position is None
+    assert (await ranch.load_changes(revision)).removed_dev_euis == [COW_1]
+    await south.record(late_claim)
+    [row] = await list_collar_progress(database, ranch.id, edit.edit_id, limit=1)
+    assert (row.state, row.collar) == ("confirmed", None)
+
+
+async def test_retired_collar_leaves_the_queue_and_can_return(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_2)
+    await retire_collar(database, ranch.id, COW_1)
+    [summary] = await list_ranch_summaries(database, limit=9)
+    assert (summary.collar_count, summary.synced_count, summary.queue_length) == (4, 1, 1)
+    assert (await ranch.save("cows", FENCE_B)).collar_count == 2
+
+    await ranch.register(cows=[COW_1])
+    assert await ranch.list_pending(COW_1) == [(3, FENCE_B)]
+
+
+async def test_replacement_takes_over_ear_tag_and_individual_fence(database, ranch):
+    await update_collar(database, ranch.id, COW_1, animal_id="ES-17")
+    await ranch.save("cows", FENCE_A)
+    await ranch.save([COW_1], FENCE_B)
+    await replace_collar(database, ranch.id, COW_1, SPARE)
+
+    [collar] = await list_collars(database, ranch.id, search="es-1", limit=9)
+    assert (collar.dev_eui, collar.herd_id) == (SPARE, "cows")
+    assert await ranch.list_pending(SPARE) == [(3, FENCE_B)]
+    assert (await ranch.get_collar(COW_1)).retired_at is not None
+
+
+async def test_collar_list_is_filtered_and_paged(database, ranch):
+    await ranch.save([COW_2], FENCE_A)
+
+    async def list_dev_euis(**options):
+        return [collar.dev_eui for collar in await list_collars(database, ranch.id, limit=2, **options)]
+
+    assert await list_dev_euis(after=COW_2) == [COW_3, BULL_1]
+    assert await list_dev_euis(herd_id="bulls") == BULLS
+    assert await list_dev_euis(statuses=["pending"]) == [COW_2]
+    assert await list_dev_euis(search="0a3") == [COW_3]
+    assert await list_dev_euis(search="%") == []
