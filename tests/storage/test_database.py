@@ -59,6 +59,7 @@ async def test_idle_connections_that_the_server_closed_are_replaced(database, da
     await asyncio.gather(*(database.fetch("SELECT pg_sleep(0.01)") for _ in range(4)))
     async with connect_database(database_url) as connection:
         await connection.execute(
-            "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(0.01)'"
+            "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE query = $1",
+            "SELECT pg_sleep(0.01)",
         )
     assert await list_nodes(database) == {}

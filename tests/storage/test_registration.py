@@ -94,7 +94,8 @@ async def test_transfer_assigns_a_version_above_all_earlier_ones(database, ranch
     await write_contacts(database, [build_contact(COW_1, START, position=(1, 2))])
     revision = (await ranch.load_changes()).revision
 
-    await transfer_collar(database, ranch.id, COW_1, south.id, "heifers")
+    for _ in range(2):
+        await transfer_collar(database, ranch.id, COW_1, south.id, "heifers")
 
     assert await south.list_pending(COW_1) == [(4, FENCE_D)]
     assert (await south.get_collar(COW_1)).position is None
@@ -120,7 +121,8 @@ async def test_replacement_takes_over_ear_tag_and_individual_fence(database, ran
     await update_collar(database, ranch.id, COW_1, animal_id="ES-17")
     await ranch.save("cows", FENCE_A)
     await ranch.save([COW_1], FENCE_B)
-    await replace_collar(database, ranch.id, COW_1, SPARE)
+    for _ in range(2):
+        await replace_collar(database, ranch.id, COW_1, SPARE)
 
     [collar] = await list_collars(database, ranch.id, search="es-1", limit=9)
     assert (collar.dev_eui, collar.herd_id) == (SPARE, "cows")

@@ -1,4 +1,3 @@
-
 import pytest
 
 from cuesta.storage.errors import (

@@ -14,6 +14,7 @@ from cuesta.storage.herds import get_herd
 from cuesta.storage.progress import Progress, get_edit, list_collar_progress
 from cuesta.storage.reverts import cancel_edit, undo_edit
 from tests.support.storage import (
+    BULLS,
     COW_1,
     COW_2,
     COW_3,

@@ -79,12 +79,17 @@ async def replace_collar(
     async with database.write() as connection:
         ranch = await lock_ranch(connection, ranch_id)
         rows = await _lock_rows(ranch, [dev_eui, new_dev_eui])
+        if dev_eui in rows and rows[dev_eui]["replaced_by"] == new_dev_eui:
+            return  # A retry after an unknown outcome.
         old = await _lock_active_collar(ranch, dev_eui)
         await _upsert(ranch, [Registration(new_dev_eui, old.herd_id, key, rows[dev_eui]["animal_id"])])
         await _adopt_plan(
             ranch, await lock_collars(ranch, dev_euis=[new_dev_eui]), old.plan, old.edit_version
         )
         await _retire(ranch, dev_eui)
+        await connection.execute(
+            "UPDATE collars SET replaced_by = $2 WHERE dev_eui = $1", dev_eui, new_dev_eui
+        )
 
 
 async def transfer_collar(
@@ -95,6 +100,9 @@ async def transfer_collar(
         raise InvalidInputError(f"collar {dev_eui} cannot be transferred to its own ranch {ranch_id!r}")
     async with database.write() as connection:
         ranches = {each: await lock_ranch(connection, each) for each in sorted((ranch_id, new_ranch_id))}
+        arrived = await lock_collars(ranches[new_ranch_id], dev_euis=[dev_eui])
+        if arrived and arrived[0].herd_id == new_herd_id:
+            return  # A retry after an unknown outcome.
         await _retire(ranches[ranch_id], dev_eui)
         await _create_herds(ranches[new_ranch_id], {new_herd_id})
         await connection.execute(
@@ -158,7 +166,7 @@ def _may_have_fence(collar: LockedCollar) -> bool:
 async def _lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Record]:
     rows = await ranch.connection.fetch(
         """
-        SELECT dev_eui, herd_id, animal_id, retired_at FROM collars
+        SELECT dev_eui, herd_id, animal_id, retired_at, replaced_by FROM collars
         WHERE ranch_id = $1 AND dev_eui = ANY ($2) ORDER BY dev_eui FOR NO KEY UPDATE
         """,
         ranch.ranch_id,
@@ -188,7 +196,8 @@ async def _upsert(ranch: LockedRanch, registrations: Sequence[Registration]) -> 
         INSERT INTO collars AS c (ranch_id, registered_at, revision, dev_eui, herd_id, key, animal_id)
         SELECT $1, $2, $3, * FROM unnest($4::text[], $5::text[], $6::bytea[], $7::text[]) AS new (dev_eui)
         ORDER BY dev_eui COLLATE "C"
-        ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, herd_id = excluded.herd_id, retired_at = NULL,
+        ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, herd_id = excluded.herd_id,
+            retired_at = NULL, replaced_by = NULL,
             key = coalesce(excluded.key, c.key), animal_id = coalesce(excluded.animal_id, c.animal_id)
         WHERE c.ranch_id = $1
         RETURNING dev_eui

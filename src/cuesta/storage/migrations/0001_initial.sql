@@ -51,6 +51,7 @@ CREATE TABLE collars (
     key bytea,  -- NULL: derived from the fleet key.
     registered_at float8 NOT NULL,
     retired_at float8,
+    replaced_by text COLLATE "C",
     revision bigint NOT NULL,
     edit_version integer NOT NULL DEFAULT 0,
     live_versions integer[] NOT NULL DEFAULT '{}',
