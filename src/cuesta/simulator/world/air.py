@@ -65,9 +65,8 @@ class Air:
             signal.powers_dbm.append(power_dbm)
             signal.loss_causes.append(self._detect_preamble(signal, gateway, power_dbm))
         for other in self._uplinks:
-            if self._model.is_interferer(signal, other):
+            if self._model.has_interference(other, signal):
                 signal.interferers.append((other.data_rate.spreading_factor, other.powers_dbm))
-            if self._model.is_interferer(other, signal):
                 other.interferers.append((signal.data_rate.spreading_factor, signal.powers_dbm))
         self._uplinks.append(signal)
 
@@ -88,9 +87,8 @@ class Air:
         signal.gateway.transmitting_until_s = signal.end_s
         self.abort_receptions(signal.gateway, "half_duplex")
         for other in self._downlinks:
-            if self._model.is_interferer(signal, other):
+            if self._model.has_interference(other, signal):
                 signal.interferers.append(other)
-            if self._model.is_interferer(other, signal):
                 other.interferers.append(signal)
         self._downlinks.append(signal)
 

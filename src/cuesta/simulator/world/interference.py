@@ -36,14 +36,12 @@ class CollisionModel(Struct, frozen=True):
     capture_threshold_db: float = 6.0  # Against the same spreading factor; inf disables capture.
     expendable_preamble_symbols: int = 3  # A receiver needs only the last 5 of 8 preamble symbols.
 
-    def is_interferer(self, signal: Signal, other: Signal) -> bool:
-        """Return whether `other` overlaps the part of `signal` that a receiver needs."""
-        lock_time_s = signal.start_s + self.expendable_preamble_symbols * signal.data_rate.symbol_duration_s
-        return (
-            other.frequency_hz == signal.frequency_hz
-            and other.start_s < signal.end_s
-            and other.end_s > lock_time_s
-        )
+    def has_interference(self, earlier: Signal, later: Signal) -> bool:
+        """Return whether two frames interfere. As in LoRaSim, an overlap of the first symbols is harmless."""
+        if earlier.frequency_hz != later.frequency_hz:
+            return False
+        symbol_duration_s = min(earlier.data_rate.symbol_duration_s, later.data_rate.symbol_duration_s)
+        return earlier.end_s - later.start_s > self.expendable_preamble_symbols * symbol_duration_s
 
     def is_decodable(
         self, spreading_factor: int, power_dbm: float, interferers: Iterable[tuple[int, float]]
