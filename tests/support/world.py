@@ -75,11 +75,12 @@ class CellDriver:
 
     def advance_to_uplink(self):
         """Return the webhook of the next uplink, without answering it."""
-        while self.cell.time_s < self.scenario.max_duration_s:
-            for webhook, event in self.advance_to_webhooks(self.scenario.max_duration_s):
+        deadline_s = self.cell.time_s + self.scenario.max_duration_s
+        while self.cell.time_s < deadline_s:
+            for webhook, event in self.advance_to_webhooks(deadline_s):
                 if isinstance(event, Uplink):
                     return webhook
-        raise AssertionError("no uplink before max_duration_s")
+        raise AssertionError("no uplink within max_duration_s")
 
     def advance_by(self, duration_s, succeeded=True):
         """Answer every webhook with `succeeded`, and enqueue nothing."""

@@ -1,0 +1,66 @@
+from math import dist, inf
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from cuesta.protocol.fence import snap_point
+from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.world.custom_layout import build_custom_cell
+from cuesta.simulator.world.layout import apportion_count, build_layout
+
+
+def list_ranches(*overrides, seed=None):
+    return [ranch for cell in build_layout(load_scenario("chaos", overrides, seed)) for ranch in cell.ranches]
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.floats(0.001, 1000), min_size=1, max_size=30), st.integers(0, 500))
+def test_apportioned_counts_are_positive_and_sum_to_the_total(weights, surplus):
+    counts = apportion_count(len(weights) + surplus, weights)
+    assert sum(counts) == len(weights) + surplus
+    assert min(counts) >= 1
+
+
+def test_fleet_has_exactly_the_counts_of_the_scenario():
+    ranches = list_ranches()
+    collars = [collar for ranch in ranches for collar in ranch.list_devices()]
+    assert len(ranches) == 14
+    assert len({collar.dev_eui for collar in collars}) == 6000
+    assert len({gateway.eui for ranch in ranches for gateway in ranch.gateways}) == 42
+    assert sum(collar.silent_from_s < inf for collar in collars) == 30
+    assert sum(collar.is_deaf for collar in collars) == 12
+    for ranch in ranches:
+        assert len(ranch.gateways) == pytest.approx(len(ranch.list_devices()) * 42 / 6000, abs=1)
+        assert all(
+            dist(collar.position, herd.center) <= 300 for herd in ranch.herds for collar in herd.collars
+        )
+
+
+def test_equal_allocation_and_equal_sizes():
+    assert {len(ranch.gateways) for ranch in list_ranches("fleet.gateway_allocation=equal")} == {3}
+    assert {len(ranch.list_devices()) for ranch in list_ranches("fleet.ranch_size_sigma=0")} == {428, 429}
+
+
+def test_layout_depends_on_the_seed_but_not_on_the_network():
+    assert list_ranches() == list_ranches("radio.region=AU915", "network_server.dialect=chirpstack")
+    assert list_ranches() != list_ranches(seed=99)
+
+
+def test_extra_gateway_in_a_selected_cell_changes_nothing_else():
+    expected = list_ranches()[4:6]
+    neighbour, ranch = list_ranches('fleet.only_ranches=["ranch-006"]', "fleet.extra_gateways.ranch-006=1")
+    assert neighbour == expected[0]
+    assert (ranch.herds, ranch.gateways[:-1]) == (expected[1].herds, expected[1].gateways)
+    assert ranch.gateways[-1].position in [herd.center for herd in ranch.herds]
+
+
+def test_custom_cell_has_a_gateway_near_each_herd():
+    herds = {"a": (179.999, -17.0, ["01" * 8]), "b": (-179.999, -17.0, ["02" * 8]), "c": (179.9, -17.0, [])}
+    cell = build_custom_cell(load_scenario("dawn"), 0, "mine", herds, {"01" * 8: bytes(16)})
+    (ranch,) = cell.ranches
+    assert [collar.key for collar in ranch.list_devices()] == [bytes(16), None]
+    assert [cell.projection.to_point(gateway.position) for gateway in ranch.gateways] == [
+        snap_point(179.999, -17.0),
+        snap_point(179.9, -17.0),
+    ]
