@@ -108,7 +108,7 @@ def test_storage_loss_allows_reassignment_of_the_current_fence_only(history, geo
 
 def test_replacement_collar_inherits_the_fence_of_its_herd(history):
     history.save_edit("A", 1, FENCE)
-    history.add(events.Exclusion, "A")
+    history.add(events.Retirement, "A")
     history.register("NEW", herd_id="A")
     history.confirm("NEW", 2, FENCE)
     assert find_violations(history.finish()) == []
@@ -155,6 +155,12 @@ def test_leaving_synced_without_a_new_version_violates_p3(history):
     assert_violation(history, "P3", "regressed")
 
 
+@pytest.mark.parametrize("effects", [(["A"], []), ([], [({"battery_percent": 80}, {"battery_percent": 90})])])
+def test_replay_with_an_effect_violates_p3(history, effects):
+    history.add(events.Replay, 10, *effects)
+    assert_violation(history, "P3", "replayed webhooks")
+
+
 def test_reassignment_without_a_cause_violates_p3(history):
     history.save_edit("A", 1, FENCE)
     history.confirm("A", 1, FENCE)
@@ -190,6 +196,15 @@ def test_refused_edit_that_exists_violates_p5(history):
     history.respond(history.request_edit("A", FENCE), 429, retry_after_s=30)
     history.listed_edits.append(SavedEdit("edit", 1, FENCE))
     assert_violation(history, "P5", "no farmer was told")
+
+
+def test_retired_and_future_collars_are_not_in_the_queue():
+    history = HistoryBuilder(queue_limit=1)
+    history.save_edit("A", 1, FENCE)
+    history.add(events.Retirement, "A")
+    history.save_edit("B", 2, FENCE)
+    history.register("NEW", herd_id="A")
+    assert list_messages(history, "P5") == []
 
 
 def test_admission_to_a_full_queue_violates_p5():

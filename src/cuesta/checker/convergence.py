@@ -8,7 +8,7 @@ from cuesta.checker.index import RanchHistory
 
 def check_convergence(ranch: RanchHistory) -> Iterator[Violation]:
     for collar in ranch.collars.values():
-        if collar.is_excluded:
+        if collar.is_excluded or collar.retired_at < ranch.listing.time:
             continue
         if not collar.reads or collar.reads[-1].started_at < ranch.listing.time:
             raise HistoryError(f"collar {collar.dev_eui} has no final StatusRead after the EditListing")

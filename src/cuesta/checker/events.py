@@ -45,7 +45,13 @@ class Registration(_RanchEvent, frozen=True):
 
 
 class Exclusion(_RanchEvent, frozen=True):
-    """P4 does not apply to this collar, because it is silent, deaf or retired."""
+    """P4 does not apply to this collar, because it is silent or deaf."""
+
+    dev_eui: str
+
+
+class Retirement(_RanchEvent, frozen=True):
+    """A farmer is about to retire a collar, which removes it from the ranch's queue."""
 
     dev_eui: str
 
@@ -136,6 +142,7 @@ Event = (
     RanchCreation
     | Registration
     | Exclusion
+    | Retirement
     | EditRequest
     | EditResponse
     | EditListing

@@ -7,6 +7,7 @@ memory grows with the assignments and status reads, not with the length of the r
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
@@ -38,6 +39,8 @@ class CollarHistory:
     # to keep a scheduled move behind a later edit.
     reassignment_limit: int = 0
     is_excluded: bool = False
+    registered_at: float = 0.0
+    retired_at: float = inf
     fence_changes: list[events.Enforcement | events.StorageLoss] = field(default_factory=list)
     acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
     ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)  # By confirmed version.
@@ -119,10 +122,13 @@ class RanchHistory:
                 collar.allow_reassignment()
             case events.Exclusion():
                 collar.is_excluded = True
+            case events.Retirement():
+                collar.retired_at = event.time
 
     def _add_collars(self, registration: events.Registration) -> None:
         for dev_eui in registration.dev_euis:
             collar = self.collars.setdefault(dev_eui, CollarHistory(dev_eui, []))
+            collar.registered_at = registration.time
             collar.edits += self._herd_edits[registration.herd_id]
             collar.allow_reassignment()
 

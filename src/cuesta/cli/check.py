@@ -1,5 +1,6 @@
 """``cuesta check``: check a recorded history."""
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ from cuesta.cli.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.output import JsonOption, print_json, stdout
 
 _MAX_PRINTED_PER_PROMISE = 5
+_LONG_ARRAY = re.compile(r"\[[^{}:]{120,}]")  # Coordinates or a whole herd's DevEUIs.
 
 
 def check_history(
@@ -42,11 +44,15 @@ def print_violations(violations: Sequence[Violation]) -> None:
         if counts[violation.promise] <= _MAX_PRINTED_PER_PROMISE:
             stdout.print(f"{violation.promise}: {violation.message}", style="red", soft_wrap=True)
             for event in violation.events:
-                stdout.print(f"  {msgspec.json.encode(event).decode()}", soft_wrap=True)
+                stdout.print(
+                    f"  {_LONG_ARRAY.sub('[...]', msgspec.json.encode(event).decode())}", soft_wrap=True
+                )
     if counts:
         summary = ", ".join(f"{count} of {promise}" for promise, count in counts.items())
         stdout.print(
-            f"Violations: {summary}. `cuesta check --json` lists all.", style="bold red", soft_wrap=True
+            f"Violations: {summary}. `cuesta check --json` lists all in full.",
+            style="bold red",
+            soft_wrap=True,
         )
     else:
         stdout.print("No violation of promises P1 to P5.", style="green")

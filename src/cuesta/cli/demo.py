@@ -46,7 +46,7 @@ async def _run_interactively(scenario: Scenario, speed: int) -> None:
         ranch_token = await fleet.client.select_ranch(ranch_id).create_token("Demo farmer")
         stdout.print(
             f"Console: {cluster.url}/console/#token={cluster.secrets.admin_token}\n"
-            f"That link signs in as the administrator. A farmer's token for {ranch_id}: {ranch_token.token}\n\n"
+            f"That link signs in as the administrator. Token of {ranch_id}: {ranch_token.token}\n\n"
             "To use the command line, in another terminal:\n"
             f"  export CUESTA_URL={cluster.url} CUESTA_TOKEN={cluster.secrets.admin_token}\n\n"
             f"Time runs at {speed}x. Collars that you register are simulated once their ranch has a "

@@ -147,6 +147,9 @@ class Farmer:
 
     async def _replace_collar(self, replacement: Replacement) -> None:
         collar = replacement.collar
+        self._recorder.write_event(
+            events.Retirement(time.monotonic(), replacement.ranch_id, replacement.old_dev_eui)
+        )
         self._recorder.record_registration(replacement.ranch_id, self._herd_id, [collar])
         while True:
             try:
