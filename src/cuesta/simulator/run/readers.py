@@ -17,9 +17,14 @@ _READ_BACK_SERVER = "load balancer"
 
 
 async def poll_status(
-    node_url: str, token: str, recorder: Recorder, ranches: list[RanchLayout], interval_s: float
+    node_url: str,
+    token: str,
+    recorder: Recorder,
+    ranches: list[RanchLayout],
+    interval_s: float,
+    stop: asyncio.Event,
 ) -> None:
-    """Read collars from one node until cancelled."""
+    """Read collars from one node until `stop` is set."""
     retired_dev_euis = {replacement.old_dev_eui for ranch in ranches for replacement in ranch.replacements}
     all_collars = [
         (ranch.ranch_id, collar.dev_eui)
@@ -28,7 +33,7 @@ async def poll_status(
         for collar in herd.collars
     ]
     async with CuestaClient(node_url, token, retry=SINGLE_ATTEMPT) as client:
-        while True:
+        while not stop.is_set():
             await asyncio.sleep(random.expovariate(1 / interval_s))
             is_recent = recorder.recent_collars and random.random() < _RECENT_READ_PROBABILITY
             ranch_id, dev_eui = random.choice(recorder.recent_collars if is_recent else all_collars)

@@ -60,6 +60,7 @@ class Worker:
         self._runners: list[CellRunner] = []
         self._runners_by_dev_eui: dict[str, CellRunner] = {}
         self._readers: list[asyncio.Task[None]] = []
+        self._stop_readers = asyncio.Event()
         self._clock_tasks: list[asyncio.Task[None]] = []
         self._replayer: Replayer | None = None
 
@@ -93,7 +94,14 @@ class Worker:
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
         self._readers = [
             asyncio.create_task(
-                poll_status(url, access.admin_token, recorder, self._ranches, plan.status_interval_s)
+                poll_status(
+                    url,
+                    access.admin_token,
+                    recorder,
+                    self._ranches,
+                    plan.status_interval_s,
+                    self._stop_readers,
+                )
             )
             for url in access.node_urls
         ]
@@ -137,7 +145,8 @@ class Worker:
             self._replayer = Replayer(self._plan.scenario, access)
             async for replay in self._replayer.replay_webhooks(client, self._recorder.retained_webhooks):
                 self._recorder.write_event(replay)
-            await _cancel_tasks(self._readers)
+            self._stop_readers.set()
+            await asyncio.gather(*self._readers)
             for ranch in self._ranches:
                 await read_back_ranch(client, self._recorder, ranch)
         return WorkerResult(results, self._recorder.close())
