@@ -52,7 +52,7 @@ def _read_wkt_row(row: Row) -> Feature:
 
 
 def _group_corner_rows(rows: Sequence[Row]) -> Iterable[list[Row]]:
-    """Group rows by paddock name, which is either in every row or, as with merged cells, only in the first."""
+    """Group rows by paddock name, which is in every row or, as with merged cells, only in the first."""
     names = [
         " ".join(unicodedata.normalize("NFKC", row.values.get("name", "")).casefold().split()) for row in rows
     ]

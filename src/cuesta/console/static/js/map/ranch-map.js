@@ -14,8 +14,7 @@ const FIT_OPTIONS = { padding: [36, 36], maxZoom: 17, animate: false };
 
 export class RanchMap {
   frame = new CoordinateFrame();
-  /** False while a form is open, so that a tap on an animal does not discard it. */
-  isSelectionEnabled = true;
+  #isSelectionEnabled = true;
   #animalLayer;
   #resizeObserver;
   #groups = new Map();
@@ -29,7 +28,7 @@ export class RanchMap {
     this.leaflet.addControl(L.control.scale({ imperial: false })).addControl(createLegendControl());
     this.#animalLayer = new AnimalLayer(this.leaflet);
     this.leaflet.on("click", ({ containerPoint }) => {
-      const collar = this.isSelectionEnabled && this.#animalLayer.findCollarAt(containerPoint);
+      const collar = this.#isSelectionEnabled && this.#animalLayer.findCollarAt(containerPoint);
       if (collar) onSelectCollar(collar);
     });
     this.leaflet.on("zoomend", () => {
@@ -55,6 +54,13 @@ export class RanchMap {
     this.#animalLayer.setAnimals(
       located.map((collar, index) => ({ collar, latLng: this.frame.toLatLngs(points[index].coordinates) })),
     );
+  }
+
+  /** Call after the layout for a new view is set. In an editor, a tap on an animal must not leave the view. */
+  prepareView(isEditor) {
+    this.#isSelectionEnabled = !isEditor;
+    this.showOverlay([]);
+    this.leaflet.invalidateSize();
   }
 
   /** Replace the shapes that belong to the current view. */

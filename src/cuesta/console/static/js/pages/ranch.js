@@ -95,9 +95,8 @@ export class RanchPage {
       return createElement("a", attributes, createIcon(key), label);
     });
     patchChildren(this.#tabs, links);
-    this.#context.map.showOverlay([]);
-    this.#context.map.isSelectionEnabled = !isEditor;
     this.element.classList.toggle("editing", isEditor);
+    this.#context.map.prepareView(isEditor);
     const view = createView(this.#context, ...routeArguments);
     setChildren(this.#panel, view.element);
     this.#panel.scrollTop = 0;

@@ -2,7 +2,6 @@
 
 import {
   createButtonRow,
-  createDownloadButton,
   createEmptyState,
   createHint,
   createLinkButton,
@@ -13,7 +12,7 @@ import {
 } from "../components.js";
 import { createElement, patchChildren } from "../dom.js";
 import { compareText, formatAge, formatCount, formatNumber, joinDetails } from "../format.js";
-import { createField } from "../forms.js";
+import { createDownloadButton, createField } from "../forms.js";
 import {
   CONTAINMENT_LABELS,
   STATUS_LABELS,

@@ -3,13 +3,13 @@
 import {
   createButton,
   createButtonRow,
-  createDownloadButton,
   createErrorNotice,
   createStack,
   createViewHeader,
 } from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { describeFence, formatDateTime, formatNumber, joinDetails } from "../format.js";
+import { createDownloadButton } from "../forms.js";
 
 const PAGE_SIZE = 20;
 const KIND_LABELS = {

@@ -24,7 +24,8 @@ export function createMoveReview({ api, store, map, navigate }, { path, request,
       await api.saveOnce([path], { ...request, confirm_far_fence: formData.has("far") }, idempotencyKey);
     } catch (error) {
       if (error.code !== "stale_version") throw error;
-      throw new Error("Not saved: the herd's fence was changed meanwhile. Open the herd to see the change.");
+      const message = "Not saved: the herd's fence was changed meanwhile. Open the herd to see the change.";
+      throw new Error(message, { cause: error });
     }
     await store.refresh();
     navigate("herd", request.herd_id);

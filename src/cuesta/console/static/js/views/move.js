@@ -17,7 +17,7 @@ const TIMING_OPTIONS = {
 };
 
 export function createMoveView(context, herdId) {
-  const { api, store, map, buildLink } = context;
+  const { api, store, buildLink } = context;
   // The herd as the user saw it: the API refuses the move if someone else has changed its fence since.
   const herd = store.findHerd(herdId);
   if (!herd) return { element: createEmptyState("This herd does not exist.") };

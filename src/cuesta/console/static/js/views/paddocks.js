@@ -2,7 +2,6 @@
 
 import {
   createButtonRow,
-  createDownloadButton,
   createEmptyState,
   createLinkButton,
   createList,
@@ -12,6 +11,7 @@ import {
 } from "../components.js";
 import { createElement, patchChildren } from "../dom.js";
 import { formatArea } from "../format.js";
+import { createDownloadButton } from "../forms.js";
 import { FEATURE_KINDS } from "../ranch-store.js";
 
 const EXPORT_LABELS = { kml: "Export KML", geojson: "Export GeoJSON" };

@@ -1,0 +1,72 @@
+"""The console against `cuesta demo --interactive`: a real cluster with a simulated fleet."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.support.browser import CORNERS, click_button, draw_ring, follow_link, send_move
+
+ROLLOUT_TIMEOUT_MS = 240_000
+
+
+@pytest.fixture
+def sign_in_link(browser):
+    command = [sys.executable, "-u", "-m", "cuesta", "demo", "--interactive", "--speed", "100"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield next(word for line in process.stdout for word in line.split() if "#token=" in word)
+        finally:
+            process.send_signal(signal.SIGINT)
+            process.communicate()
+
+
+def drag_first_corner(page, x_offset, y_offset):
+    box = page.locator(".corner-handle").first.bounding_box()
+    x, y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+    page.mouse.move(x, y)
+    page.mouse.down()
+    page.mouse.move(x + x_offset, y + y_offset, steps=4)
+    page.mouse.up()
+
+
+def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, page):
+    page.goto(sign_in_link)
+    page.locator("a.row").first.click()
+    page.locator("a.card").first.click()
+    assert "token" not in page.url
+
+    follow_link(page, "Move herd")
+    draw_ring(page, CORNERS, page.mouse.click)
+    send_move(page)
+    expect(page.locator(".gate")).to_contain_text("Keep the gate closed")
+
+    follow_link(page, "Move herd")
+    page.get_by_role("combobox").select_option(label="Adjust the current fence")
+    drag_first_corner(page, 30, 25)
+    with page.expect_response(lambda response: response.url.endswith("/edits")) as saved:
+        send_move(page)
+    expect(page.locator(".gate")).to_contain_text("Keep the gate closed")
+    expect(page.locator(".gate")).to_contain_text("You may open the gate", timeout=ROLLOUT_TIMEOUT_MS)
+
+    options = {
+        "headers": {"Authorization": saved.value.request.headers["authorization"]},
+        "params": {"herd_id": saved.value.request.post_data_json["herd_id"], "limit": 10_000},
+    }
+    redrawn, drawn, *_ = page.request.get(saved.value.url, **options).json()["items"]
+    collars = page.request.get(saved.value.url.replace("/edits", "/collars"), **options).json()["items"]
+    assert drawn["progress"]["superseded"] > 0
+    assert {(each["status"], each["confirmed_version"]) for each in collars} == {
+        ("synced", redrawn["version"])
+    }
+    corners, original_corners = (
+        set(map(tuple, edit["geometry"]["coordinates"][0])) for edit in (redrawn, drawn)
+    )
+    assert (len(corners), len(corners - original_corners)) == (len(CORNERS), 1)
+
+    follow_link(page, "History and proof")
+    with page.expect_download() as download:
+        click_button(page.get_by_role("article").first, "Signed proof")
+    assert redrawn["id"] in download.value.path().read_text()
