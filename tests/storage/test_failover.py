@@ -41,6 +41,12 @@ async def open_ranch(open_database, replicated_store):
     return open_connected_ranch
 
 
+def resume_without_patroni(node):
+    for process in node.list_processes():
+        if process.name() == "postgres":
+            process.resume()
+
+
 def build_url(store, indexes):
     hosts = urlsplit(store.database.url).netloc.rpartition("@")[2]
     return store.database.url.replace(hosts, ",".join(hosts.split(",")[index] for index in indexes))
@@ -51,6 +57,9 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
     writer, retrier, editor, reader, loader = [await open_ranch() for _ in range(5)]
     submission = Submission("farmer", "key")
     primary_index = await store.database.find_primary()
+    # A running Patroni would record that no standby is synchronous, which rules out the failover.
+    store.database.nodes[primary_index].pause()
+    resume_without_patroni(store.database.nodes[primary_index])
     faults = [
         await store.inject_fault("kill", "database_replica", index) for index in {0, 1, 2} - {primary_index}
     ]
@@ -100,9 +109,7 @@ async def test_paused_primary_neither_blocks_connections_nor_answers_when_resume
         assert (await retry_until_available(lambda: new_reader.get_collar(COW_1))).status == "synced"
 
         # Patroni stays paused, which extends the 0.2 s before it would demote the server.
-        for process in store.database.nodes[primary_index].list_processes():
-            if process.name() == "postgres":
-                process.resume()
+        resume_without_patroni(store.database.nodes[primary_index])
         assert await connection.fetchval("SELECT max(confirmed_version) FROM cuesta.collars") == 0
 
     assert (await retry_until_available(lambda: stale_reader.get_collar(COW_1))).status == "synced"

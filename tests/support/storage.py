@@ -41,6 +41,13 @@ def build_contact(dev_eui, seen_at, **values):
     )
 
 
+def build_claim(record, kind=ReceiptKind.CONFIRMED, received_at=START):
+    """Build a valid claim for the collar's next assignment."""
+    assignment = record.assignments[0]
+    tag = compute_receipt_tag(kind, record.key, record.dev_eui, assignment)
+    return ReceiptClaim(record.dev_eui, kind, assignment.version, tag, received_at, ("g1", "g2"))
+
+
 async def retry_until_available(operation, timeout_s=120):
     async with asyncio.timeout(timeout_s):
         while True:
@@ -94,12 +101,8 @@ class RanchDriver:
         """Return (version, fence) of each assignment that the collar has yet to confirm."""
         return [(each.version, each.fence) for each in (await self.load_record(dev_eui)).assignments]
 
-    async def build_claim(self, dev_eui, kind=ReceiptKind.CONFIRMED, received_at=START):
-        """Build a valid claim for the collar's next assignment."""
-        record = await self.load_record(dev_eui)
-        assignment = record.assignments[0]
-        tag = compute_receipt_tag(kind, record.key, dev_eui, assignment)
-        return ReceiptClaim(dev_eui, kind, assignment.version, tag, received_at, ("g1", "g2"))
+    async def build_claim(self, dev_eui, **options):
+        return build_claim(await self.load_record(dev_eui), **options)
 
     async def record(self, *claims):
         return await record_claims(self.database, claims, FLEET_KEY)

@@ -80,10 +80,8 @@ def _run_operation(
         raise CommandError(str(error)) from error
 
     async def run_and_close() -> ResultT:
-        try:
+        async with database:
             return await operation(database)
-        finally:
-            await database.close()
 
     try:
         with stderr.status(description):

@@ -10,6 +10,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from typing import Self
 
 import asyncpg
 
@@ -47,6 +48,12 @@ class Database:
         self._discovery: asyncio.Task[Primary] | None = None
         self._next_discovery_time = 0.0
         self._change_listeners: list[Callable[[str], None]] = []
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     def add_change_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener(ranch_id)` after a ranch's revision rises. Calls are missed while disconnected."""
