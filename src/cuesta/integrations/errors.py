@@ -11,3 +11,7 @@ class NetworkServerError(Exception):
 
 class NetworkServerUnavailableError(NetworkServerError):
     """The server is unreachable, timed out, or is rate limiting. The call may still have taken effect."""
+
+
+class NotFoundError(NetworkServerError):
+    """The entity that a call names does not exist on the server."""

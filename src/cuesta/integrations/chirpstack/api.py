@@ -6,18 +6,17 @@ from urllib.parse import urlsplit
 import grpc
 from chirpstack_api import api
 
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError
+from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
 from cuesta.lorawan.events import QueueUpdate
 
-_UNAVAILABLE_CODES = frozenset(
-    {
-        grpc.StatusCode.UNAVAILABLE,
-        grpc.StatusCode.DEADLINE_EXCEEDED,
-        grpc.StatusCode.CANCELLED,  # ChirpStack's own report of an expired deadline.
-        grpc.StatusCode.RESOURCE_EXHAUSTED,
-        grpc.StatusCode.INTERNAL,
-    }
-)
+_ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
+    grpc.StatusCode.NOT_FOUND: NotFoundError,
+    grpc.StatusCode.UNAVAILABLE: NetworkServerUnavailableError,
+    grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
+    grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,  # The server's report of an expired deadline.
+    grpc.StatusCode.RESOURCE_EXHAUSTED: NetworkServerUnavailableError,
+    grpc.StatusCode.INTERNAL: NetworkServerUnavailableError,
+}
 # gRPC's default reconnection backoff grows to 120 s, which would extend an outage by that much.
 _CHANNEL_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]
 
@@ -44,7 +43,7 @@ class ChirpStackApi:
             return await method(request, metadata=self._metadata, timeout=self._timeout_s)
         except grpc.aio.AioRpcError as error:
             code = error.code()
-            error_type = NetworkServerUnavailableError if code in _UNAVAILABLE_CODES else NetworkServerError
+            error_type = _ERROR_TYPES.get(code, NetworkServerError)
             raise error_type(
                 f"{type(request).__name__} to {self._url} returned {code.name}: {error.details()}"
             ) from error

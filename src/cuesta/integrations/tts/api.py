@@ -9,7 +9,7 @@ import msgspec
 from pyreqwest.client import ClientBuilder
 from pyreqwest.exceptions import PyreqwestError
 
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError
+from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
 from cuesta.lorawan.events import QueueUpdate
 
 # The default priority, LOWEST, may use only 60% of a gateway's duty cycle. HIGH may use all of it.
@@ -58,9 +58,7 @@ class TtsApi:
         status = response.status
         if status < HTTPStatus.MULTIPLE_CHOICES:
             return content
-        is_unavailable = status == HTTPStatus.TOO_MANY_REQUESTS or status >= HTTPStatus.INTERNAL_SERVER_ERROR
-        error_type = NetworkServerUnavailableError if is_unavailable else NetworkServerError
-        raise error_type(f"{method} {url} returned {status}: {_get_error_message(content)}")
+        raise _get_error_type(status)(f"{method} {url} returned {status}: {_get_error_message(content)}")
 
     async def fetch_json(self, path: str) -> dict[str, Any]:
         content = await self.send_request("GET", path)
@@ -81,6 +79,12 @@ class TtsApi:
 
     async def aclose(self) -> None:
         await self._client.close()
+
+
+def _get_error_type(status: int) -> type[NetworkServerError]:
+    if status == HTTPStatus.TOO_MANY_REQUESTS or status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+        return NetworkServerUnavailableError
+    return NotFoundError if status == HTTPStatus.NOT_FOUND else NetworkServerError
 
 
 def _get_error_message(content: bytes) -> str:

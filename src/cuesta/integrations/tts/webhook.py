@@ -79,6 +79,16 @@ class _ApplicationUp(_Message, frozen=True):
     join_accept: _Message | None = None
 
 
+# The fields above, as a webhook's filter. The server then neither encodes nor sends the others.
+FIELD_MASK_PATHS = (
+    "end_device_ids",
+    "received_at",
+    *(f"up.uplink_message.{name}" for name in _UplinkMessage.__struct_fields__),
+    "up.downlink_sent.f_port",
+    "up.downlink_failed.error.name",
+    "up.join_accept.received_at",
+)
+
 # Not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
 _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
 

@@ -1,0 +1,48 @@
+"""Judges the network server settings that decide rollout speed. The adapters supply values and remedies."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
+from cuesta.lorawan.data_rate_index import get_downlink_index, get_downlink_spreading_factor
+
+RECOMMENDED_RX1_DELAY_S = 5  # Leaves the backend about 4 s to enqueue on either server.
+_RECOMMENDED_RX2_SPREADING_FACTOR = 9
+RECOMMENDED_RX2_INDEX = get_downlink_index("EU868", _RECOMMENDED_RX2_SPREADING_FACTOR)
+SETUP_REMEDY = "Run `cuesta network-server setup`."
+_FRAGMENT_BYTES = 51
+
+
+@dataclass(frozen=True)
+class Finding:
+    """`unknown` means that the server's API does not show the setting."""
+
+    setting: str
+    status: Literal["ok", "change", "unknown"]
+    value: str
+    advice: str = ""
+
+
+def check_rx1_delay(delay_s: int, scope: str, remedy: str) -> Finding:
+    """`scope` names the devices that have this value."""
+    value = f"{delay_s} s ({scope})"
+    if delay_s >= RECOMMENDED_RX1_DELAY_S:
+        return Finding("RX1 delay", "ok", value)
+    return Finding("RX1 delay", "change", value, f"A late fragment waits for the next uplink. {remedy}")
+
+
+def check_rx2_data_rate(index: int, configured_spreading_factor: int, scope: str, remedy: str) -> Finding:
+    spreading_factor = get_downlink_spreading_factor(index)
+    if index < RECOMMENDED_RX2_INDEX:  # Only EU868 has such downlink indexes, and only it has a duty cycle.
+        slow_s, fast_s = (
+            compute_downlink_airtime_s(_FRAGMENT_BYTES, DataRate(factor))
+            for factor in (spreading_factor, _RECOMMENDED_RX2_SPREADING_FACTOR)
+        )
+        advice = f"RX2 carries {slow_s / fast_s:.1f}x the fragments at DR{RECOMMENDED_RX2_INDEX}. {remedy}"
+    elif spreading_factor != configured_spreading_factor:
+        advice = f"The nodes assume another data rate. Set CUESTA_RX2_SPREADING_FACTOR={spreading_factor}."
+    else:
+        advice = ""
+    return Finding(
+        "RX2 data rate", "change" if advice else "ok", f"DR{index}, SF{spreading_factor} ({scope})", advice
+    )

@@ -1,0 +1,116 @@
+"""Manages one application of The Things Stack."""
+
+import itertools
+import math
+from collections import Counter
+from typing import Any
+
+from cuesta.integrations import findings
+from cuesta.integrations.application import PAGE_SIZE, Device
+from cuesta.integrations.errors import NotFoundError
+from cuesta.integrations.findings import Finding
+from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_identifier
+from cuesta.integrations.tts.webhook import FIELD_MASK_PATHS
+
+_WEBHOOK_ID = "cuesta"
+_MESSAGE_TYPES = ("uplink_message", "join_accept", "downlink_sent", "downlink_failed")
+_MAX_CHECKED_DEVICES = 200  # Reading the MAC state takes one request per device.
+_RX1_REMEDY = f"Set each device's mac_settings.desired_rx1_delay to {findings.RECOMMENDED_RX1_DELAY_S}."
+_RX2_REMEDY = (
+    "Use the frequency plan EU_863_870_TTN, or set each device's "
+    f"mac_settings.desired_rx2_data_rate_index to {findings.RECOMMENDED_RX2_INDEX}."
+)
+_PRIORITY_ADVICE = (
+    "Keep ns.downlink-priorities.max-application-downlink at its default, high. "
+    "A lower cap withholds up to 40% of each gateway's duty cycle."
+)
+
+
+class TtsApplication:
+    def __init__(self, api: TtsApi, application_id: str) -> None:
+        self._api = api
+        self._id = validate_identifier(application_id)
+        self._webhook_path = f"as/webhooks/{self._id}/{_WEBHOOK_ID}"
+
+    async def register_webhook(self, url: str, token: str, encoding: str = "json") -> None:
+        webhook = {
+            "base_url": url,
+            "format": encoding,
+            "headers": {"Authorization": f"Bearer {token}"},
+            "field_mask": {"paths": FIELD_MASK_PATHS},
+            "paused": False,
+            **{message_type: {} for message_type in _MESSAGE_TYPES},
+        }
+        body = {"webhook": webhook, "field_mask": {"paths": [*webhook, "health_status"]}}
+        await self._api.send_request("PUT", self._webhook_path, body)
+
+    async def list_devices(self) -> list[Device]:
+        return [
+            Device(device["ids"]["dev_eui"], device.get("attributes", {}))
+            for device in await self._fetch_devices()
+            if "dev_eui" in device["ids"]
+        ]
+
+    async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
+        return [
+            await self._check_webhook(),
+            *await self._check_receive_windows(rx2_spreading_factor),
+            Finding("Priority", "unknown", f"{DOWNLINK_PRIORITY} is requested", _PRIORITY_ADVICE),
+        ]
+
+    async def _fetch_devices(self) -> list[dict[str, Any]]:
+        path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id&limit={PAGE_SIZE}"
+        devices = []
+        for page_number in itertools.count(1):
+            page = (await self._api.fetch_json(f"{path}&page={page_number}")).get("end_devices", [])
+            devices += page
+            if len(page) < PAGE_SIZE:
+                break
+        return devices
+
+    async def _check_webhook(self) -> Finding:
+        field_mask = ",".join(("base_url", "paused", *_MESSAGE_TYPES))
+        try:
+            webhook = await self._api.fetch_json(f"{self._webhook_path}?field_mask={field_mask}")
+        except NotFoundError:
+            return Finding("Webhook", "change", "not registered", findings.SETUP_REMEDY)
+        if webhook.get("paused"):
+            return Finding("Webhook", "change", "paused", findings.SETUP_REMEDY)
+        if missing_types := [name for name in _MESSAGE_TYPES if webhook.get(name) is None]:
+            return Finding("Webhook", "change", f"omits {', '.join(missing_types)}", findings.SETUP_REMEDY)
+        return Finding("Webhook", "ok", webhook["base_url"])
+
+    async def _check_receive_windows(self, rx2_spreading_factor: int) -> list[Finding]:
+        devices = await self._fetch_devices()
+        sample = devices[:: math.ceil(len(devices) / _MAX_CHECKED_DEVICES) or 1]
+        states = [
+            state
+            for device in sample
+            if (state := await self._fetch_mac_parameters(device["ids"]["device_id"]))
+        ]
+        if not states:
+            return [
+                Finding("RX1 delay, RX2 data rate", "unknown", "no device has joined", "Check again later.")
+            ]
+        delays = Counter(state.get("rx1_delay") or 1 for state in states)
+        indexes = Counter(state.get("rx2_data_rate_index", 0) for state in states)
+        scope = f"of {len(states)} checked devices"
+        return [
+            *(
+                findings.check_rx1_delay(delay_s, f"{count} {scope}", _RX1_REMEDY)
+                for delay_s, count in delays.items()
+            ),
+            *(
+                findings.check_rx2_data_rate(index, rx2_spreading_factor, f"{count} {scope}", _RX2_REMEDY)
+                for index, count in indexes.items()
+            ),
+        ]
+
+    async def _fetch_mac_parameters(self, device_id: str) -> dict[str, int]:
+        """Return the parameters that the server negotiates for a device; none if it has no session."""
+        path = f"ns/applications/{self._id}/devices/{validate_identifier(device_id)}"
+        try:
+            device = await self._api.fetch_json(f"{path}?field_mask=mac_state.desired_parameters")
+        except NotFoundError:
+            return {}
+        return (device.get("mac_state") or {}).get("desired_parameters") or {}
