@@ -44,6 +44,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("tokens", "cuesta.cli.account:tokens_app", OPERATE, "Create and revoke ranch tokens."),
     CommandEntry("cooperative", "cuesta.cli.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.
+    CommandEntry("network-server", "cuesta.cli.network_server:app", OPERATE, "Connect a LoRaWAN server."),
     CommandEntry("serve", "cuesta.cli.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
     CommandEntry("cluster", "cuesta.cli.cluster:app", OPERATE, "Run a complete cluster on this machine."),
     CommandEntry("deploy", "cuesta.cli.deploy:app", OPERATE, "Configure three production hosts."),
@@ -55,6 +56,12 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("simulate", "cuesta.cli.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
     CommandEntry("check", "cuesta.cli.check:check_history", SIMULATE, "Check a history against P1 to P5."),
     CommandEntry("bench", "cuesta.cli.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
+    CommandEntry(
+        "simulate-udp",
+        "cuesta.cli.simulate_udp:simulate_behind_server",
+        SIMULATE,
+        "Run a scenario behind your own network server.",
+    ),
 ]
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -19,25 +19,31 @@ from cuesta.reconciler.settings import DeliverySettings, EncodingName, Scheduler
 from cuesta.simulator.report.model import Report
 from cuesta.simulator.report.writer import format_duration
 from cuesta.simulator.run.errors import SimulationError
-from cuesta.simulator.run.options import RunOptions
+from cuesta.simulator.run.options import RunObserver, RunOptions
 from cuesta.simulator.run.simulation import run_simulation
 from cuesta.simulator.scenario import Scenario, ScenarioError, list_packaged_scenarios, load_scenario
 
 _POLICY = "Delivery policy"
 
+ScenarioArgument = Annotated[
+    str, typer.Argument(help=f"A TOML file, or one of: {', '.join(list_packaged_scenarios())}.")
+]
+OutputOption = Annotated[
+    Path, typer.Option("--output", help="Receives report.json, report.html, history.jsonl.gz and logs.")
+]
+SeedOption = Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")]
+OverridesOption = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="TABLE.KEY=VALUE", help="Replaces one value. Repeatable."),
+]
+Simulate = Callable[[Scenario, RunOptions, Path, RunObserver], Coroutine[None, None, Report]]
+
 
 def simulate_scenario(
-    scenario: Annotated[
-        str, typer.Argument(help=f"A TOML file, or one of: {', '.join(list_packaged_scenarios())}.")
-    ],
-    output_directory: Annotated[
-        Path, typer.Option("--output", help="Receives report.json, report.html, history.jsonl.gz and logs.")
-    ],
-    seed: Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")] = None,
-    overrides: Annotated[
-        list[str] | None,
-        typer.Option("--set", metavar="TABLE.KEY=VALUE", help="Replaces one value. Repeatable."),
-    ] = None,
+    scenario: ScenarioArgument,
+    output_directory: OutputOption,
+    seed: SeedOption = None,
+    overrides: OverridesOption = None,
     clock: Annotated[
         Literal["accelerated", "real-time"], typer.Option(help="An accelerated clock skips idle time.")
     ] = "accelerated",
@@ -93,9 +99,11 @@ def translate_simulator_errors() -> Iterator[None]:
         raise CommandError(str(error), EXIT_FAILURE) from error
 
 
-def run_and_print(scenario: Scenario, options: RunOptions, output_directory: Path) -> None:
+def run_and_print(
+    scenario: Scenario, options: RunOptions, output_directory: Path, simulate: Simulate = run_simulation
+) -> None:
     with create_progress() as progress:
-        report = asyncio.run(run_simulation(scenario, options, output_directory, _ProgressObserver(progress)))
+        report = asyncio.run(simulate(scenario, options, output_directory, _ProgressObserver(progress)))
     _print_report(report)
     stdout.print(f"Report: {(output_directory / 'report.html').resolve()}", soft_wrap=True)
     if report.violations or report.unconfirmed_count:

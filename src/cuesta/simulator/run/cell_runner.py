@@ -9,7 +9,7 @@ from cuesta.simulator.run.clock import CellClock, CellLimiter
 from cuesta.simulator.run.farmer import Farmer
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.webhooks import WebhookSender, is_success
-from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
 from cuesta.simulator.world.messages import (
@@ -25,7 +25,7 @@ from cuesta.simulator.world.messages import (
 class ConnectedCell:
     """A cell with a clock, whose network server is connected to the backend."""
 
-    def __init__(self, cell: Cell, layout: CellLayout, sender: WebhookSender) -> None:
+    def __init__(self, cell: RadioCell, layout: CellLayout, sender: WebhookSender) -> None:
         self.cell = cell
         self.layout = layout
         self.clock = CellClock(cell, self._handle_output)
@@ -42,7 +42,7 @@ class ConnectedCell:
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
         self.clock.synchronize()
-        return self.cell.update_queue(request)
+        return self.cell.update_queue(request) if isinstance(self.cell, Cell) else QueueResponse(404)
 
     def _handle_output(self, output: Output) -> None:
         if isinstance(output, Webhook):
@@ -59,7 +59,9 @@ class ConnectedCell:
 class CellRunner(ConnectedCell):
     """A connected cell that follows a scenario to its end and records a history."""
 
-    def __init__(self, cell: Cell, layout: CellLayout, sender: WebhookSender, recorder: Recorder) -> None:
+    def __init__(
+        self, cell: RadioCell, layout: CellLayout, sender: WebhookSender, recorder: Recorder
+    ) -> None:
         super().__init__(cell, layout, sender)
         self.is_finished = False
         self._recorder = recorder

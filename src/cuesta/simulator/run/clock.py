@@ -13,7 +13,7 @@ from collections.abc import Callable, Coroutine
 from math import inf
 from typing import Any
 
-from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.cell import RadioCell
 from cuesta.simulator.world.messages import Output
 
 # Below the shortest delay between a request to the cell and a webhook that it causes, so none is sent late.
@@ -57,7 +57,7 @@ class CellLimiter:
 
 
 class CellClock:
-    def __init__(self, cell: Cell, handle_output: Callable[[Output], None]) -> None:
+    def __init__(self, cell: RadioCell, handle_output: Callable[[Output], None]) -> None:
         self.tasks: set[asyncio.Task[None]] = set()
         self._cell = cell
         self._handle_output = handle_output

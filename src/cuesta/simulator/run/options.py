@@ -1,10 +1,25 @@
 """What the caller of a run chooses besides the scenario, and how it learns of the run's progress."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from cuesta.cluster.local import ClusterConfig
+from cuesta.simulator.world.cell import RadioCell
+from cuesta.simulator.world.context import CellContext
+
+
+class RealServer(Protocol):
+    """A real network server, with the URL and key of its queue API."""
+
+    url: str
+    key: str
+
+    def open_cell(
+        self, context: CellContext, synchronize: Callable[[], float]
+    ) -> AbstractAsyncContextManager[RadioCell]:
+        """Connect a cell to the server. `synchronize` is that method of the cell's clock."""
 
 
 @dataclass(frozen=True)
@@ -18,6 +33,8 @@ class RunOptions:
     """Also checks that a replay of all webhooks changes nothing. Off by default, because it keeps them in
     memory and doubles the wall time; turn it on after a change to ingestion (journal/history-checker.md)."""
     backend_command: Sequence[str] = ClusterConfig.backend_command
+    real_server: RealServer | None = None
+    """Replaces the simulated network server. Requires `is_accelerated` to be False."""
 
 
 class RunObserver(Protocol):

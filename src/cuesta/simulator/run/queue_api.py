@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import hmac
 import re
-import socket
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
@@ -12,13 +11,13 @@ from http import HTTPStatus
 from typing import Any
 
 import grpc
-import uvicorn
 from chirpstack_api import api
 from google.protobuf.empty_pb2 import Empty
 from starlette.requests import ClientDisconnect, Request
 from starlette.types import Receive, Scope, Send
 
 from cuesta.cluster.ports import LOOPBACK_HOST
+from cuesta.simulator.run.http_server import serve_application
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server import chirpstack_format, tts_format
 
@@ -27,7 +26,6 @@ QueueHandler = Callable[[QueueRequest], QueueResponse]
 _TTS_PATH = re.compile(
     r"/api/v3/as/applications/[^/]+(?:/webhooks/[^/]+)?/devices/([^/]+)/down/(push|replace)"
 )
-_KEEP_ALIVE_TIMEOUT_S = 3600  # Closing an idle connection would race with the backend's next request on it.
 _GRPC_CODES = {
     404: grpc.StatusCode.NOT_FOUND,
     429: grpc.StatusCode.RESOURCE_EXHAUSTED,
@@ -61,32 +59,9 @@ class _QueueServer(ABC):
         return response
 
 
-class _EmbeddedServer(uvicorn.Server):
-    def capture_signals(self) -> Any:
-        """Leave signals to the process that embeds this server."""
-        return contextlib.nullcontext()
-
-
 class _TtsServer(_QueueServer):
-    @contextlib.asynccontextmanager
-    async def serve(self, host: str, port: int) -> AsyncIterator[str]:
-        config = uvicorn.Config(
-            self,
-            lifespan="off",
-            ws="none",
-            log_config=None,
-            access_log=False,
-            proxy_headers=False,
-            timeout_keep_alive=_KEEP_ALIVE_TIMEOUT_S,
-        )
-        server = _EmbeddedServer(config)
-        with socket.create_server((host, port)) as listener:
-            task = asyncio.create_task(server.serve([listener]))
-            try:
-                yield f"http://{host}:{listener.getsockname()[1]}"
-            finally:
-                server.should_exit = server.force_exit = True
-                await task
+    def serve(self, host: str, port: int) -> AbstractAsyncContextManager[str]:
+        return serve_application(self, host, port)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         status = await self._process_request(scope, receive)

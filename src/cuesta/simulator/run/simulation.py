@@ -80,7 +80,7 @@ class _Simulation:
         self._layouts = build_layout(scenario)
         self._edits = plan_edits(scenario)
         self._probes = Probes(scenario)
-        self._queue_api_key = secrets.token_hex(16)
+        self._queue_api_key = options.real_server.key if options.real_server else secrets.token_hex(16)
 
     async def run_processes(
         self, scratch_directory: Path, log_directory: Path
@@ -168,6 +168,7 @@ class _Simulation:
                 ),
                 status_interval_s=worker_count / _STATUS_READS_PER_SECOND,
                 replays_webhooks=self._options.replays_webhooks,
+                real_server=self._options.real_server,
             )
             for index, layouts in enumerate(shares)
         ]

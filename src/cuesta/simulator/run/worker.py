@@ -17,13 +17,15 @@ from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
 from cuesta.simulator.run.clock import CellLimiter
 from cuesta.simulator.run.farmer import register_ranch
+from cuesta.simulator.run.options import RealServer
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.readers import poll_status, read_back_ranch
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.replay import Replayer
 from cuesta.simulator.run.webhooks import WebhookSender
 from cuesta.simulator.scenario import Scenario
-from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.cell import Cell, RadioCell
+from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
@@ -39,6 +41,7 @@ class WorkerPlan(Struct, frozen=True):
     concurrent_cell_count: int  # Accelerated cells that may have requests outstanding at once.
     status_interval_s: float  # The mean time between this worker's reads from one node.
     replays_webhooks: bool
+    real_server: RealServer | None
 
 
 class WorkerProgress(Struct, frozen=True):
@@ -66,6 +69,8 @@ class Worker:
 
     async def start_queue_api(self) -> str:
         """Return the URL of the queue API for this worker's ranches."""
+        if self._plan.real_server:
+            return self._plan.real_server.url
         server = serve_queue_api(
             self._plan.scenario.network_server.dialect, self._plan.queue_api_key, self._update_queue
         )
@@ -86,9 +91,8 @@ class Worker:
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
         for layout in plan.layouts:
             edits = [edit for edit in plan.edits if edit.cell_index == layout.index]
-            runner = CellRunner(
-                Cell(plan.scenario, layout, edits, access.fleet_key, epoch), layout, sender, recorder
-            )
+            cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
+            runner = CellRunner(cell, layout, sender, recorder)
             runner.start_farmers(client, edits, epoch)
             self._runners.append(runner)
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
@@ -124,8 +128,9 @@ class Worker:
 
     async def set_network_server_online(self, is_online: bool) -> None:
         for runner in self._runners:
-            runner.clock.synchronize()
-            runner.cell.set_network_server_online(is_online)
+            if isinstance(runner.cell, Cell):
+                runner.clock.synchronize()
+                runner.cell.set_network_server_online(is_online)
 
     async def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
         for runner in self._runners:
@@ -150,6 +155,17 @@ class Worker:
             for ranch in self._ranches:
                 await read_back_ranch(client, self._recorder, ranch)
         return WorkerResult(results, self._recorder.close())
+
+    async def _create_cell(
+        self, layout: CellLayout, edits: list[PlannedEdit], fleet_key: bytes, epoch: float
+    ) -> RadioCell:
+        plan, runner_index = self._plan, len(self._runners)
+        if plan.real_server is None:
+            return Cell(plan.scenario, layout, edits, fleet_key, epoch)
+        context = CellContext(plan.scenario, layout, edits, fleet_key, epoch)
+        return await self._resources.enter_async_context(
+            plan.real_server.open_cell(context, lambda: self._runners[runner_index].clock.synchronize())
+        )
 
     def _update_queue(self, request: QueueRequest) -> QueueResponse:
         runner = self._runners_by_dev_eui.get(request.dev_eui)

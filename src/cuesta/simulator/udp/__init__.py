@@ -1,0 +1,1 @@
+"""Runs the simulated collars and gateways behind a real network server, over the Semtech UDP protocol."""
