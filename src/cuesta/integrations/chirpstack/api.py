@@ -44,8 +44,10 @@ class ChirpStackApi:
         except grpc.aio.AioRpcError as error:
             code = error.code()
             error_type = _ERROR_TYPES.get(code, NetworkServerError)
+            is_denied = code == grpc.StatusCode.UNAUTHENTICATED  # ChirpStack then sends no details.
+            details = "the API key is invalid or lacks access" if is_denied else error.details()
             raise error_type(
-                f"{type(request).__name__} to {self._url} returned {code.name}: {error.details()}"
+                f"{type(request).__name__} to {self._url} returned {code.name}: {details}"
             ) from error
 
     async def update_queue(self, update: QueueUpdate) -> None:

@@ -12,7 +12,12 @@ from cuesta.integrations.chirpstack.api import ChirpStackApi
 from cuesta.integrations.errors import NetworkServerError, NotFoundError
 from cuesta.integrations.findings import Finding
 
-_MIN_VERSION = (4, 20, 1)  # The first whose Enqueue honours both `flush_queue` and the item's `id`.
+_VERSION_FINDING = Finding(
+    "Version",
+    "unknown",
+    "hidden from API keys",
+    "Use 4.20.1 or later, which can replace a queue item safely.",
+)
 _OWN_ENDPOINT = re.compile(r"[^,]*/v1/webhooks/chirpstack[^,]*")
 _RX1_REMEDY = (
     f"Set RX1 Delay to {findings.RECOMMENDED_RX1_DELAY_S} in the device profile, and to 1 in the region."
@@ -53,7 +58,7 @@ class ChirpStackApplication:
         return [Device(device.dev_eui.upper(), dict(device.tags)) for device in await self._fetch_devices()]
 
     async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
-        results = [await self._check_webhook(), await self._check_version()]
+        results = [await self._check_webhook(), _VERSION_FINDING]
         profile_ids = sorted({device.device_profile_id for device in await self._fetch_devices()})
         if not profile_ids:
             results.append(Finding("RX1 delay, RX2 data rate", "unknown", "no devices", "Check again later."))
@@ -87,13 +92,6 @@ class ChirpStackApplication:
         if url is not None and _OWN_ENDPOINT.search(url):
             return Finding("Webhook", "ok", url)
         return Finding("Webhook", "change", url or "not registered", findings.SETUP_REMEDY)
-
-    async def _check_version(self) -> Finding:
-        version = (await self._send_request(self._internal.GetVersion, Empty())).version
-        if tuple(map(int, re.findall(r"\d+", version))) >= _MIN_VERSION:
-            return Finding("Version", "ok", version)
-        advice = f"Upgrade to {'.'.join(map(str, _MIN_VERSION))} or later, to replace queue items safely."
-        return Finding("Version", "change", version, advice)
 
     async def _check_profile(self, profile_id: str, rx2_spreading_factor: int) -> list[Finding]:
         profile = (
