@@ -8,7 +8,6 @@ from math import log10
 
 from msgspec import Struct, field
 
-from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.sensitivity import (
     get_device_sensitivity_dbm,
     get_gateway_noise_floor_dbm,
@@ -60,10 +59,7 @@ class Air:
         self._downlinks: list[DownlinkSignal] = []
 
     def start_uplink(self, signal: UplinkSignal) -> None:
-        for gateway in self._gateways:
-            power_dbm = signal.links.draw_received_power_dbm(gateway.index, signal.eirp_dbm)
-            signal.powers_dbm.append(power_dbm)
-            signal.loss_causes.append(self._detect_preamble(signal, gateway, power_dbm))
+        self._detect_preamble(signal)
         for other in self._uplinks:
             if self._model.has_interference(other, signal):
                 signal.interferers.append((other.data_rate.spreading_factor, other.powers_dbm))
@@ -72,15 +68,20 @@ class Air:
 
     def finish_uplink(self, signal: UplinkSignal) -> list[GatewayReception]:
         self._uplinks.remove(signal)
+        noise_floor_dbm = get_gateway_noise_floor_dbm(signal.data_rate)
+        loss_causes, interferers = signal.loss_causes, signal.interferers
         receptions = []
         for index, power_dbm in enumerate(signal.powers_dbm):
-            if signal.loss_causes[index]:
+            if loss_causes[index]:
                 continue
-            interferers = [(factor, powers_dbm[index]) for factor, powers_dbm in signal.interferers]
-            if not self._model.is_decodable(signal.data_rate.spreading_factor, power_dbm, interferers):
-                signal.loss_causes[index] = "collision"
-                continue
-            receptions.append(_measure_reception(self._gateways[index], power_dbm, signal.data_rate))
+            if interferers and not self._model.is_decodable(
+                signal.data_rate.spreading_factor,
+                power_dbm,
+                [(factor, powers_dbm[index]) for factor, powers_dbm in interferers],
+            ):
+                loss_causes[index] = "collision"
+            else:
+                receptions.append(_measure_reception(self._gateways[index], power_dbm, noise_floor_dbm))
         return receptions
 
     def start_downlink(self, signal: DownlinkSignal) -> None:
@@ -117,23 +118,30 @@ class Air:
         for signal in self._uplinks:
             signal.loss_causes[gateway.index] = signal.loss_causes[gateway.index] or cause
 
-    @staticmethod
-    def _detect_preamble(signal: UplinkSignal, gateway: Gateway, power_dbm: float) -> LossCause | None:
-        """Assign a demodulator to the frame, or return the reason why it gets none."""
-        is_lost = signal.links.uplink_loss.draw_loss(gateway.index)
-        if not gateway.is_online:
-            return "gateway_offline"
-        if power_dbm < get_gateway_sensitivity_dbm(signal.data_rate):
-            return "below_sensitivity"
-        if is_lost:
-            return "frame_loss"
-        if signal.start_s < gateway.transmitting_until_s:
-            return "half_duplex"
-        return None if gateway.acquire_demodulator(signal.start_s, signal.end_s) else "no_demodulator"
+    def _detect_preamble(self, signal: UplinkSignal) -> None:
+        """At each gateway, assign a demodulator to the frame or record why it gets none."""
+        links, start_s = signal.links, signal.start_s
+        sensitivity_dbm = get_gateway_sensitivity_dbm(signal.data_rate)
+        for index, gateway in enumerate(self._gateways):
+            power_dbm = links.draw_received_power_dbm(index, signal.eirp_dbm)
+            is_lost = links.uplink_loss.draw_loss(index)
+            cause: LossCause | None = None
+            if not gateway.is_online:
+                cause = "gateway_offline"
+            elif power_dbm < sensitivity_dbm:
+                cause = "below_sensitivity"
+            elif is_lost:
+                cause = "frame_loss"
+            elif start_s < gateway.transmitting_until_s:
+                cause = "half_duplex"
+            elif not gateway.acquire_demodulator(start_s, signal.end_s):
+                cause = "no_demodulator"
+            signal.powers_dbm.append(power_dbm)
+            signal.loss_causes.append(cause)
 
 
-def _measure_reception(gateway: Gateway, power_dbm: float, data_rate: DataRate) -> GatewayReception:
+def _measure_reception(gateway: Gateway, power_dbm: float, noise_floor_dbm: float) -> GatewayReception:
     """A concentrator reports the sum of signal and noise in whole dB, and the SNR in steps of 0.25 dB."""
-    snr_db = power_dbm - get_gateway_noise_floor_dbm(data_rate)
+    snr_db = power_dbm - noise_floor_dbm
     rssi_dbm = power_dbm + 10 * log10(1 + 10 ** (-snr_db / 10))
     return GatewayReception(gateway, round(rssi_dbm), round(4 * min(snr_db, MAX_REPORTED_SNR_DB)) / 4)

@@ -1,5 +1,6 @@
 """A half-duplex gateway with eight demodulators, a transmit schedule and a duty-cycle budget."""
 
+from heapq import heapreplace
 from math import inf
 
 from cuesta.lorawan.duty_cycle import TransmitBudget
@@ -22,18 +23,17 @@ class Gateway:
             REGIONS[radio.region], radio.duty_cycle_model, radio.max_downlinks_per_minute
         )
         self.result = GatewayResult(layout.gateway_id, layout.ranch_id)
-        self._demodulator_release_times_s: list[float] = []
+        self.release_demodulators()
         self._reservations: list[tuple[float, float]] = []
 
     def acquire_demodulator(self, start_s: float, end_s: float) -> bool:
-        release_times_s = [time_s for time_s in self._demodulator_release_times_s if time_s > start_s]
-        if len(release_times_s) == DEMODULATOR_COUNT:
+        if self._demodulator_release_times_s[0] > start_s:
             return False
-        self._demodulator_release_times_s = [*release_times_s, end_s]
+        heapreplace(self._demodulator_release_times_s, end_s)
         return True
 
     def release_demodulators(self) -> None:
-        self._demodulator_release_times_s = []
+        self._demodulator_release_times_s = [-inf] * DEMODULATOR_COUNT  # A heap.
 
     def has_conflict(self, start_s: float, airtime_s: float) -> bool:
         """Return whether a transmission would overlap one that is already scheduled."""

@@ -51,7 +51,7 @@ class CollisionModel(Struct, frozen=True):
         for other_factor, other_power_dbm in interferers:
             sums_mw[other_factor] = sums_mw.get(other_factor, 0.0) + 10 ** (other_power_dbm / 10)
         thresholds_db = INTER_SF_THRESHOLDS_DB[spreading_factor]
-        return all(
-            power_dbm - 10 * log10(sum_mw) >= thresholds_db.get(other_factor, self.capture_threshold_db)
-            for other_factor, sum_mw in sums_mw.items()
-        )
+        for other_factor, sum_mw in sums_mw.items():
+            if power_dbm - 10 * log10(sum_mw) < thresholds_db.get(other_factor, self.capture_threshold_db):
+                return False
+        return True
