@@ -8,7 +8,9 @@ the best online gateway.
 from collections.abc import Callable
 from math import inf
 from random import Random
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
+
+from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_airtime_s
 from cuesta.lorawan.duty_cycle import TransmitBudget
@@ -29,13 +31,13 @@ MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
 MAX_BACKOFF_S = 2.0  # Spreads the uplinks that are sent as soon as possible.
 
 
-class Window(NamedTuple):
+class Window(Struct, frozen=True, gc=False):
     name: Literal["rx1", "rx2"]
     start_s: float
     channel: Channel
 
 
-class Transmission(NamedTuple):
+class Transmission(Struct, frozen=True, gc=False):
     """One uplink, with the ground truth that is not visible in its frame."""
 
     dev_eui: str

@@ -1,8 +1,9 @@
 """The behaviour that both network servers share: deduplication, joins, MAC commands and the queue API."""
 
 from abc import ABC, abstractmethod
-from typing import ClassVar, NamedTuple, Protocol
+from typing import ClassVar, Protocol
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from cuesta.lorawan.airtime import compute_airtime_s
@@ -34,7 +35,7 @@ from cuesta.simulator.world.randomness import draw_event, draw_uuid
 DEDUPLICATION_WINDOW_S = 0.2
 
 
-class EncodedEvent(NamedTuple):
+class EncodedEvent(Struct, frozen=True, gc=False):
     event_type: EventType
     body: bytes
     query: str = ""
@@ -129,7 +130,7 @@ class NetworkServer(ABC):
     def _process_uplink(self, uplink: ReceivedUplink) -> None:
         if not self._is_online:
             return
-        transmission, receptions = uplink
+        transmission, receptions = uplink.transmission, uplink.receptions
         session, frame = self._sessions[transmission.dev_eui], transmission.uplink.frame
         if isinstance(frame, JoinRequest):
             self._process_join_request(session, uplink)

@@ -1,8 +1,9 @@
 """What a network server knows about one device."""
 
 from dataclasses import dataclass, field
-from typing import NamedTuple
 from zlib import crc32
+
+from msgspec import Struct
 
 from cuesta.simulator.world.air import GatewayReception
 from cuesta.simulator.world.end_device import Transmission
@@ -13,7 +14,7 @@ from cuesta.simulator.world.network_server.frames import DataFrame
 DEVICE_ADDRESS_BITS = 25  # The address space of a private network (NetID 0).
 
 
-class ReceivedUplink(NamedTuple):
+class ReceivedUplink(Struct, frozen=True, gc=False):
     transmission: Transmission
     receptions: list[GatewayReception]
 
