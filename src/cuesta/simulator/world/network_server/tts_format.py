@@ -70,6 +70,7 @@ class TtsEncoder:
         self._events = context.events
         self._epoch = context.epoch
         self._stream = context.create_stream("identifiers")
+        self._encoded_device_ids: dict[tuple[str, int], msgspec.Raw] = {}
 
     def encode_uplink(
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
@@ -119,17 +120,24 @@ class TtsEncoder:
         self, event_type: EventType, session: Session, field_name: str, message: object
     ) -> EncodedEvent:
         document = {
-            "end_device_ids": {
-                "device_id": DEVICE_ID_PREFIX + session.dev_eui.lower(),
-                "application_ids": {"application_id": session.ranch_id},
-                "dev_eui": session.dev_eui,
-                "dev_addr": session.device_address,
-            },
+            "end_device_ids": self._get_device_ids(session),
             "correlation_ids": [f"gs:uplink:{self._stream.getrandbits(100):026X}"],
             "received_at": datetime.fromtimestamp(self._epoch + self._events.time_s, UTC),
             field_name: message,
         }
         return EncodedEvent(event_type, msgspec.json.encode(document))
+
+    def _get_device_ids(self, session: Session) -> msgspec.Raw:
+        key = session.dev_eui, session.number
+        if key not in self._encoded_device_ids:
+            device_ids = {
+                "device_id": DEVICE_ID_PREFIX + session.dev_eui.lower(),
+                "application_ids": {"application_id": session.ranch_id},
+                "dev_eui": session.dev_eui,
+                "dev_addr": session.device_address,
+            }
+            self._encoded_device_ids[key] = msgspec.Raw(msgspec.json.encode(device_ids))
+        return self._encoded_device_ids[key]
 
 
 def _get_session_key_id(session: Session, session_number: int) -> bytes:
