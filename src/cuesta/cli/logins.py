@@ -21,7 +21,7 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def resolve_urls(self) -> list[str]:
         return (
-            self.urls if self.data_directory is None else [_read_cluster_file(Path(self.data_directory)).url]
+            self.urls if self.data_directory is None else _read_cluster_file(Path(self.data_directory)).urls
         )
 
     def has_same_scope(self, other: "Login") -> bool:
@@ -29,7 +29,7 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class _ClusterFile(msgspec.Struct):
-    url: str
+    urls: list[str]
     admin_token: str
 
 

@@ -38,6 +38,11 @@ class WaitOptions:
     timeout_s: float | None
     proof_path: Path | None = None
 
+    def __post_init__(self) -> None:
+        # Fail before the edit is saved, not after the wait.
+        if self.proof_path is not None and not self.proof_path.parent.is_dir():
+            raise CommandError(f"--proof: the directory {self.proof_path.parent} does not exist")
+
     @property
     def is_enabled(self) -> bool:
         return self.wait or self.timeout_s is not None or self.proof_path is not None
@@ -66,7 +71,8 @@ async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, 
         write_output(options.proof_path, await ranch.export_proof(ProofSubject(edit_id=edit.id)))
     if missing_count := final.progress.total - final.progress.delivered:
         raise CommandError(
-            f"{missing_count} collars have not acknowledged the fence: see `cuesta edits collars {edit.id}`",
+            f"{missing_count} of {final.progress.total} collars have not acknowledged the fence: "
+            f"see `cuesta edits collars {edit.id}`",
             EXIT_FAILURE,
         )
 

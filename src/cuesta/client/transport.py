@@ -153,7 +153,8 @@ class Transport:
 
     async def _send_with_failover(self, request: Request) -> Attempt:
         url_index = self._url_index
-        attempt = await self._send_once(request, self._base_urls[url_index])
+        # Without the shield, pyreqwest loses a cancellation that races with the response.
+        attempt = await asyncio.shield(self._send_once(request, self._base_urls[url_index]))
         if attempt.is_indefinite:
             self._url_index = (url_index + 1) % len(self._base_urls)
         if self._on_attempt is not None:

@@ -1,0 +1,139 @@
+"""Authentication and ranch isolation, over every operation of the OpenAPI document."""
+
+import itertools
+
+import pytest
+
+from cuesta.protocol.report import Containment
+from cuesta.schema.features import COLLECTION_PATHS, FeatureRequest
+from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, assert_problem, collect_items
+from tests.support.paddock_files import make_geojson
+
+SHARED_PATHS = {"/v1/identity", "/v1/proof-key"}
+PRIVATE_NAME = "Private name"
+
+
+@pytest.fixture
+async def operations(server):
+    paths = (await server.send_request("GET", "/openapi.json", token=None)).json["paths"]
+    return [(method.upper(), path) for path, methods in paths.items() for method in methods]
+
+
+@pytest.fixture
+async def other_ids(other_ranch):
+    """Fill the other ranch with one of everything, and return the ids by the name of their parameter."""
+    edit = await other_ranch.move_herd()
+    await other_ranch.acknowledge_edit(edit)
+    dev_eui = other_ranch.dev_euis[0]
+    await other_ranch.send_request("PATCH", f"/collars/{dev_eui}", {"animal_id": PRIVATE_NAME})
+    await other_ranch.report_contact(dev_eui, reported_version=edit.version, containment=Containment.ESCAPED)
+    for kind in COLLECTION_PATHS:
+        await other_ranch.client.put_feature(
+            kind, "f", FeatureRequest(name=PRIVATE_NAME, geometry=WEST_PADDOCK)
+        )
+    (token,) = await collect_items(other_ranch.admin.list_tokens())
+    return {
+        "ranch_id": other_ranch.id,
+        "edit_id": edit.id,
+        "dev_eui": dev_eui,
+        "herd_id": HERD_ID,
+        "feature_id": "f",
+        "token_id": token.id,
+        "file_format": "kml",
+    }
+
+
+def build_requests(method, template, ids):
+    """Return (path, body) pairs that name the other ranch's objects. One or more fit the operation."""
+    dev_eui = ids["dev_eui"]
+    queries, bodies = [""], [None]
+    if template.endswith(("/proof", "/proof.html")):
+        queries = [f"?edit_id={ids['edit_id']}", f"?dev_eui={dev_eui}&date=2090-01-01"]
+    elif template.endswith("/imports/paddocks"):
+        queries, bodies = ["?filename=a.geojson&replace=true"], [make_geojson({"f": EAST_PADDOCK})]
+    elif template.endswith("/imports/collars"):
+        bodies = [f"dev_eui,herd_id\n{dev_eui},taken\n".encode()]
+    elif method in ("POST", "PUT", "PATCH"):
+        bodies = [
+            {"name": "changed"},
+            {"name": "changed", "geometry": EAST_PADDOCK},
+            {"herd_id": "taken"},
+            {"dev_eui": dev_eui},
+            {"ranch_id": ids["ranch_id"], "herd_id": "taken"},
+            {"collars": [{"dev_eui": dev_eui, "herd_id": "taken"}]},
+            {"dev_euis": [dev_eui], "geometry": EAST_PADDOCK},
+            {"herd_id": HERD_ID, "paddock_id": "f", "activate_at": "2090-01-01T00:00:00Z"},
+        ]
+    return [(template.format(**ids) + query, body) for query, body in itertools.product(queries, bodies)]
+
+
+async def dump_ranch(ranch):
+    """Return the ranch's rows in every table."""
+    tables = await ranch.database.fetch(
+        """SELECT table_name FROM information_schema.columns NATURAL JOIN information_schema.tables
+        WHERE column_name = 'ranch_id' AND table_type = 'BASE TABLE'"""
+    )
+    query = "SELECT t::text FROM {} t WHERE ranch_id = $1 ORDER BY 1"
+    return {name: await ranch.database.fetch(query.format(name), ranch.id) for (name,) in tables}
+
+
+@pytest.mark.parametrize("token", [None, "cuesta_unknown", "w" * 16])
+async def test_every_operation_requires_a_valid_token(server, operations, other_ids, token):
+    for method, template in operations:
+        reply = await server.send_request(method, template.format(**other_ids), token=token)
+        assert_problem(reply, 401, "unauthorized")
+        assert reply.headers["WWW-Authenticate"] == "Bearer"
+
+
+async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
+    server, operations, ranch, other_ranch, other_ids
+):
+    rows_before = await dump_ranch(other_ranch)
+    assert all(rows_before[table] for table in ("collars", "edits", "receipts", "map_features", "events"))
+    for method, template in operations:
+        for path, body in build_requests(method, template, other_ids):
+            reply = await server.send_request(method, path, body, token=ranch.token)
+            assert reply.status == (200 if template in SHARED_PATHS else 403), (method, path)
+
+            # The other ranch's ids under the token's own ranch, and in the body for its own collar.
+            own_path = path.replace(f"/{other_ranch.id}", f"/{ranch.id}")
+            for variant in {own_path, own_path.replace(f"/{other_ids['dev_eui']}", f"/{ranch.dev_euis[0]}")}:
+                reply = await server.send_request(method, variant, body, token=ranch.token)
+                assert reply.status < 500
+                assert PRIVATE_NAME not in reply.text
+                for name in ("edit_id", "dev_eui", "token_id"):
+                    assert reply.status >= 400 or other_ids[name] not in variant + reply.text, (
+                        method,
+                        variant,
+                    )
+    assert await dump_ranch(other_ranch) == rows_before
+
+
+async def test_a_ranch_token_cannot_administer_its_own_ranch(ranch):
+    for method, path, body in [
+        ("PUT", "", {"name": "La Loma", "queue_limit": 99_999}),
+        ("POST", "/tokens", {"name": "another"}),
+        ("GET", "/collar-keys", None),
+    ]:
+        assert_problem(await ranch.send_request(method, path, body), 403, "forbidden", "administrator")
+
+
+async def test_a_token_is_stored_hashed_and_fails_once_revoked(ranch):
+    stored_rows = str((await dump_ranch(ranch))["tokens"])
+    assert ranch.token.removeprefix("cuesta_") not in stored_rows
+    assert ranch.token.encode().hex() not in stored_rows
+    (token,) = await collect_items(ranch.admin.list_tokens())
+    await ranch.admin.revoke_token(token.id)
+    assert_problem(await ranch.send_request("GET", ""), 401, "unauthorized", "revoked")
+
+
+async def test_only_a_retry_returns_the_same_token(server, ranch):
+    async def create_token(headers):
+        reply = await server.send_request(
+            "POST", f"/v1/ranches/{ranch.id}/tokens", {"name": "B"}, headers=headers
+        )
+        assert reply.status == 201
+        return reply.json["token"]
+
+    assert await create_token({"Idempotency-Key": "a"}) == await create_token({"Idempotency-Key": "a"})
+    assert await create_token(None) != await create_token(None)

@@ -1,0 +1,159 @@
+"""The commands that call the API."""
+
+import asyncio
+import json
+import shlex
+import stat
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cuesta.cli.logins import get_logins_path
+from cuesta.cli.main import main
+from cuesta.schema.edits import SavedEdit
+from cuesta.storage.rollouts import check_rollouts
+from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
+from tests.support.paddock_files import make_kml, make_placemark
+
+
+@pytest.fixture
+def run_command(monkeypatch, tmp_path, capsys):
+    """Run a command line in an empty directory. Return its output, or its error output if it is to fail."""
+    monkeypatch.chdir(tmp_path)
+    for variable in ("HOME", "XDG_CONFIG_HOME"):
+        monkeypatch.setenv(variable, str(tmp_path))
+    Path("west.json").write_text(json.dumps(WEST_PADDOCK))
+    Path("farm.kml").write_bytes(make_kml(make_placemark("[bold]East", EAST_PADDOCK["coordinates"][0])))
+
+    def call_main():
+        with pytest.raises(SystemExit) as caught:
+            main()
+        return caught.value.code
+
+    async def run(command_line, expected_status=0):
+        monkeypatch.setattr(sys, "argv", ["cuesta", *shlex.split(command_line)])
+        status = await asyncio.to_thread(call_main)
+        output = capsys.readouterr()
+        assert status == expected_status, output
+        if expected_status:
+            return output.err
+        return json.loads(output.out) if "--json" in command_line else output.out
+
+    return run
+
+
+@pytest.fixture
+async def run_as_farmer(run_command, server, ranch):
+    await run_command(f"login --url {server.url} --token {ranch.token}")
+    return run_command
+
+
+@pytest.fixture
+def admin_options(server, ranch):
+    return f"--url {server.url} --token {ADMIN_TOKEN} --ranch {ranch.id}"
+
+
+def test_help_and_client_commands_import_no_server_library():
+    code = "import sys; from cuesta.cli.main import build_app; build_app('move'); print(*sys.modules)"
+    modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
+    assert not modules & {"fastapi", "numpy", "asyncpg", "shapely"}
+
+
+async def test_init_saves_a_private_login_without_the_administrators_token(run_command, admin_options, ranch):
+    await run_command(f"init {ranch.id} --author Luis {admin_options}")
+    assert stat.S_IMODE(get_logins_path().stat().st_mode) == 0o600
+    assert ADMIN_TOKEN not in get_logins_path().read_text()
+    assert "La Loma" in await run_command("ranch update --time-zone Europe/Madrid")
+    assert (await run_command("move heifers --no-fence --json"))["author"] == "Luis"
+
+
+async def test_wait_fails_until_every_collar_has_the_fence(run_as_farmer, ranch):
+    edit = SavedEdit.model_validate(await run_as_farmer("move heifers --geometry west.json --json"))
+    await ranch.acknowledge_edit(edit, ranch.dev_euis[:2])
+    assert "1 of 3 collars" in await run_as_farmer(f"edits show {edit.id} --timeout 0", 1)
+    await ranch.report_contact(ranch.dev_euis[2], age_s=7200)
+    assert "1 of 3 collars" in await run_as_farmer(f"edits show {edit.id} --wait", 1)
+    assert "silent" in await run_as_farmer(f"edits collars {edit.id}")
+    await ranch.acknowledge_edit(edit)
+    assert (await run_as_farmer(f"edits show {edit.id} --wait --json"))["progress"]["confirmed"] == 3
+    await check_rollouts(ranch.database, [ranch.id])
+    assert (await run_as_farmer("events --json"))["type"] == "edit_complete"
+
+
+async def test_a_move_is_previewed_scheduled_cancelled_and_undone(run_as_farmer):
+    assert "[bold]East" in await run_as_farmer("paddocks import farm.kml")
+    await run_as_farmer("paddocks save West west.json")
+    await run_as_farmer("move heifers --to West")
+    command_line = "move heifers --to [bold]East --transit --at 2090-01-10T06:00"
+    assert "from 2090-01-10 06:00 NZDT" in await run_as_farmer(f"{command_line} --dry-run")
+    await run_as_farmer(command_line)
+    assert "2090-01-10 06:00 NZDT" in await run_as_farmer("herds")
+    destination, transit, first = await run_as_farmer("edits list --json")
+    assert "--scheduled-moves" in await run_as_farmer(f"edits undo {transit['id']}", 2)
+    await run_as_farmer(f"edits undo {transit['id']} --scheduled-moves keep")
+    assert (await run_as_farmer(f"edits cancel {destination['id']} --json"))["geometry"] == first["geometry"]
+
+
+async def test_a_proof_verifies_with_the_saved_key_unless_altered(
+    run_as_farmer, admin_options, ranch, tmp_path
+):
+    edit = await ranch.move_herd()
+    await ranch.acknowledge_edit(edit)
+    await run_as_farmer(f"proof export proof.json --edit {edit.id}")
+    await run_as_farmer(f"collars keys keys.json {admin_options}")
+    assert stat.S_IMODE((tmp_path / "keys.json").stat().st_mode) == 0o600
+    output = await run_as_farmer("proof verify proof.json --collar-keys keys.json --html proof.html")
+    assert "3 valid receipt tags" in output
+    assert "3 of 3 collars confirmed" in (tmp_path / "proof.html").read_text()
+
+    assert "trusted key" in await run_as_farmer(f"proof verify proof.json --public-key {'0' * 64}", 1)
+    (tmp_path / "altered.json").write_text((tmp_path / "proof.json").read_text().replace("Ana", "Eva"))
+    assert "was altered" in await run_as_farmer("proof verify altered.json", 1)
+
+
+async def test_the_remaining_commands_print_text_and_json(run_as_farmer, admin_options, ranch, other_ranch):
+    first, second, third = ranch.dev_euis
+    token_id = (await ranch.admin.create_token("Luis")).id
+    for command_line, expected_text in [
+        ("ranch show", "3 collars"),
+        ("ranch gateways", "100%"),
+        ("collars list --search nz-2", third),
+        (f"collars show {first}", "unassigned"),
+        (f"collars update {first} --herd bulls", "bulls"),
+        (f"collars replace {first} {allocate_dev_euis(1)[0]}", "replaces"),
+        (f"collars retire {second}", "Retired"),
+        (f"collars transfer {third} {other_ranch.id} bought {admin_options}", other_ranch.id),
+        ("collars export status.csv", "status.csv"),
+        ("hazards save Quarry west.json", "Quarry"),
+        ("hazards list", "Polygon"),
+        ("paddocks export paddocks.kml", "paddocks.kml"),
+        (f"tokens create Eva {admin_options}", "cuesta_"),
+        (f"tokens list {admin_options}", "Luis"),
+        (f"tokens revoke {token_id} {admin_options}", token_id),
+        (f"cooperative ranches {admin_options}", ranch.id),
+        (f"cooperative gateways {admin_options}", "busy"),
+        (f"cooperative nodes {admin_options}", "node:1"),
+    ]:
+        assert expected_text in await run_as_farmer(command_line)
+        assert await run_as_farmer(f"{command_line} --json")
+
+
+async def test_bad_input_exits_with_2_and_names_the_cause(run_as_farmer):
+    for command_line, expected_text in [
+        ("move heifers", "exactly one of --to"),
+        ("move heifers --to Nowhere", "no paddock named 'Nowhere'"),
+        ("move goats --no-fence", "no herd 'goats'"),
+        ("move --collar xyz --no-fence", "16 hexadecimal digits"),
+        ("move heifers --no-fence --at 2090-01-01", "not a date and time"),
+        ("move heifers --geometry farm.kml", "not valid JSON"),
+        ("move heifers --no-fence --proof missing/proof.json", "missing"),
+        ("collars import missing.csv", "missing.csv: No such file"),
+        ("edits show ..", "not a valid id"),
+        ("tokens list", "administrator"),
+        ("herds --ranch elsewhere", "no saved login for ranch elsewhere"),
+        ("herds --data-dir .", "no cluster is running"),
+    ]:
+        assert expected_text in await run_as_farmer(command_line, 2)
+    assert await run_as_farmer("edits list --json") == []

@@ -1,0 +1,31 @@
+"""Requests generated from the OpenAPI document cause no 5xx response, and responses match the document.
+
+For a thorough run, set SCHEMATHESIS_OPTIONS, for example to "--phases coverage,fuzzing --max-examples 200".
+"""
+
+import asyncio
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.support.api import ADMIN_TOKEN
+
+QUICK_OPTIONS = "--phases fuzzing --max-examples 10 --seed 1"
+CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
+
+
+async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path):
+    edit = await ranch.move_herd()
+    # With existing ids, requests get past the lookups that would answer 404.
+    parameters = {"ranch_id": ranch.id, "dev_eui": ranch.dev_euis[0], "edit_id": edit.id}
+    lines = [f'"path.{name}" = "{value}"' for name, value in parameters.items()]
+    (tmp_path / "schemathesis.toml").write_text("\n".join(["[parameters]", *lines]))
+    command = [
+        *(Path(sys.executable).with_name("schemathesis"), "run", f"{server.url}/openapi.json"),
+        *("--header", f"Authorization: Bearer {ADMIN_TOKEN}", "--checks", CHECKS),
+        *("--suppress-health-check", "all"),
+        *os.environ.get("SCHEMATHESIS_OPTIONS", QUICK_OPTIONS).split(),
+    ]
+    result = await asyncio.to_thread(subprocess.run, command, cwd=tmp_path)
+    assert result.returncode == 0

@@ -1,0 +1,116 @@
+"""Retries and failover of the client, against servers with scripted responses."""
+
+import asyncio
+import contextlib
+import json
+import re
+
+import pytest
+
+from cuesta.client.api import CuestaClient
+from cuesta.client.transport import ApiError, InvalidArgumentError, RetryPolicy, UnavailableError
+
+DISCONNECT = b""
+NO_RESPONSE = None
+
+
+def build_response(status, body=None, retry_after=None):
+    problem = {"title": "", "status": status, "detail": "the cause", "code": "code"}
+    content = json.dumps(body or problem)
+    header = f"Retry-After: {retry_after}\r\n" if retry_after else ""
+    return f"HTTP/1.1 {status} -\r\n{header}Connection: close\r\n\r\n{content}".encode()
+
+
+@contextlib.asynccontextmanager
+async def serve_responses(*responses):
+    """Yield a URL that answers with `responses` in order, and the list of the request heads that it got."""
+    heads = []
+
+    async def handle_connection(reader, writer):
+        with contextlib.closing(writer):
+            heads.append((await reader.readuntil(b"\r\n\r\n")).decode())
+            response = responses[len(heads) - 1]
+            if response is NO_RESPONSE:
+                await reader.read()
+            else:
+                writer.write(response)
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1") as server:
+        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", heads
+
+
+async def send_write(urls, **policy):
+    """Send one write, and return its attempts and the delays between them."""
+    attempts, delays = [], []
+
+    async def record_delay(delay_s):
+        delays.append(delay_s)
+
+    retry = RetryPolicy(sleep=record_delay, **policy)
+    async with CuestaClient(urls, "token", retry=retry, on_attempt=attempts.append) as client:
+        await client.select_ranch("loma").retire_collar("0" * 16)
+    return attempts, delays
+
+
+async def test_a_write_is_repeated_across_urls_with_one_key_until_it_is_answered():
+    async with (
+        serve_responses(DISCONNECT, build_response(502, "<html>")) as (first_url, first_heads),
+        serve_responses(build_response(503, retry_after=7), build_response(200)) as (
+            second_url,
+            second_heads,
+        ),
+    ):
+        attempts, delays = await send_write([first_url, second_url])
+    assert [attempt.status for attempt in attempts] == [None, 503, 502, 200]
+    assert delays[1] == 7
+    keys = re.findall(r"(?i)idempotency-key: (\S+)", "".join(first_heads + second_heads))
+    assert keys == [attempts[0].request.idempotency_key] * 4
+
+
+async def test_a_silent_server_is_abandoned_after_the_attempt_timeout():
+    async with (
+        serve_responses(NO_RESPONSE) as (silent_url, _),
+        serve_responses(build_response(200)) as (url, _),
+    ):
+        attempts, _ = await send_write([silent_url, url], attempt_timeout_s=2)
+    assert [attempt.status for attempt in attempts] == [None, 200]
+
+
+@pytest.mark.parametrize("status", [307, 409, 422, 429])
+async def test_a_refusal_is_raised_without_a_retry(status):
+    async with serve_responses(build_response(status)) as (url, heads):
+        with pytest.raises(ApiError, match="the cause"):
+            await send_write(url)
+    assert len(heads) == 1
+
+
+async def test_a_full_queue_is_awaited_on_request():
+    async with serve_responses(build_response(429, retry_after=30), build_response(200)) as (url, _):
+        _, delays = await send_write(url, wait_for_queue=True)
+    assert delays == [30]
+
+
+async def test_an_unknown_outcome_exposes_the_key_for_a_later_retry():
+    async with serve_responses(DISCONNECT) as (url, heads):
+        with pytest.raises(UnavailableError) as caught:
+            await send_write(url, timeout_s=0)
+    assert caught.value.attempt.request.idempotency_key in heads[0]
+
+
+async def test_a_list_follows_its_cursor_on_the_url_that_answered():
+    node = {"address": "a:1", "is_live": True, "ranch_count": 0, "collar_count": 0, "added_later": 1}
+    pages = [build_response(200, {"items": [node], "next_cursor": cursor}) for cursor in ("a&b", None)]
+    async with (
+        serve_responses(DISCONNECT) as (failed_url, failed_heads),
+        serve_responses(*pages) as (url, heads),
+        CuestaClient([failed_url, url], "token") as client,
+    ):
+        assert len([each async for each in client.list_nodes()]) == 2
+    assert heads[1].startswith("GET /v1/nodes?cursor=a%26b ")
+    assert len(failed_heads) == 1
+
+
+@pytest.mark.parametrize(("urls", "token"), [([], "a"), ("localhost:80", "a"), ("http://127.0.0.1", "a\nb")])
+def test_an_invalid_url_or_token_is_refused_before_any_request(urls, token):
+    with pytest.raises(InvalidArgumentError):
+        CuestaClient(urls, token)
