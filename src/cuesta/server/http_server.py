@@ -1,6 +1,7 @@
 """Runs a node under uvicorn until SIGTERM or SIGINT."""
 
 import asyncio
+import gc
 import signal
 import socket
 
@@ -13,6 +14,9 @@ from cuesta.server.node import Node
 KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
 GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
+# With the default of 700, the requests in progress trigger collections and survive them, so that full
+# collections, which visit every collar, become frequent.
+GC_ALLOCATION_THRESHOLD = 20_000
 
 
 class NodeServer(uvicorn.Server):
@@ -40,6 +44,8 @@ class NodeServer(uvicorn.Server):
         self._socket.bind((node.settings.host, node.settings.port))
 
     async def run_node(self) -> None:
+        gc.freeze()  # Later collections skip the imported modules.
+        gc.set_threshold(GC_ALLOCATION_THRESHOLD)
         preparation = asyncio.create_task(self._node.prepare())
 
         def request_exit() -> None:
