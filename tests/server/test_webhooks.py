@@ -169,6 +169,31 @@ async def test_a_bad_request_is_refused_with_its_cause(harness, path, token_name
     assert cause in (await response.json())["detail"]
 
 
+async def test_split_pipelined_and_chunked_requests_share_a_connection_and_keep_their_order(harness, collar):
+    await collar.receive_version(await collar.save_edit())
+    body = collar.build_uplink()  # Its response waits for a commit.
+    token = harness.cluster.secrets.webhook_token
+    head = f"POST {collar.path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n".encode()
+    webhook = head + b"Content-Length: %d\r\n\r\n%s" % (len(body), body)
+    malformed = head + b"Content-Length: 1\r\n\r\n{"
+    writes_and_statuses = [
+        ([webhook, malformed], [204, 400]),
+        ([webhook + malformed], [204, 400]),
+        ([webhook[:40], webhook[40:-10], webhook[-10:]], [204]),
+        ([head + b"Content-Length: %d\r\n\r\n" % len(webhook), webhook], [400]),  # A body, not a request.
+        ([head + b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)], [204]),
+        ([head + b"Content-Length: 0\r\n\r\n"], [400]),
+        ([webhook, b"GET /healthz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n"], [204, 200]),
+    ]
+    reader, writer = await asyncio.open_connection(*collar.list_nodes()[0].endpoint.address.split(":"))
+    for data in (data for writes, _ in writes_and_statuses for data in writes):
+        writer.write(data)
+        await asyncio.sleep(0.002)
+    statuses = re.findall(rb"HTTP/1.1 (\d+)", await reader.read())
+    writer.close()
+    assert list(map(int, statuses)) == [status for _, expected in writes_and_statuses for status in expected]
+
+
 async def test_alert_rules_use_only_exported_metrics(harness, collar):
     await collar.confirm_new_edit()
     exported_names = {key[0] for key in await harness.get_metrics(collar.list_nodes()[0])}

@@ -46,7 +46,8 @@ async def send_no_content(send: Send) -> None:
     await send(_EMPTY_BODY)
 
 
-async def send_problem(send: Send, error: HttpError) -> None:
+def encode_problem(error: HttpError) -> tuple[list[tuple[bytes, bytes]], bytes]:
+    """Return the headers and the body of the response."""
     status = error.status
     problem = Problem(title=status.phrase, status=status.value, detail=str(error), code=error.code)
     body = problem.model_dump_json().encode()
@@ -55,5 +56,10 @@ async def send_problem(send: Send, error: HttpError) -> None:
         (b"content-length", b"%d" % len(body)),
         *_STATUS_HEADERS.get(status, ()),
     ]
-    await send({"type": "http.response.start", "status": status.value, "headers": headers})
+    return headers, body
+
+
+async def send_problem(send: Send, error: HttpError) -> None:
+    headers, body = encode_problem(error)
+    await send({"type": "http.response.start", "status": error.status.value, "headers": headers})
     await send({"type": "http.response.body", "body": body})

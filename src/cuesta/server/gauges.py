@@ -31,6 +31,7 @@ class StateCollector(Collector):
         for name, description, value in [
             ("store_available", "1 if the database answers.", self.ranches.is_store_available),
             ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),
+            ("queued_webhooks", "Mean length of the admission queue.", self.loop_monitor.mean_queue_length),
             ("overloaded", "1 while the node defers contact writes.", self.loop_monitor.is_overloaded),
             ("owned_ranches", "Ranches that this node owns.", len(owned)),
             ("owned_collars", "Collars of the owned ranches.", sum(r.reconciler.collar_count for r in owned)),

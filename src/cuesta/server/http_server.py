@@ -4,10 +4,13 @@ import asyncio
 import gc
 import signal
 import socket
+from functools import partial
+from typing import cast
 
 import uvicorn
 
 from cuesta.server.app import NodeApp
+from cuesta.server.http_protocol import NodeProtocol
 from cuesta.server.logs import logger
 from cuesta.server.node import Node
 
@@ -25,7 +28,7 @@ class NodeServer(uvicorn.Server):
     def __init__(self, node: Node) -> None:
         config = uvicorn.Config(
             NodeApp(node),
-            http="httptools",
+            http=cast(type[NodeProtocol], partial(NodeProtocol, node.webhook_endpoint)),
             ws="none",
             lifespan="off",
             log_config=None,

@@ -1,34 +1,38 @@
-"""Measures the event loop's lag, which is the time that a request waits before the node reads it."""
+"""Detects that the node is overloaded, or that it was paused."""
 
 import time
 from collections.abc import Callable
 
+from cuesta.server.admission import AdmissionQueue
 from cuesta.server.logs import logger
 from cuesta.server.peers import HEARTBEAT_TIMEOUT_S
 
 TICK_INTERVAL_S = 0.05
-OVERLOAD_LAG_S = 0.02  # A webhook needs up to five iterations of the loop, and ChirpStack waits 100 ms.
-# The mean covers about half a second, so that one slow callback is not an overload.
-_LAG_WEIGHT = 0.1
+OVERLOAD_QUEUE_LENGTH = 256  # A delay of about 20 ms. ChirpStack waits 100 ms for an enqueue.
+# A mean covers about half a second, so that one slow callback is not an overload.
+_SAMPLE_WEIGHT = 0.1
 
 
 class LoopMonitor:
     """Calls `on_pause` after a stall so long that the peers may have taken over this node's ranches."""
 
-    def __init__(self, on_pause: Callable[[], None]) -> None:
+    def __init__(self, admission: AdmissionQueue, on_pause: Callable[[], None]) -> None:
         self.mean_lag_s = 0.0
+        self.mean_queue_length = 0.0
+        self._admission = admission
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
 
     @property
     def is_overloaded(self) -> bool:
-        return self.mean_lag_s > OVERLOAD_LAG_S
+        return self.mean_queue_length > OVERLOAD_QUEUE_LENGTH
 
     async def record_tick(self) -> None:
         now = time.monotonic()
         self.detect_pause(now)
         lag_s = max(0.0, now - self._ticked_at - TICK_INTERVAL_S)
-        self.mean_lag_s += _LAG_WEIGHT * (lag_s - self.mean_lag_s)
+        self.mean_lag_s += _SAMPLE_WEIGHT * (lag_s - self.mean_lag_s)
+        self.mean_queue_length += _SAMPLE_WEIGHT * (self._admission.length - self.mean_queue_length)
         self._ticked_at = now
 
     def detect_pause(self, now: float) -> None:

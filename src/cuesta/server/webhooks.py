@@ -11,8 +11,9 @@ from starlette.types import Receive, Scope, Send
 
 from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
+from cuesta.server.admission import AdmissionQueue
 from cuesta.server.asgi import HttpError, read_body, send_no_content, send_problem
-from cuesta.server.logs import ThrottledWarning
+from cuesta.server.logs import ThrottledWarning, logger
 from cuesta.server.metrics import Metrics
 from cuesta.server.routing import Outcome, Webhook, WebhookRouter
 from cuesta.server.settings import NodeSettings
@@ -22,8 +23,11 @@ MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more 
 
 
 class WebhookEndpoint:
-    def __init__(self, settings: NodeSettings, router: WebhookRouter, metrics: Metrics) -> None:
+    def __init__(
+        self, settings: NodeSettings, router: WebhookRouter, admission: AdmissionQueue, metrics: Metrics
+    ) -> None:
         self._router = router
+        self._admission = admission
         self._metrics = metrics
         self._dialect = settings.delivery.network_server
         self._parse_webhook = load_adapter(Dialect(self._dialect)).parse_webhook
@@ -34,38 +38,61 @@ class WebhookEndpoint:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         try:
-            outcome = await self._handle_request(scope, receive)
-        except HttpError as error:
-            self._metrics.webhooks.labels(error.code).inc()
-            self._refusal_warning.log(status=error.status.value, code=error.code, reason=str(error))
-            await send_problem(send, error)
-        else:
-            self._outcome_counters[outcome].inc()
-            await send_no_content(send)
-
-    async def _handle_request(self, scope: Scope, receive: Receive) -> Outcome:
-        headers = dict(scope["headers"])
-        credentials = headers.get(b"authorization", b"")
-        if compare_digest(credentials, self._webhook_credentials):
-            handle_webhook = self._router.route_webhook
-        elif compare_digest(credentials, self._node_credentials):
-            handle_webhook = self._router.accept_forwarded
-        else:
-            raise HttpError(
-                HTTPStatus.UNAUTHORIZED, "unauthorized", "expected `Authorization: Bearer WEBHOOK_TOKEN`"
+            if scope["method"] != "POST":
+                raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
+            body = await read_body(receive, MAX_WEBHOOK_BYTES)
+            error = await self.handle_webhook(
+                scope["path"], scope["query_string"], dict(scope["headers"]), body
             )
-        dialect, _, ranch_id = scope["path"].removeprefix(WEBHOOK_PREFIX).partition("/")
+        except HttpError as refusal:
+            error = self._record_refusal(refusal)
+        await (send_problem(send, error) if error else send_no_content(send))
+
+    async def handle_webhook(
+        self, path: str, query: bytes, headers: dict[bytes, bytes], body: bytes
+    ) -> HttpError | None:
+        """Return the error to answer with, or None for 204."""
+        try:
+            is_forwarded = self._authenticate_sender(headers.get(b"authorization", b""))
+            ranch_id = self._parse_path(path)
+            if slot := self._admission.request_slot(ranch_id):
+                await slot
+            content_type = headers.get(b"content-type", b"")
+            outcome: Outcome = "ignored"
+            if event := self._parse_webhook(body, content_type, query):
+                route_webhook = self._router.accept_forwarded if is_forwarded else self._router.route_webhook
+                outcome = await route_webhook(ranch_id, Webhook(event, body, content_type, query))
+        except HttpError as error:
+            return self._record_refusal(error)
+        except WebhookError as error:
+            return self._record_refusal(HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error)))
+        except Exception:
+            logger.exception("webhook_failed", path=path)
+            return self._record_refusal(
+                HttpError(HTTPStatus.INTERNAL_SERVER_ERROR, "internal_error", "the node's log has the cause")
+            )
+        self._outcome_counters[outcome].inc()
+        return None
+
+    def _authenticate_sender(self, credentials: bytes) -> bool:
+        """Return whether the sender is a peer."""
+        if compare_digest(credentials, self._webhook_credentials):
+            return False
+        if compare_digest(credentials, self._node_credentials):
+            return True
+        raise HttpError(
+            HTTPStatus.UNAUTHORIZED, "unauthorized", "expected `Authorization: Bearer WEBHOOK_TOKEN`"
+        )
+
+    def _parse_path(self, path: str) -> str:
+        """Return the ranch id, which may be empty."""
+        dialect, _, ranch_id = path.removeprefix(WEBHOOK_PREFIX).partition("/")
         if dialect != self._dialect:
             detail = f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {self._router.path}"
             raise HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
-        if scope["method"] != "POST":
-            raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook must be a POST")
-        body = await read_body(receive, MAX_WEBHOOK_BYTES)
-        content_type, query = headers.get(b"content-type", b""), scope["query_string"]
-        try:
-            event = self._parse_webhook(body, content_type, query)
-        except WebhookError as error:
-            raise HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error)) from None
-        if event is None:
-            return "ignored"
-        return await handle_webhook(ranch_id, Webhook(event, body, content_type, query))
+        return ranch_id
+
+    def _record_refusal(self, error: HttpError) -> HttpError:
+        self._metrics.webhooks.labels(error.code).inc()
+        self._refusal_warning.log(status=error.status.value, code=error.code, reason=str(error))
+        return error
