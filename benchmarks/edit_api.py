@@ -38,7 +38,8 @@ SAMPLE_COUNT = 300
 # Stands in for the acknowledgements, without computing 1.8 million tags.
 CONFIRM_ALL = """
     WITH confirmed AS (
-        UPDATE collars SET confirmed_version = desired_version, confirmed_at = $2, queued_at = NULL
+        UPDATE collars SET confirmed_version = desired_version, confirmed_at = $2, queued_at = NULL,
+            held_versions = desired_version || held_versions[:7]
         WHERE ranch_id = $1 AND confirmed_version < desired_version RETURNING *
     )
     INSERT INTO receipts

@@ -6,29 +6,23 @@ or contacts: the owner learns those from uplinks. Polling `list_revisions` repai
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cache
 
 from asyncpg import Record
 
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import KNOWN_FENCE_COUNT, CollarRecord
 from cuesta.storage.assignments import fetch_assignments
 from cuesta.storage.collars import resolve_key
 from cuesta.storage.database import Database
 from cuesta.storage.ranches import RanchNotFoundError
 
-# The receipts searched for held fences. A scheduled move has two, and a fence can repeat.
-RECENT_RECEIPT_COUNT = 4 * KNOWN_FENCE_COUNT
+_Versions = tuple[int, ...]
 
-_SELECT_COLLARS = f"""
-    SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at,
-        ARRAY(SELECT version FROM unnest(live_versions) version WHERE version > confirmed_version) AS pending,
-        ARRAY(
-            SELECT version FROM (
-                SELECT * FROM receipts r WHERE r.dev_eui = c.dev_eui AND desired_version > confirmed_version
-                ORDER BY version DESC LIMIT {RECENT_RECEIPT_COUNT}
-            ) r WHERE r.ranch_id = $1 AND received_at > coalesce(storage_lost_at, 0)
-        ) AS held
-    FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
+_SELECT_COLLARS = """
+    SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, live_versions,
+        held_versions
+    FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
 """
 
 
@@ -67,24 +61,49 @@ async def load_ranch(
         rows = await connection.fetch(
             _SELECT_COLLARS, ranch_id, 0 if ranch["is_complete"] else since_revision
         )
-        versions = {version for row in rows for version in (*row["pending"], *row["held"])}
-        assignments = await fetch_assignments(connection, {(ranch_id, version) for version in versions})
+        selected = [(row, *_select_versions(row)) for row in rows if row["retired_at"] is None]
+        version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
+        keys = {(ranch_id, version) for versions in version_lists for version in versions}
+        assignments = {each.version: each for each in (await fetch_assignments(connection, keys)).values()}
 
-    by_version = {assignment.version: assignment for assignment in assignments.values()}
-    collars = [_build_record(row, by_version, fleet_key) for row in rows if row["retired_at"] is None]
+    collars = _build_records(selected, assignments, fleet_key)
     removed = {*ranch["departed"], *(row["dev_eui"] for row in rows)} - {each.dev_eui for each in collars}
     return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed), ranch["now"])
 
 
-def _build_record(row: Record, assignments: Mapping[int, Assignment], fleet_key: bytes) -> CollarRecord:
-    held_fences = dict.fromkeys(assignments[version].fence for version in row["held"])
-    return CollarRecord(
-        dev_eui=row["dev_eui"],
-        key=resolve_key(row["key"], fleet_key, row["dev_eui"]),
-        confirmed_version=row["confirmed_version"],
-        confirmed_at=row["confirmed_at"] or 0.0,
-        stored_version=row["stored_version"],
-        last_seen_at=row["seen_at"] or 0.0,
-        assignments=tuple(assignments[version] for version in row["pending"]),
-        held_fences=tuple(fence for fence in held_fences if fence.rings)[:KNOWN_FENCE_COUNT],
-    )
+def _select_versions(row: Record) -> tuple[_Versions, _Versions]:
+    """Return the versions that a collar has yet to confirm and, if there are any, those that it holds."""
+    pending = tuple(version for version in row["live_versions"] if version > row["confirmed_version"])
+    return pending, tuple(row["held_versions"]) if pending else ()
+
+
+def _build_records(
+    selected: list[tuple[Record, _Versions, _Versions]],
+    assignments: Mapping[int, Assignment],
+    fleet_key: bytes,
+) -> list[CollarRecord]:
+    """Build records in which the collars of a herd share their tuples."""
+
+    @cache
+    def get_assignments(versions: _Versions) -> tuple[Assignment, ...]:
+        return tuple(assignments[version] for version in versions)
+
+    @cache
+    def get_held_fences(versions: _Versions) -> tuple[Fence, ...]:
+        # Data retention can have deleted a version.
+        fences = dict.fromkeys(assignments[version].fence for version in versions if version in assignments)
+        return tuple(fence for fence in fences if fence.rings)[:KNOWN_FENCE_COUNT]
+
+    return [
+        CollarRecord(
+            dev_eui=row["dev_eui"],
+            key=resolve_key(row["key"], fleet_key, row["dev_eui"]),
+            confirmed_version=row["confirmed_version"],
+            confirmed_at=row["confirmed_at"] or 0.0,
+            stored_version=row["stored_version"],
+            last_seen_at=row["seen_at"] or 0.0,
+            assignments=get_assignments(pending),
+            held_fences=get_held_fences(held),
+        )
+        for row, pending, held in selected
+    ]

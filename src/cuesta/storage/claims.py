@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from cuesta.protocol.collar import HELD_FENCE_COUNT
 from cuesta.protocol.records import ClaimResult, ReceiptClaim, StorageLoss
 from cuesta.protocol.tags import verify_receipt_tag
 from cuesta.storage.assignments import PlanWriter, fetch_assignments, lock_collars
@@ -10,7 +11,7 @@ from cuesta.storage.database import Connection, Database
 from cuesta.storage.plans import PlanChange, drop_expired_steps
 from cuesta.storage.versions import lock_ranch
 
-_INSERT_RECEIPTS = """
+_INSERT_RECEIPTS = f"""
     WITH inserted AS (
         INSERT INTO receipts
         SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids
@@ -21,15 +22,19 @@ _INSERT_RECEIPTS = """
         ON CONFLICT DO NOTHING RETURNING *
     ), latest AS (
         SELECT dev_eui, max(received_at) AS received_at,
+            array_agg(version) FILTER (WHERE i.ranch_id = c.ranch_id) AS versions,
             max(version) FILTER (WHERE kind = 'stored') AS stored,
             max(version) FILTER (WHERE kind = 'confirmed') AS confirmed,
             (array_agg(received_at ORDER BY version DESC) FILTER (WHERE kind = 'confirmed'))[1] AS latest_at
-        FROM inserted GROUP BY dev_eui
+        FROM inserted i JOIN collars c USING (dev_eui) GROUP BY dev_eui
     )
     UPDATE collars c SET
         stored_version = greatest(stored_version, stored),
         confirmed_version = greatest(confirmed_version, confirmed),
         confirmed_at = CASE WHEN confirmed > confirmed_version THEN latest_at ELSE confirmed_at END,
+        held_versions = ARRAY(
+            SELECT DISTINCT unnest(held_versions || versions) ORDER BY 1 DESC LIMIT {HELD_FENCE_COUNT}
+        ),
         queued_at = CASE
             WHEN greatest(stored, confirmed) = desired_version OR queued_at IS NULL THEN NULL
             ELSE greatest(queued_at, received_at)
@@ -90,7 +95,7 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
         ranch = await lock_ranch(connection, ranch_id)
         stored_version = await connection.fetchval(
             """
-            UPDATE collars SET storage_lost_at = $4, revision = $5
+            UPDATE collars SET storage_lost_at = $4, held_versions = '{}', revision = $5
             WHERE ranch_id = $1 AND dev_eui = $2 AND retired_at IS NULL AND confirmed_version = $3
                 AND confirmed_at < $4 AND coalesce(storage_lost_at, 0) <= confirmed_at
             RETURNING stored_version

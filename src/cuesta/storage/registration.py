@@ -113,7 +113,8 @@ async def transfer_collar(
             ), contact AS (
                 UPDATE contacts SET longitude = NULL, latitude = NULL, gateway_id = NULL WHERE dev_eui = $1
             ), collar AS (
-                UPDATE collars SET ranch_id = $4, herd_id = $5 WHERE dev_eui = $1 RETURNING desired_version
+                UPDATE collars SET ranch_id = $4, herd_id = $5, held_versions = '{}' WHERE dev_eui = $1
+                RETURNING desired_version
             )
             UPDATE ranches SET last_version = greatest(last_version, desired_version)
             FROM collar WHERE ranch_id = $4

@@ -58,6 +58,7 @@ CREATE TABLE collars (
     desired_version integer NOT NULL DEFAULT 0,
     stored_version integer NOT NULL DEFAULT 0,
     confirmed_version integer NOT NULL DEFAULT 0,
+    held_versions integer[] NOT NULL DEFAULT '{}',  -- The latest versions with a receipt, highest first.
     confirmed_at float8,
     queued_at float8,  -- When the collar entered the queue or last made progress. NULL: nothing to deliver.
     storage_lost_at float8,
@@ -227,13 +228,14 @@ CREATE FUNCTION list_assignment_states(selected_edit_id text) RETURNS TABLE (
     LATERAL (SELECT dev_eui FROM assignments WHERE ranch_id = v.ranch_id AND version = v.version OFFSET 0) a,
     LATERAL (
         SELECT is_unreachable, v.version = ANY (live_versions) AND v.version >= confirmed_version AS is_live,
-            v.version > confirmed_version AND v.version >= stored_version AS may_hold
+            v.version > confirmed_version AND v.version >= stored_version AS may_hold,
+            v.version <= greatest(confirmed_version, stored_version) AS may_have_receipt
         FROM collar_states WHERE dev_eui = a.dev_eui OFFSET 0
     ) c,
     LATERAL (
         SELECT min(received_at) FILTER (WHERE kind = 'stored') AS stored_at,
             min(received_at) FILTER (WHERE kind = 'confirmed') AS confirmed_at
-        FROM receipts WHERE dev_eui = a.dev_eui AND version = v.version
+        FROM receipts WHERE c.may_have_receipt AND dev_eui = a.dev_eui AND version = v.version
     ) r
     WHERE e.edit_id = selected_edit_id
     ORDER BY a.dev_eui, c.is_live DESC, r.confirmed_at IS NULL, v.version DESC
