@@ -2,7 +2,21 @@ import pytest
 
 from cuesta.storage.database import Database
 from cuesta.storage.schema import migrate
+from tests.support.cluster import connect_database
 from tests.support.storage import BULLS, COWS, RanchDriver
+
+
+@pytest.fixture(scope="module")
+def module_database_url(create_database):
+    return create_database()
+
+
+@pytest.fixture
+async def database_url(module_database_url):
+    """Dropping the schema is faster than creating a database for each test."""
+    async with connect_database(module_database_url) as connection:
+        await connection.execute("DROP SCHEMA IF EXISTS cuesta CASCADE")
+    return module_database_url
 
 
 @pytest.fixture
@@ -29,3 +43,9 @@ async def database(open_database, database_url):
 @pytest.fixture
 async def ranch(database):
     return await RanchDriver(database, "north").create(cows=COWS, bulls=BULLS)
+
+
+@pytest.fixture
+def nodes(open_database, database_url, ranch):
+    """The ranch as four nodes reach it, so that only the database serializes their writes."""
+    return [RanchDriver(open_database(database_url), ranch.id) for _ in range(4)]

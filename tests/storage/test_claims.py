@@ -111,3 +111,13 @@ async def test_lost_storage_reissues_the_current_fence_before_a_scheduled_move(d
     await ranch.save("cows", FENCE_B, activate_at=START + HOUR)
     await record_storage_loss(database, ranch.id, StorageLoss(COW_1, 1, START + 60))
     assert await ranch.list_pending(COW_1) == [(3, FENCE_A), (4, FENCE_B)]
+
+
+async def test_lost_storage_is_repaired_after_a_late_receipt_from_before_the_loss(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_1)
+    await ranch.save("cows", FENCE_B)
+    await record_storage_loss(database, ranch.id, StorageLoss(COW_1, 1, START + 60))
+    await ranch.acknowledge(COW_1, received_at=START + 30)
+    await record_storage_loss(database, ranch.id, StorageLoss(COW_1, 2, START + 90))
+    assert await ranch.list_pending(COW_1) == [(3, FENCE_B)]

@@ -11,7 +11,9 @@ from cuesta.storage.errors import (
 from cuesta.storage.nodes import list_nodes
 from cuesta.storage.ranches import put_ranch
 from cuesta.storage.schema import migrate
+from cuesta.storage.versions import write_ranch
 from tests.support.cluster import connect_database
+from tests.support.storage import FENCE_A, SPARE, RanchDriver
 
 
 async def test_nodes_migrate_concurrently(open_database, database_url):
@@ -63,3 +65,13 @@ async def test_idle_connections_that_the_server_closed_are_replaced(database, da
             "SELECT pg_sleep(0.01)",
         )
     assert await list_nodes(database) == {}
+
+
+async def test_edits_that_wait_for_one_ranch_leave_connections_for_others(
+    open_database, database_url, database, ranch
+):
+    south = await RanchDriver(database, "south").create(cows=[SPARE])
+    async with write_ranch(open_database(database_url), ranch.id):
+        waiting = asyncio.gather(*(ranch.save("cows", FENCE_A) for _ in range(12)))
+        await asyncio.create_task(south.save("cows", FENCE_A))
+    assert len(await waiting) == 12

@@ -71,12 +71,12 @@ async def test_edit_is_invisible_to_another_ranch(database, ranch):
         await south.save([COW_1], FENCE_B)
 
 
-async def test_concurrent_attempts_with_one_key_save_one_edit(database, ranch):
+async def test_concurrent_attempts_with_one_key_save_one_edit(database, ranch, nodes):
     submission = Submission("farmer", "key", b"body")
-    attempts = (ranch.save("cows", FENCE_A, submission=submission, expected_version=0) for _ in range(5))
+    attempts = (node.save("cows", FENCE_A, submission=submission, expected_version=0) for node in nodes)
     edits = await asyncio.gather(*attempts)
 
-    assert edits == await find_saved_edits(database, ranch.id, submission) * 5
+    assert edits == await find_saved_edits(database, ranch.id, submission) * len(nodes)
     with pytest.raises(IdempotencyKeyReusedError):
         await ranch.save("cows", FENCE_B, submission=Submission("farmer", "key", b"other body"))
 
@@ -89,8 +89,8 @@ async def test_refusal_does_not_store_the_key(ranch):
     assert (await ranch.save("cows", FENCE_A, submission=submission, expected_version=1)).version == 2
 
 
-async def test_one_of_several_edits_with_the_same_expected_version_wins(ranch):
-    attempts = (ranch.save("cows", FENCE_A, expected_version=0) for _ in range(4))
+async def test_one_of_several_edits_with_the_same_expected_version_wins(nodes):
+    attempts = (node.save("cows", FENCE_A, expected_version=0) for node in nodes)
     results = await asyncio.gather(*attempts, return_exceptions=True)
     assert sorted(type(result).__name__ for result in results) == ["Edit"] + ["StaleVersionError"] * 3
 

@@ -1,4 +1,5 @@
 import asyncio
+from itertools import cycle
 
 import pytest
 
@@ -46,9 +47,9 @@ async def test_edits_fill_the_limit_exactly_and_are_refused_whole(ranch):
     assert await get_queue_length(ranch) == 10
 
 
-async def test_concurrent_edits_do_not_exceed_the_limit(ranch):
+async def test_concurrent_edits_do_not_exceed_the_limit(ranch, nodes):
     results = await asyncio.gather(
-        *(ranch.save([each], FENCE_A) for each in DEV_EUIS), return_exceptions=True
+        *(node.save([each], FENCE_A) for node, each in zip(cycle(nodes), DEV_EUIS)), return_exceptions=True
     )
     assert sum(isinstance(result, QueueFullError) for result in results) == 20
     assert await get_queue_length(ranch) == 10

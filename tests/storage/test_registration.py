@@ -1,7 +1,7 @@
 import pytest
 
 from cuesta.protocol.fence import NO_FENCE
-from cuesta.storage.collars import find_ranch_ids, get_collar_key, list_collars
+from cuesta.storage.collars import find_ranch_ids, list_collars
 from cuesta.storage.contacts import write_contacts
 from cuesta.storage.errors import (
     ConflictError,
@@ -28,7 +28,6 @@ from tests.support.storage import (
     FENCE_B,
     FENCE_C,
     FENCE_D,
-    FLEET_KEY,
     HOUR,
     SPARE,
     START,
@@ -53,7 +52,7 @@ async def test_repeated_registration_keeps_key_ear_tag_and_status(database, ranc
 
     collar = await ranch.get_collar(SPARE)
     assert (collar.status, collar.desired_version, collar.animal_id) == ("synced", 2, "ES-17")
-    assert await get_collar_key(database, ranch.id, SPARE, FLEET_KEY) == b"k" * 16
+    assert (await ranch.load_record(SPARE)).key == b"k" * 16
 
 
 async def test_refused_registration_registers_nothing(database, ranch):

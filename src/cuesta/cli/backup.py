@@ -10,6 +10,7 @@ import typer
 
 from cuesta.cli.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.output import stderr
+from cuesta.cluster.files import sync_directory
 from cuesta.storage.backup import Manifest, restore_backup, write_backup
 from cuesta.storage.database import Database
 from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreUnavailableError
@@ -34,6 +35,7 @@ def back_up_database(
     if not file.parent.is_dir():
         raise CommandError(f"directory {file.parent} does not exist")
     manifest = _run_operation(database_url, "Backing up", lambda database: write_backup(database, file))
+    sync_directory(file.parent)
     print(f"Wrote {file}: {_describe_contents(manifest)}.")
 
 

@@ -9,7 +9,7 @@ from cuesta.storage.assignments import PlanWriter, fetch_assignments, lock_colla
 from cuesta.storage.collars import resolve_key
 from cuesta.storage.database import Connection, Database
 from cuesta.storage.plans import PlanChange, drop_expired_steps
-from cuesta.storage.versions import lock_ranch
+from cuesta.storage.versions import write_ranch
 
 _INSERT_RECEIPTS = f"""
     WITH inserted AS (
@@ -91,13 +91,12 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
 
     This is a compare-and-set: it acts once per confirmed version, on an uplink newer than that receipt.
     """
-    async with database.write() as connection:
-        ranch = await lock_ranch(connection, ranch_id)
-        stored_version = await connection.fetchval(
+    async with write_ranch(database, ranch_id) as ranch:
+        stored_version = await ranch.connection.fetchval(
             """
-            UPDATE collars SET storage_lost_at = $4, held_versions = '{}', revision = $5
+            UPDATE collars SET lost_version = $3, held_versions = '{}', revision = $5
             WHERE ranch_id = $1 AND dev_eui = $2 AND retired_at IS NULL AND confirmed_version = $3
-                AND confirmed_at < $4 AND coalesce(storage_lost_at, 0) <= confirmed_at
+                AND confirmed_at < $4 AND lost_version IS DISTINCT FROM $3
             RETURNING stored_version
             """,
             *(ranch_id, loss.dev_eui, loss.confirmed_version, loss.received_at, ranch.revision),

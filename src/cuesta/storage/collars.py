@@ -68,14 +68,6 @@ async def get_collar(database: Database, ranch_id: str, dev_eui: str) -> Collar:
     return Collar(*rows[0])
 
 
-async def get_collar_key(database: Database, ranch_id: str, dev_eui: str, fleet_key: bytes) -> bytes:
-    query = "SELECT key FROM collars WHERE ranch_id = $1 AND dev_eui = $2"
-    rows = await database.fetch(query, ranch_id, dev_eui)
-    if not rows:
-        raise CollarNotFoundError(ranch_id, dev_eui)
-    return resolve_key(rows[0]["key"], fleet_key, dev_eui)
-
-
 def resolve_key(stored_key: bytes | None, fleet_key: bytes, dev_eui: str) -> bytes:
     return stored_key or derive_collar_key(fleet_key, dev_eui)
 

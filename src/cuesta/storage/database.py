@@ -9,8 +9,9 @@ Callers must not act on a row before its `read` or `write` block has ended.
 import asyncio
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from typing import Self
+from weakref import WeakValueDictionary
 
 import asyncpg
 
@@ -47,6 +48,7 @@ class Database:
         self._primary: Primary | None = None
         self._discovery: asyncio.Task[Primary] | None = None
         self._next_discovery_time = 0.0
+        self._write_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._change_listeners: list[Callable[[str], None]] = []
 
     async def __aenter__(self) -> Self:
@@ -84,12 +86,20 @@ class Database:
             await primary.wait_for_replication()
 
     @asynccontextmanager
-    async def write(self, timeout_s: float | None = TIMEOUT_S) -> AsyncIterator[Connection]:
-        """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent."""
+    async def write(
+        self, timeout_s: float | None = TIMEOUT_S, lock_key: str | None = None
+    ) -> AsyncIterator[Connection]:
+        """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent.
+
+        Transactions with the same `lock_key` wait for each other without a connection, so that contention
+        for one row cannot exhaust the pool.
+        """
+        lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else nullcontext()
         is_commit_sent = False
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
+                lock,
                 _begin(primary, "READ COMMITTED", timeout_s) as connection,
             ):
                 yield connection

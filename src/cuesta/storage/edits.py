@@ -26,7 +26,7 @@ async def preview_edits(
     database: Database, ranch_id: str, target: Target, drafts: Sequence[EditDraft]
 ) -> list[Edit]:
     """Run `save_edits` and roll it back. The ids and versions in the result are not reserved."""
-    async with database.write() as connection:
+    async with database.write(lock_key=ranch_id) as connection:
         await connection.execute("SAVEPOINT preview")
         edits = await _apply_drafts(await lock_ranch(connection, ranch_id), "", target, drafts)
         await connection.execute("ROLLBACK TO preview")

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from cuesta.storage.database import Connection, Database
 from cuesta.storage.edit_records import Edit, parse_edit
 from cuesta.storage.errors import IdempotencyKeyReusedError
-from cuesta.storage.versions import LockedRanch, lock_ranch
+from cuesta.storage.versions import LockedRanch, write_ranch
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,13 +29,12 @@ async def save_once(
     save: Callable[[LockedRanch], Awaitable[list[Edit]]],
 ) -> list[Edit]:
     """Call `save` in a transaction, unless an earlier attempt of `submission` succeeded."""
-    async with database.write() as connection:
-        ranch = await lock_ranch(connection, ranch_id)
-        if edits := await _fetch_saved_edits(connection, ranch_id, submission):
+    async with write_ranch(database, ranch_id) as ranch:
+        if edits := await _fetch_saved_edits(ranch.connection, ranch_id, submission):
             return edits
         edits = await save(ranch)
         if submission.idempotency_key is not None:
-            await connection.execute(
+            await ranch.connection.execute(
                 "INSERT INTO idempotency_keys VALUES ($1, $2, $3, $4)",
                 *(ranch_id, submission.idempotency_key, submission.request_hash),
                 [edit.edit_id for edit in edits],

@@ -19,7 +19,7 @@ from cuesta.storage.database import TIMEOUT_S, Database
 from cuesta.storage.edit_records import EditDraft, insert_edit
 from cuesta.storage.errors import ConflictError, InvalidInputError
 from cuesta.storage.plans import Plan, PlanChange, drop_expired_steps, get_current_step
-from cuesta.storage.versions import LockedRanch, lock_ranch
+from cuesta.storage.versions import LockedRanch, lock_ranch, write_ranch
 
 SYSTEM_AUTHOR = "cuesta"
 TIMEOUT_PER_COLLAR_S = 0.001  # About 20 times the cost of registering one.
@@ -40,8 +40,9 @@ async def register_collars(database: Database, ranch_id: str, registrations: Seq
     for dev_eui, count in Counter(each.dev_eui for each in distinct_registrations).most_common(1):
         if count > 1:
             raise InvalidInputError(f"collar {dev_eui} is listed {count} times with different values")
-    async with database.write(TIMEOUT_S + len(registrations) * TIMEOUT_PER_COLLAR_S) as connection:
-        return await _register(await lock_ranch(connection, ranch_id), distinct_registrations)
+    timeout_s = TIMEOUT_S + len(registrations) * TIMEOUT_PER_COLLAR_S
+    async with write_ranch(database, ranch_id, timeout_s) as ranch:
+        return await _register(ranch, distinct_registrations)
 
 
 async def update_collar(
@@ -54,20 +55,19 @@ async def update_collar(
     animal_id: str | EllipsisType | None = ...,
 ) -> None:
     """Change the given values of an active collar. `animal_id=None` clears the ear tag."""
-    async with database.write() as connection:
-        ranch = await lock_ranch(connection, ranch_id)
+    async with write_ranch(database, ranch_id) as ranch:
         collar = await _lock_active_collar(ranch, dev_eui)
         await _register(ranch, [Registration(dev_eui, herd_id or collar.herd_id, key)])
         if animal_id is not ...:
-            await connection.execute(
+            await ranch.connection.execute(
                 "UPDATE collars SET animal_id = $2 WHERE dev_eui = $1", dev_eui, animal_id
             )
 
 
 async def retire_collar(database: Database, ranch_id: str, dev_eui: str) -> None:
     """Stop delivering to a collar. Its history remains, and the device keeps the fence that it has."""
-    async with database.write() as connection:
-        await _retire(await lock_ranch(connection, ranch_id), dev_eui)
+    async with write_ranch(database, ranch_id) as ranch:
+        await _retire(ranch, dev_eui)
 
 
 async def replace_collar(
@@ -76,8 +76,7 @@ async def replace_collar(
     """Retire `dev_eui`. `new_dev_eui` takes over its herd, ear tag, fence and scheduled moves."""
     if new_dev_eui == dev_eui:
         raise InvalidInputError(f"collar {dev_eui} cannot replace itself")
-    async with database.write() as connection:
-        ranch = await lock_ranch(connection, ranch_id)
+    async with write_ranch(database, ranch_id) as ranch:
         rows = await _lock_rows(ranch, [dev_eui, new_dev_eui])
         if dev_eui in rows and rows[dev_eui]["replaced_by"] == new_dev_eui:
             return  # A retry after an unknown outcome.
@@ -87,7 +86,7 @@ async def replace_collar(
             ranch, await lock_collars(ranch, dev_euis=[new_dev_eui]), old.plan, old.edit_version
         )
         await _retire(ranch, dev_eui)
-        await connection.execute(
+        await ranch.connection.execute(
             "UPDATE collars SET replaced_by = $2 WHERE dev_eui = $1", dev_eui, new_dev_eui
         )
 

@@ -5,10 +5,12 @@ every counter to the current ceiling. That is at or above every version issued b
 restored and however often, provided that the database's clock does not go backwards.
 """
 
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from cuesta.protocol.fence import MAX_VERSION
-from cuesta.storage.database import Connection
+from cuesta.storage.database import TIMEOUT_S, Connection, Database
 from cuesta.storage.errors import ConflictError, VersionRateError
 from cuesta.storage.primary import CHANGE_CHANNEL
 from cuesta.storage.ranches import RanchNotFoundError
@@ -31,6 +33,15 @@ class LockedRanch:
     revision: int
     queue_limit: int
     now: float
+
+
+@asynccontextmanager
+async def write_ranch(
+    database: Database, ranch_id: str, timeout_s: float = TIMEOUT_S
+) -> AsyncIterator[LockedRanch]:
+    """Run a transaction that holds the lock of one ranch."""
+    async with database.write(timeout_s, lock_key=ranch_id) as connection:
+        yield await lock_ranch(connection, ranch_id)
 
 
 async def lock_ranch(connection: Connection, ranch_id: str) -> LockedRanch:

@@ -61,7 +61,7 @@ CREATE TABLE collars (
     held_versions integer[] NOT NULL DEFAULT '{}',  -- The latest versions with a receipt, highest first.
     confirmed_at float8,
     queued_at float8,  -- When the collar entered the queue or last made progress. NULL: nothing to deliver.
-    storage_lost_at float8,
+    lost_version integer,  -- The confirmed version at the latest loss of storage.
     FOREIGN KEY (ranch_id, herd_id) REFERENCES herds,
     CHECK (desired_version >= greatest(stored_version, confirmed_version))
 ) WITH (fillfactor = 40);
@@ -196,7 +196,7 @@ SELECT collars.dev_eui, ranch_id, herd_id, animal_id, key IS NOT NULL AS has_own
         CASE WHEN seen_at IS NULL THEN 'never_heard' WHEN is_silent THEN 'silent' END,
         CASE WHEN reported_version > desired_version THEN 'unknown_version' END,
         condition,
-        CASE WHEN storage_lost_at > confirmed_at THEN 'storage_lost' END
+        CASE WHEN lost_version = confirmed_version THEN 'storage_lost' END
     ], NULL) AS flags
 FROM collars
 JOIN ranch_times USING (ranch_id)
