@@ -1,6 +1,6 @@
 """One collar as its ranch's owner knows it: the durable record, and what the latest uplinks reported."""
 
-from msgspec import Struct, structs
+from msgspec import Struct, field, structs
 
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.fence import Assignment
@@ -16,18 +16,16 @@ from cuesta.protocol.report import (
 )
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.reconciler.gateways import compute_signal_dbm
+from cuesta.reconciler.uplink_loss import LinkHistory
 
-# The weight of the newest frame counter gap. Congestion at dawn builds within a few reports.
-_FRAME_GAP_WEIGHT = 0.3
-_MAX_FRAME_GAP = 12  # A longer gap is an outage or a new session, and says nothing about the link.
 _COPY_WINDOW_S = 2.0  # Each gateway's copy of an uplink may have a timestamp of its own.
 
 
 class CollarState(Struct, gc=False):
     record: CollarRecord
     last_seen_at: float
-    frame_counter: int = -1
-    frames_per_uplink: float = 1.0  # Mean frames transmitted for each one heard.
+    frame_counter: int | None = None
+    link: LinkHistory = field(default_factory=LinkHistory)
     receptions: list[Reception] = []
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
     frequency_hz: int = 0
@@ -55,9 +53,6 @@ class CollarState(Struct, gc=False):
 
     def apply_uplink(self, uplink: Uplink, report: Report | None) -> None:
         """Apply an uplink that is newer than all earlier ones. `report` is None if it has none."""
-        frame_gap = uplink.frame_counter - self.frame_counter
-        if self.frame_counter >= 0 and 0 < frame_gap <= _MAX_FRAME_GAP:
-            self.frames_per_uplink += _FRAME_GAP_WEIGHT * (frame_gap - self.frames_per_uplink)
         self.last_seen_at = uplink.received_at
         self.frame_counter = uplink.frame_counter
         self.receptions = uplink.receptions

@@ -1,15 +1,17 @@
 """Turns the uplinks of collars with fragments to receive into updates of their downlink queues."""
 
 from collections import Counter
+from math import inf
 
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.device_queues import DeviceQueues
-from cuesta.reconciler.gateways import GatewayLoad, GatewayModel
+from cuesta.reconciler.gateways import GatewayLoad, GatewayModel, compute_signal_dbm
 from cuesta.reconciler.scheduler import SCHEDULERS, Opportunity
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.uplink_loss import UplinkLossModel
 
 
 class Dispatcher:
@@ -17,8 +19,22 @@ class Dispatcher:
         self.deliveries: dict[str, Delivery] = {}
         self.queues = DeviceQueues()
         self.gateway_model = GatewayModel(settings)
+        self.loss_model = UplinkLossModel()
         self._settings = settings
         self._scheduler = SCHEDULERS[settings.scheduler]()
+
+    def record_uplink(self, collar: CollarState, uplink: Uplink) -> None:
+        """Measure the link with a new uplink, which `collar` does not reflect yet."""
+        best_gateway, best_signal_dbm = None, -inf
+        for reception in uplink.receptions:
+            gateway = self.gateway_model.get_gateway(reception.gateway_id)
+            if uplink.received_at > gateway.last_seen_at:
+                gateway.last_seen_at = uplink.received_at
+            if (signal_dbm := compute_signal_dbm(reception)) > best_signal_dbm:
+                best_gateway, best_signal_dbm = gateway, signal_dbm
+        if best_gateway:
+            frame_gap = 0 if collar.frame_counter is None else uplink.frame_counter - collar.frame_counter
+            self.loss_model.record_uplink(collar.link, best_gateway.frame_gap, best_signal_dbm, frame_gap)
 
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
@@ -72,7 +88,7 @@ class Dispatcher:
                     pending_fragment_count=fragment_counts[gateway_id],
                     downlinks_per_minute=rate,
                     utilization=min(utilization, 1.0),
-                    uplink_delivery_ratio=1 / gateway.frames_per_uplink,
+                    uplink_delivery_ratio=1 / gateway.frame_gap.value,
                 )
             )
         return loads
@@ -96,7 +112,12 @@ class Dispatcher:
                 for reception in model.list_candidates(receptions, rx1_channel)
             }
             opportunity = Opportunity(
-                delivery, uplink.received_at, len(missing_indices), success_probabilities, routes
+                delivery,
+                uplink.received_at,
+                len(missing_indices),
+                self.loss_model.estimate_frames_per_uplink(delivery.collar.link),
+                success_probabilities,
+                routes,
             )
             if not self._scheduler.admit(opportunity):
                 return self.queues.flush(uplink.dev_eui)

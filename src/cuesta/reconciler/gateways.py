@@ -14,14 +14,15 @@ from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.duty_cycle import TransmitBudget
-from cuesta.lorawan.events import DownlinkSent, Reception, Uplink
-from cuesta.lorawan.regions import REGIONS, Channel
+from cuesta.lorawan.events import DownlinkSent, Reception
+from cuesta.lorawan.regions import REGIONS, RX2_OFFSET_S, Channel
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB, get_device_sensitivity_dbm
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.uplink_loss import RecentMean
 
 LOAD_PERIOD_S = 300.0
-_UPLINK_WEIGHT = 0.02  # The uplink delivery ratio is a mean over about 50 uplinks.
+_TRANSMIT_GAP_S = 0.0325  # The packet forwarder's margin between two transmissions.
 _RESERVATION_TIMEOUT_S = 20.0  # Above the largest RX1 delay, 15 s.
 _CHIRPSTACK_MIN_MARGIN_DB = 10.0  # The default of its `gateway_prefer_min_margin`.
 _PREDICTION_SIGMA_DB = 4.5  # Fading differs between the measured uplink and the downlink.
@@ -34,7 +35,7 @@ class GatewayLoad(Struct, frozen=True):
     pending_fragment_count: int
     downlinks_per_minute: float
     utilization: float  # Used fraction of the tightest limit: downlinks per minute or a duty cycle.
-    uplink_delivery_ratio: float  # Of the collars that this gateway hears, from frame counter gaps.
+    uplink_delivery_ratio: float  # Of the collars that this gateway hears best, from frame counter gaps.
 
 
 class Gateway:
@@ -42,12 +43,21 @@ class Gateway:
         self.gateway_id = gateway_id
         self.budget = budget
         self.last_seen_at = 0.0
-        self.frames_per_uplink = 1.0
+        self.frame_gap = RecentMean()
         self.reserved_airtime_s = 0.0
+        self._latest_transmission = (0.0, 0.0)
         self._transmission_times: deque[float] = deque()
+
+    def can_transmit(self, start: float, airtime_s: float, frequency_hz: int) -> bool:
+        busy_from, busy_until = self._latest_transmission
+        is_busy = start < busy_until + _TRANSMIT_GAP_S and start + airtime_s + _TRANSMIT_GAP_S > busy_from
+        return not is_busy and self.budget.can_transmit(
+            start, airtime_s + self.reserved_airtime_s, frequency_hz
+        )
 
     def record_transmission(self, start: float, airtime_s: float, frequency_hz: int) -> None:
         self.budget.record_transmission(start, airtime_s, frequency_hz)
+        self._latest_transmission = start, start + airtime_s
         self._transmission_times.append(start)
         while self._transmission_times[0] < start - LOAD_PERIOD_S:
             self._transmission_times.popleft()
@@ -119,13 +129,11 @@ class GatewayModel:
         routes = []
         for reception in self.list_candidates(receptions, rx1_channel):
             gateway = self.get_gateway(reception.gateway_id)
-            if not gateway.budget.get_remaining_frame_count(now):
-                continue
             if route := self._find_route(gateway, reception, windows, payload_bytes, now):
                 routes.append(route)
                 if self.has_fallback:
                     break
-            elif not self._is_enforced:
+            elif not self._is_enforced and gateway.budget.get_remaining_frame_count(now):
                 return []
         return routes
 
@@ -136,13 +144,6 @@ class GatewayModel:
         )
         margin_db = compute_signal_dbm(reception) + gain_db - get_device_sensitivity_dbm(channel.data_rate)
         return erfc(-margin_db / (_PREDICTION_SIGMA_DB * sqrt(2))) / 2
-
-    def record_uplink(self, uplink: Uplink, frames_per_uplink: float) -> None:
-        for reception in uplink.receptions:
-            gateway = self.get_gateway(reception.gateway_id)
-            if uplink.received_at > gateway.last_seen_at:
-                gateway.last_seen_at = uplink.received_at
-            gateway.frames_per_uplink += _UPLINK_WEIGHT * (frames_per_uplink - gateway.frames_per_uplink)
 
     def record_attempt(self, dev_eui: str, routes: list[Route]) -> None:
         if self.has_fallback:
@@ -185,17 +186,18 @@ class GatewayModel:
         budget = gateway.budget
         open_windows = []
         slot_count = 0.0
-        for channel in windows:
+        for index, channel in enumerate(windows):
+            start = now + index * RX2_OFFSET_S
             airtime_s = compute_downlink_airtime_s(payload_bytes, channel.data_rate)
-            if budget.can_transmit(now, airtime_s + gateway.reserved_airtime_s, channel.frequency_hz):
-                open_windows.append((channel, airtime_s))
-                slot_count += budget.get_remaining_airtime_s(now, channel.frequency_hz) // airtime_s
+            if gateway.can_transmit(start, airtime_s, channel.frequency_hz):
+                open_windows.append((channel, start, airtime_s))
+                slot_count += budget.get_remaining_airtime_s(start, channel.frequency_hz) // airtime_s
         if not open_windows:
             return None
-        channel, airtime_s = open_windows[0]
-        slot_count = min(slot_count, budget.get_remaining_frame_count(now))
+        channel, start, airtime_s = open_windows[0]
+        slot_count = min(slot_count, budget.get_remaining_frame_count(start))
         success_probability = self.predict_success(reception, channel)
-        return Route(gateway, now, airtime_s, channel.frequency_hz, success_probability, slot_count)
+        return Route(gateway, start, airtime_s, channel.frequency_hz, success_probability, slot_count)
 
     def _is_in_region(self, channel: Channel) -> bool:
         return channel.data_rate in self._region.downlink_payload_limits and any(
@@ -205,8 +207,9 @@ class GatewayModel:
 
 
 def compute_signal_dbm(reception: Reception) -> float:
-    """Below the noise floor, RSSI measures mostly noise, and the negative SNR corrects it."""
-    return reception.rssi_dbm + min(reception.snr_db, 0.0)
+    """RSSI measures signal plus noise. This removes the noise, to within 1 dB."""
+    snr_db = reception.snr_db
+    return reception.rssi_dbm + (snr_db if snr_db <= -5 else min(snr_db - 10, 0.0) / 3)
 
 
 def _charge_routes(routes: list[Route]) -> None:

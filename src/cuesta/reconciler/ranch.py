@@ -137,10 +137,10 @@ class RanchReconciler:
         self, collar: CollarState, uplink: Uplink, report: Report | None
     ) -> QueueUpdate | None:
         previous_uplink_at, previous_receptions = collar.last_seen_at, collar.receptions
+        self._dispatcher.record_uplink(collar, uplink)
         collar.apply_uplink(uplink, report)
         collar.is_malformed = report is None and uplink.port == PORT
         self._contacted[collar.record.dev_eui] = collar
-        self._dispatcher.gateway_model.record_uplink(uplink, collar.frames_per_uplink)
         if report is None or not (collar.record.assignments or uplink.dev_eui in self._dispatcher.deliveries):
             return None
         receptions = uplink.receptions

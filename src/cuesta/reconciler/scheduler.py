@@ -1,7 +1,7 @@
 """Admission policies: whether a collar that has just transmitted gets its next fragment now."""
 
 from collections import defaultdict, deque
-from math import exp
+from math import exp, log
 from typing import NamedTuple, Protocol
 
 from cuesta.protocol.fragment import NO_HINT, PollHint
@@ -16,6 +16,7 @@ class Opportunity(NamedTuple):
     delivery: Delivery
     now: float
     missing_count: int
+    frames_per_uplink: float
     success_probabilities: dict[str, float]  # By gateway id, in the network server's order.
     routes: list[Route]  # Empty if no gateway has capacity.
 
@@ -66,7 +67,10 @@ class AirtimeScheduler(Scheduler):
     AGE_SCALE_S = 900.0
     STARTED_BONUS = 0.7
     URGENT_BONUS = 6.0
-    WEAK_BONUS = 0.7
+    WEAK_BONUS = 3.0
+    ACK_LOSS = 0.25
+    INTERVAL = None
+    INTERVAL_BELOW = 1.3
     SLOT_PRESSURE = 8.0
     SLOT_EXPONENT = 2.0
 
@@ -85,6 +89,12 @@ class AirtimeScheduler(Scheduler):
                 break
         return is_admitted
 
+    def choose_hint(self, opportunity: Opportunity) -> PollHint:
+        if opportunity.missing_count > 1:
+            return PollHint(self.INTERVAL if opportunity.frames_per_uplink < self.INTERVAL_BELOW else None)
+        loss = 1 - 1 / opportunity.frames_per_uplink
+        return PollHint(None, next((n for n in (1, 2, 4) if loss**n < self.ACK_LOSS), 8))
+
     def _compute_weight(self, opportunity: Opportunity) -> float:
         assignment = opportunity.delivery.assignment
         age_s = min(max(opportunity.now - assignment.assigned_at, 0.0), 4 * self.AGE_SCALE_S)
@@ -92,7 +102,7 @@ class AirtimeScheduler(Scheduler):
             age_s / self.AGE_SCALE_S
             + self.STARTED_BONUS * opportunity.has_started
             + self.URGENT_BONUS * assignment.urgent
-            + self.WEAK_BONUS * (opportunity.delivery.collar.frames_per_uplink - 1)
+            + self.WEAK_BONUS * log(opportunity.frames_per_uplink)
         )
 
     def _is_worth_slot(self, weight: float, route: Route) -> bool:
