@@ -14,13 +14,12 @@ import functools
 import resource
 import socket
 import sys
-from pathlib import Path
 
 import msgspec
 import uvloop
 
 from cuesta.cluster.ports import LOOPBACK_HOST
-from cuesta.cluster.reaper import list_descendants
+from cuesta.cluster.socket_owners import find_socket_name, list_open_files
 
 CHUNK_BYTES = 65536
 MAX_STATE_BYTES = 2**24
@@ -62,35 +61,6 @@ class Connection:
             writer.close()
 
 
-def _list_open_files(reaper_pid: int) -> set[str]:
-    names = set()
-    for process in list_descendants(reaper_pid):
-        # The process may exit, or close a descriptor, during the scan.
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-            for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
-                with contextlib.suppress(FileNotFoundError):
-                    names.add(str(descriptor.readlink()))
-    return names
-
-
-def find_socket_owners(state: ProxyState) -> dict[tuple[int, int], str]:
-    """Map (local port, remote port) of each TCP socket of an isolated service to the service's name."""
-    owners_by_file = {
-        file_name: service_name
-        for side in state.partitions
-        for service_name, reaper_pid in side.items()
-        if reaper_pid
-        for file_name in _list_open_files(reaper_pid)
-    }
-    owners = {}
-    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
-        fields = line.split()
-        local_address, remote_address, inode = fields[1], fields[2], fields[9]
-        if service_name := owners_by_file.get(f"socket:[{inode}]"):
-            owners[int(local_address[-4:], 16), int(remote_address[-4:], 16)] = service_name
-    return owners
-
-
 class Proxy:
     def __init__(self) -> None:
         self._state = ProxyState(routes=[], partitions=[])
@@ -106,25 +76,35 @@ class Proxy:
             self._servers[route] = await asyncio.start_server(
                 handler, LOOPBACK_HOST, route.port, backlog=LISTEN_BACKLOG
             )
-        await self._classify_connections(self._connections)
+        self._unclassified |= self._connections
+        self._classify_connections()
 
-    async def _classify_connections(self, connections: set[Connection]) -> None:
-        """Block or unblock `connections`. Concurrent calls share one scan of /proc."""
-        self._unclassified |= connections
-        async with self._classification_lock:
-            batch, self._unclassified, state = self._unclassified, set(), self._state
-            owners = await asyncio.to_thread(find_socket_owners, state) if batch and state.partitions else {}
-            sides: dict[str | None, int] = {
-                name: index for index, side in enumerate(state.partitions) for name in side
-            }
-            for connection in batch:
-                if owner := owners.get((connection.client_port, connection.route.port)):
-                    connection.client_service_name = owner
-                client_side = sides.get(connection.client_service_name, MAJORITY_SIDE)
-                if client_side == sides.get(connection.route.service_name, MAJORITY_SIDE):
-                    connection.unblocked.set()
-                else:
-                    connection.unblocked.clear()
+    def _classify_connections(self) -> None:
+        """Block or unblock each unclassified connection. They share one scan of the isolated processes."""
+        connections, self._unclassified = self._unclassified, set()
+        if connections and self._state.partitions:
+            self._identify_isolated_clients(connections)
+        sides: dict[str | None, int] = {
+            name: index for index, side in enumerate(self._state.partitions) for name in side
+        }
+        for connection in connections:
+            client_side = sides.get(connection.client_service_name, MAJORITY_SIDE)
+            if client_side == sides.get(connection.route.service_name, MAJORITY_SIDE):
+                connection.unblocked.set()
+            else:
+                connection.unblocked.clear()
+
+    def _identify_isolated_clients(self, connections: set[Connection]) -> None:
+        owners: dict[str | None, str] = {
+            file_name: service_name
+            for side in self._state.partitions
+            for service_name, reaper_pid in side.items()
+            if reaper_pid
+            for file_name in list_open_files(reaper_pid)
+        }
+        for connection in connections:
+            if owner := owners.get(find_socket_name(connection.client_port, connection.route.port)):
+                connection.client_service_name = owner
 
     async def _handle_connection(
         self, route: Route, client_reader: asyncio.StreamReader, client_writer: asyncio.StreamWriter
@@ -136,7 +116,8 @@ class Proxy:
             connection = Connection(route, client_port=client_address[1])
             self._connections.add(connection)
             cleanup.callback(self._connections.remove, connection)
-            await self._classify_connections({connection})
+            self._unclassified.add(connection)
+            asyncio.get_running_loop().call_soon(self._classify_connections)
             await connection.unblocked.wait()
             server_reader, server_writer = await asyncio.open_connection(LOOPBACK_HOST, route.target_port)
             cleanup.callback(server_writer.close)
