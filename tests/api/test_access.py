@@ -16,7 +16,7 @@ PRIVATE_NAME = "Private name"
 @pytest.fixture
 async def operations(server):
     paths = (await server.send_request("GET", "/openapi.json", token=None)).json["paths"]
-    return [(method.upper(), path) for path, methods in paths.items() for method in methods]
+    return {(method.upper(), path): paths[path][method] for path in paths for method in paths[path]}
 
 
 @pytest.fixture
@@ -43,7 +43,7 @@ async def other_ids(other_ranch):
     }
 
 
-def build_requests(method, template, ids):
+def build_requests(operation, template, ids):
     """Return (path, body) pairs that name the other ranch's objects. One or more fit the operation."""
     dev_eui = ids["dev_eui"]
     queries, bodies = [""], [None]
@@ -53,17 +53,20 @@ def build_requests(method, template, ids):
         queries, bodies = ["?filename=a.geojson&replace=true"], [make_geojson({"f": EAST_PADDOCK})]
     elif template.endswith("/imports/collars"):
         bodies = [f"dev_eui,herd_id\n{dev_eui},taken\n".encode()]
-    elif method in ("POST", "PUT", "PATCH"):
-        bodies = [
-            {"name": "changed"},
-            {"name": "changed", "geometry": EAST_PADDOCK},
-            {"herd_id": "taken"},
-            {"dev_eui": dev_eui},
-            {"ranch_id": ids["ranch_id"], "herd_id": "taken"},
-            {"collars": [{"dev_eui": dev_eui, "herd_id": "taken"}]},
-            {"dev_euis": [dev_eui], "geometry": EAST_PADDOCK},
-            {"herd_id": HERD_ID, "paddock_id": "f", "activate_at": "2090-01-01T00:00:00Z"},
-        ]
+    elif "requestBody" in operation:
+        paddock_move = {"herd_id": HERD_ID, "paddock_id": "f", "activate_at": "2090-01-01T00:00:00Z"}
+        reference = operation["requestBody"]["content"]["application/json"]["schema"]["$ref"]
+        bodies = {
+            "RanchRequest": [{"name": "changed"}],
+            "TokenRequest": [{"name": "changed"}],
+            "FeatureRequest": [{"name": "changed", "geometry": EAST_PADDOCK}],
+            "CollarUpdate": [{"herd_id": "taken"}],
+            "CollarReplacement": [{"dev_eui": dev_eui}],
+            "CollarTransfer": [{"ranch_id": ids["ranch_id"], "herd_id": "taken"}],
+            "RegistrationRequest": [{"collars": [{"dev_eui": dev_eui, "herd_id": "taken"}]}],
+            "EditRequest": [{"dev_euis": [dev_eui], "geometry": EAST_PADDOCK}, paddock_move],
+            "TransitMoveRequest": [paddock_move],
+        }[reference.rpartition("/")[2]]
     return [(template.format(**ids) + query, body) for query, body in itertools.product(queries, bodies)]
 
 
@@ -90,8 +93,8 @@ async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
 ):
     rows_before = await dump_ranch(other_ranch)
     assert all(rows_before[table] for table in ("collars", "edits", "receipts", "map_features", "events"))
-    for method, template in operations:
-        for path, body in build_requests(method, template, other_ids):
+    for (method, template), operation in operations.items():
+        for path, body in build_requests(operation, template, other_ids):
             reply = await server.send_request(method, path, body, token=ranch.token)
             assert reply.status == (200 if template in SHARED_PATHS else 403), (method, path)
 

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import json
 import re
+import subprocess
+import sys
 
 import pytest
 
@@ -114,3 +116,27 @@ async def test_a_list_follows_its_cursor_on_the_url_that_answered():
 def test_an_invalid_url_or_token_is_refused_before_any_request(urls, token):
     with pytest.raises(InvalidArgumentError):
         CuestaClient(urls, token)
+
+
+def test_a_script_exits_normally_although_the_native_thread_is_slow():
+    script = """
+import asyncio, time
+from cuesta.client.api import CuestaClient
+from cuesta.client.transport import RetryPolicy
+
+class SlowLoop(asyncio.SelectorEventLoop):
+    def call_soon_threadsafe(self, *arguments, **options):
+        super().call_soon_threadsafe(*arguments, **options)
+        for _ in range(200):
+            time.sleep(0.0005)
+
+with asyncio.Runner(loop_factory=SlowLoop) as runner:
+    async def main():
+        async with await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1") as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            async with CuestaClient(url, "token", retry=RetryPolicy(timeout_s=0)) as client:
+                await asyncio.gather(client.get_identity(), return_exceptions=True)
+
+    runner.run(main())
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -7,7 +7,9 @@ server answers or ``RetryPolicy.timeout_s`` elapses.
 
 import asyncio
 import random
+import sys
 import time
+import traceback
 import uuid
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
@@ -129,6 +131,7 @@ class Transport:
 
     async def close(self) -> None:
         await self._client.close()
+        await _wait_for_native_callbacks()
 
     async def send_request(self, request: Request) -> bytes:
         """Return the body of a 2xx response, or raise ApiError or UnavailableError."""
@@ -180,6 +183,18 @@ class Transport:
         retry_after = response.get_header("Retry-After") or ""
         retry_after_s = float(retry_after) if retry_after.isdecimal() else None
         return Attempt(request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s)
+
+
+async def _wait_for_native_callbacks() -> None:
+    """Wait until pyreqwest's native thread has returned from the call that woke the event loop.
+
+    If the interpreter starts to exit before that, the process aborts although its request succeeded.
+    """
+    while True:
+        stacks = map(traceback.walk_stack, sys._current_frames().values())
+        if all(frame.f_code.co_name != "call_soon_threadsafe" for stack in stacks for frame, _ in stack):
+            return
+        await asyncio.sleep(0.001)
 
 
 def _normalize_base_url(text: str) -> str:

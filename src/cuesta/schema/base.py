@@ -42,7 +42,13 @@ ResourceId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=
 Name = Annotated[str, StringConstraints(min_length=1, max_length=200, pattern=_NAME_PATTERN)]
 DevEui = Annotated[str, StringConstraints(pattern=_DEV_EUI_PATTERN, to_upper=True)]
 HexKey = Annotated[str, StringConstraints(pattern=_KEY_PATTERN)]
+# Untyped, because the geometry package validates it and names the cause more precisely than a schema can.
 Geometry = Annotated[dict[str, Any], Field(description="A GeoJSON geometry in WGS 84, longitude first.")]
+
+EXAMPLE_POLYGON: dict[str, Any] = {
+    "type": "Polygon",
+    "coordinates": [[[-4.5, 40.2], [-4.497, 40.2], [-4.497, 40.202], [-4.5, 40.202], [-4.5, 40.2]]],
+}
 
 
 def _require_date_time_text(value: object) -> object:

@@ -1,11 +1,12 @@
 """Edits: requests, warnings and rollout progress."""
 
 from datetime import datetime
-from typing import Annotated, Literal, Self
+from typing import Annotated, Any, Literal, Self
 
-from pydantic import AwareDatetime, Field, NaiveDatetime, StrictBool, model_validator
+from pydantic import AwareDatetime, ConfigDict, Field, NaiveDatetime, StrictBool, model_validator
 
 from cuesta.schema.base import (
+    EXAMPLE_POLYGON,
     REQUIRE_DATE_TIME_TEXT,
     REQUIRE_SUPPORTED_YEAR,
     DevEui,
@@ -23,9 +24,17 @@ EditKind = Literal["fence", "removal", "undo", "cancellation", "transit"]
 ScheduledMovePolicy = Literal["cancel", "keep"]
 AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
 
+_EXAMPLE_MOVE: dict[str, Any] = {
+    "herd_id": "heifers",
+    "geometry": EXAMPLE_POLYGON,
+    "activate_at": "2040-05-01T06:00:00+02:00",
+}
+
 
 class EditRequest(RequestModel):
     """A fence (``geometry`` or ``paddock_id``) for a target (``herd_id`` or ``dev_euis``)."""
+
+    model_config = ConfigDict(json_schema_extra={"examples": [_EXAMPLE_MOVE]})
 
     herd_id: ResourceId | None = None
     dev_euis: Annotated[list[DevEui], Field(min_length=1, fail_fast=True)] | None = None

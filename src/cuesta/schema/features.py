@@ -6,7 +6,7 @@ from typing import Literal
 
 from pydantic import Field
 
-from cuesta.schema.base import MAX_ID_LENGTH, Geometry, Name, RequestModel, ResponseModel
+from cuesta.schema.base import EXAMPLE_POLYGON, MAX_ID_LENGTH, Geometry, Name, RequestModel, ResponseModel
 
 FeatureKind = Literal["paddock", "hazard", "water_point"]
 ExportFormat = Literal["geojson", "kml"]
@@ -27,7 +27,7 @@ def derive_feature_id(name: str) -> str:
 
 class FeatureRequest(RequestModel):
     name: Name
-    geometry: Geometry
+    geometry: Geometry = Field(examples=[EXAMPLE_POLYGON])
 
 
 class Feature(ResponseModel):
