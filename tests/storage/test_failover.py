@@ -54,7 +54,7 @@ def build_url(store, indexes):
 
 async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch):
     store = replicated_store
-    writer, retrier, editor, reader, loader = [await open_ranch() for _ in range(5)]
+    writer, retrier, editor, reader, loader, claimant = [await open_ranch() for _ in range(6)]
     submission = Submission("farmer", "key")
     primary_index = await store.database.find_primary()
     # A running Patroni would record that no standby is synchronous, which rules out the failover.
@@ -76,9 +76,14 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         editor.save("cows", FENCE_B, expected_version=0),
         reader.get_collar(COW_1),
         loader.load_changes(),
+        claimant.record(),  # A transaction that changes no row.
         return_exceptions=True,
     )
-    assert list(map(type, results)) == [OutcomeUnknownError] + [StoreUnavailableError] * 3
+    assert list(map(type, results)) == [
+        OutcomeUnknownError,
+        *[StoreUnavailableError] * 3,
+        OutcomeUnknownError,
+    ]
 
     await store.inject_fault("kill", "database_primary", primary_index)
     await asyncio.gather(*map(store.recover_fault, faults))
