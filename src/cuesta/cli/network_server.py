@@ -1,6 +1,7 @@
 """``cuesta network-server``: connect an application of The Things Stack or ChirpStack to the backend."""
 
 import asyncio
+from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
 
@@ -18,7 +19,8 @@ from cuesta.cli.server_options import (
 )
 from cuesta.cli.session import Session, api_command
 from cuesta.integrations.application import Device, ServerAccess, open_application, read_decoder_script
-from cuesta.integrations.dialect import validate_base_url
+from cuesta.integrations.chirpstack.region_file import check_region_file
+from cuesta.integrations.dialect import Dialect, validate_base_url
 from cuesta.integrations.findings import Finding
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.base import convert_validation_errors, summarize_errors
@@ -28,6 +30,9 @@ app = typer.Typer()
 
 _ApplicationArgument = Annotated[
     str, typer.Argument(metavar="APPLICATION", help="The application's id on the server.")
+]
+_RegionFileOption = Annotated[
+    Path | None, typer.Option(help="ChirpStack's region configuration, such as region_eu868.toml.")
 ]
 _Rx2Option = Annotated[
     int,
@@ -51,6 +56,7 @@ def set_up_application(
         str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
     ] = None,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    region_file: _RegionFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Register the webhook, then run `check`. No other setting of the server is changed."""
@@ -60,13 +66,12 @@ def set_up_application(
         raise CommandError(f"--cuesta-url: {error}") from None
     if ranch:
         webhook_url += f"/{quote(ranch, safe='')}"
-    with translate_server_errors():
-        asyncio.run(
-            _register_webhook(
-                parse_access(dialect, server_url, server_key), application_id, webhook_url, webhook_token
-            )
-        )
-    check_application(application_id, dialect, server_url, server_key, rx2_spreading_factor, as_json)
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor)
+    access = parse_access(dialect, server_url, server_key)
+    findings = asyncio.run(
+        _check_settings(access, application_id, rx2_spreading_factor, (webhook_url, webhook_token))
+    )
+    _report_findings(findings + region_findings, as_json)
 
 
 @app.command("check")
@@ -76,24 +81,14 @@ def check_application(
     server_url: ServerUrlOption,
     server_key: ServerKeyOption,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    region_file: _RegionFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check the settings that decide rollout speed. Exit status 1 means that one should be changed."""
-    with translate_server_errors():
-        findings = asyncio.run(
-            _check_settings(
-                parse_access(dialect, server_url, server_key), application_id, rx2_spreading_factor
-            )
-        )
-    if as_json:
-        print_json(findings)
-    else:
-        print_table(
-            ["Setting", "Status", "Value", "Advice"],
-            ([item.setting, item.status, item.value, item.advice] for item in findings),
-        )
-    if any(finding.status == "change" for finding in findings):
-        raise typer.Exit(EXIT_FAILURE)
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor)
+    access = parse_access(dialect, server_url, server_key)
+    findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor))
+    _report_findings(findings + region_findings, as_json)
 
 
 @app.command("import")
@@ -140,16 +135,41 @@ def print_decoder() -> None:
     print(read_decoder_script(), end="")
 
 
-async def _register_webhook(access: ServerAccess, application_id: str, url: str, token: str) -> None:
-    async with open_application(access, application_id) as application:
-        await application.register_webhook(url, token)
-
-
 async def _check_settings(
-    access: ServerAccess, application_id: str, rx2_spreading_factor: int
+    access: ServerAccess,
+    application_id: str,
+    rx2_spreading_factor: int,
+    webhook: tuple[str, str] | None = None,
 ) -> list[Finding]:
-    async with open_application(access, application_id) as application:
-        return await application.check_settings(rx2_spreading_factor)
+    """`webhook` is a URL and a token to register first."""
+    with translate_server_errors():
+        async with open_application(access, application_id) as application:
+            if webhook:
+                await application.register_webhook(*webhook)
+            return await application.check_settings(rx2_spreading_factor)
+
+
+def _check_region_file(dialect: Dialect, path: Path | None, rx2_spreading_factor: int) -> list[Finding]:
+    if dialect == Dialect.TTS:
+        if path:
+            raise CommandError("--region-file applies only to ChirpStack")
+        return []
+    try:
+        return check_region_file(path, rx2_spreading_factor)
+    except ValueError as error:
+        raise CommandError(f"{path} is not a ChirpStack region configuration: {error}") from None
+
+
+def _report_findings(findings: list[Finding], as_json: bool) -> None:
+    if as_json:
+        print_json(findings)
+    else:
+        print_table(
+            ["Setting", "Status", "Value", "Advice"],
+            ([item.setting, item.status, item.value, item.advice] for item in findings),
+        )
+    if any(finding.status == "change" for finding in findings):
+        raise typer.Exit(EXIT_FAILURE)
 
 
 def _build_registration(device: Device, default_herd_id: str | None) -> CollarRegistration:

@@ -4,7 +4,6 @@ import re
 from typing import Any
 
 from chirpstack_api import api
-from google.protobuf.empty_pb2 import Empty
 
 from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
@@ -19,10 +18,7 @@ _VERSION_FINDING = Finding(
     "Use 4.20.1 or later, which can replace a queue item safely.",
 )
 _OWN_ENDPOINT = re.compile(r"[^,]*/v1/webhooks/chirpstack[^,]*")
-_RX1_REMEDY = (
-    f"Set RX1 Delay to {findings.RECOMMENDED_RX1_DELAY_S} in the device profile, and to 1 in the region."
-)
-_RX2_REMEDY = f"Set rx2_dr = {findings.RECOMMENDED_RX2_INDEX} in the region's configuration file."
+_RX1_REMEDY = f"Set the device profile's RX1 Delay to {findings.RECOMMENDED_RX1_DELAY_S}."
 
 
 class ChirpStackApplication:
@@ -32,7 +28,6 @@ class ChirpStackApplication:
         self._devices = server.devices
         self._applications = api.ApplicationServiceStub(server.channel)
         self._profiles = api.DeviceProfileServiceStub(server.channel)
-        self._internal = api.InternalServiceStub(server.channel)
 
     async def register_webhook(self, url: str, token: str, encoding: str = "json") -> None:
         """An application has one HTTP integration, so another service's is never overwritten."""
@@ -58,13 +53,12 @@ class ChirpStackApplication:
         return [Device(device.dev_eui.upper(), dict(device.tags)) for device in await self._fetch_devices()]
 
     async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
+        """The API does not show the RX2 data rate; see `region_file`."""
         results = [await self._check_webhook(), _VERSION_FINDING]
         profile_ids = sorted({device.device_profile_id for device in await self._fetch_devices()})
         if not profile_ids:
-            results.append(Finding("RX1 delay, RX2 data rate", "unknown", "no devices", "Check again later."))
-        for profile_id in profile_ids:
-            results += await self._check_profile(profile_id, rx2_spreading_factor)
-        return list(dict.fromkeys(results))
+            results.append(Finding("RX1 delay", "unknown", "no devices", "Check again later."))
+        return results + [await self._check_profile(profile_id) for profile_id in profile_ids]
 
     async def _fetch_webhook_url(self) -> str | None:
         request = api.GetHttpIntegrationRequest(application_id=self._id)
@@ -93,25 +87,7 @@ class ChirpStackApplication:
             return Finding("Webhook", "ok", url)
         return Finding("Webhook", "change", url or "not registered", findings.SETUP_REMEDY)
 
-    async def _check_profile(self, profile_id: str, rx2_spreading_factor: int) -> list[Finding]:
-        profile = (
-            await self._send_request(self._profiles.Get, api.GetDeviceProfileRequest(id=profile_id))
-        ).device_profile
-        results = []
-        for region in await self._fetch_regions(profile):
-            # Only the profile's excess over the region's delay postpones the read of the queue.
-            effective_delay_s = 1 + max(0, profile.rx1_delay - region.rx1_delay)
-            scope = f"region {region.id}"
-            results += [
-                findings.check_rx1_delay(effective_delay_s, f"profile {profile.name}, {scope}", _RX1_REMEDY),
-                findings.check_rx2_data_rate(region.rx2_dr, rx2_spreading_factor, scope, _RX2_REMEDY),
-            ]
-        return results
-
-    async def _fetch_regions(self, profile: Any) -> list[Any]:
-        """Return the region configurations under which a device with `profile` can join."""
-        return [
-            await self._send_request(self._internal.GetRegion, api.GetRegionRequest(id=entry.id))
-            for entry in (await self._send_request(self._internal.ListRegions, Empty())).regions
-            if entry.region == profile.region and profile.region_config_id in ("", entry.id)
-        ]
+    async def _check_profile(self, profile_id: str) -> Finding:
+        response = await self._send_request(self._profiles.Get, api.GetDeviceProfileRequest(id=profile_id))
+        profile = response.device_profile
+        return findings.check_rx1_delay(profile.rx1_delay or 1, f"profile {profile.name}", _RX1_REMEDY)

@@ -1,5 +1,6 @@
 """Registers a cell's inventory on The Things Stack, in a new application."""
 
+import asyncio
 from contextlib import AsyncExitStack, aclosing
 
 from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S, ServerAccess
@@ -32,7 +33,12 @@ async def provision_tts(
         await api.send_request("POST", f"{user_path}/gateways", {"gateway": gateway})
         cleanup.push_async_callback(api.send_request, "DELETE", f"gateways/{gateway_id}")
     for identity in inventory.identities:
-        await _create_device(cleanup, api, application_id, identity, scenario)
+        creation = asyncio.create_task(_create_device(cleanup, api, application_id, identity, scenario))
+        try:
+            await asyncio.shield(creation)
+        finally:
+            # An interrupted request could leave a record that prevents deleting the application.
+            await creation
     return application_id
 
 

@@ -1,0 +1,155 @@
+"""`cuesta network-server`, against stand-in servers and a real cluster."""
+
+import asyncio
+import json
+
+import pytest
+from chirpstack_api import api
+from typer.testing import CliRunner
+
+from cuesta.cli.errors import CommandError
+from cuesta.cli.network_server import app
+from cuesta.client.api import CuestaClient
+from cuesta.integrations.application import PAGE_SIZE
+from cuesta.schema.collars import CollarUpdate
+from cuesta.schema.ranches import RanchRequest
+from tests.support.network_servers import API_KEY
+
+CUESTA_URL = "http://127.0.0.1:8000"  # Only stored by the stand-in servers.
+SETUP = ("setup", "--cuesta-url", CUESTA_URL, "--webhook-token", "secret")
+
+
+async def run_command(dialect, server, command, *options, key=API_KEY):
+    """Return the exit status and the JSON output."""
+    environment = {
+        "CUESTA_NETWORK_SERVER": dialect,
+        "CUESTA_NETWORK_SERVER_URL": server.url,
+        "CUESTA_NETWORK_SERVER_KEY": key,
+    }
+    arguments = [command, "collars", "--json", *map(str, options)]
+    result = await asyncio.to_thread(
+        CliRunner().invoke, app, arguments, env=environment, catch_exceptions=False
+    )
+    return result.exit_code, json.loads(result.stdout)
+
+
+def get_advice(findings):
+    return {finding["setting"]: finding["advice"] for finding in findings if finding["status"] == "change"}
+
+
+@pytest.fixture
+async def ranch(cluster, request):
+    """A new ranch's client, and the options that select it."""
+    ranch_id = request.node.name[:60].replace("[", "-").replace("]", "")
+    async with CuestaClient([cluster.url], cluster.secrets.admin_token) as client:
+        ranch_client = client.select_ranch(ranch_id)
+        await ranch_client.put_ranch(RanchRequest(name="North"))
+        yield (
+            ranch_client,
+            ("--url", cluster.url, "--token", cluster.secrets.admin_token, "--ranch", ranch_id),
+        )
+
+
+async def test_tts_setup_registers_the_webhook_that_check_requires(tts):
+    tts.add_device("00C0FFEE00000011", {})
+    exit_code, findings = await run_command("tts", tts, "check")
+    assert (exit_code, list(get_advice(findings))) == (1, ["Webhook"])
+    exit_code, findings = await run_command("tts", tts, *SETUP, "--ranch", "north")
+    assert (exit_code, get_advice(findings)) == (0, {})
+    assert tts.webhook["base_url"] == f"{CUESTA_URL}/v1/webhooks/tts/north"
+    assert tts.webhook["headers"] == {"Authorization": "Bearer secret"}
+    del tts.webhook["downlink_sent"]
+    _, findings = await run_command("tts", tts, "check")
+    assert findings[0]["value"] == "omits downlink_sent"
+
+
+@pytest.mark.parametrize(
+    ("parameters", "setting", "expected_advice"),
+    [
+        ({"rx1_delay": 1, "rx2_data_rate_index": 3}, "RX1 delay", "desired_rx1_delay to 5"),
+        ({"rx1_delay": 5}, "RX2 data rate", "desired_rx2_data_rate_index to 3"),
+        ({"rx1_delay": 5, "rx2_data_rate_index": 8}, "RX2 data rate", "CUESTA_RX2_SPREADING_FACTOR=12"),
+    ],
+)
+async def test_tts_check_says_what_to_change(tts, parameters, setting, expected_advice):
+    tts.add_device("00C0FFEE00000011", {})
+    tts.mac_parameters = parameters
+    exit_code, findings = await run_command("tts", tts, *SETUP)
+    assert (exit_code, list(get_advice(findings))) == (1, [setting])
+    assert expected_advice in get_advice(findings)[setting]
+
+
+async def test_tts_settings_are_unknown_before_the_first_join(tts):
+    tts.add_device("00C0FFEE00000011", {})
+    tts.mac_parameters = None
+    _, findings = await run_command("tts", tts, *SETUP)
+    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown"]
+
+
+async def test_invalid_key_gives_the_message_of_the_server(tts):
+    with pytest.raises(CommandError, match="401: invalid token"):
+        await run_command("tts", tts, "check", key="wrong")
+
+
+async def test_chirpstack_setup_can_be_repeated_and_checks_the_profile(chirpstack):
+    chirpstack.add_device("00C0FFEE00000011", {})
+    assert (await run_command("chirpstack", chirpstack, *SETUP, "--ranch", "north"))[0] == 0
+    chirpstack.profile.rx1_delay = 0
+    exit_code, findings = await run_command("chirpstack", chirpstack, *SETUP)
+    assert (exit_code, list(get_advice(findings))) == (1, ["RX1 delay"])
+    assert chirpstack.integration.event_endpoint_url == f"{CUESTA_URL}/v1/webhooks/chirpstack"
+    assert dict(chirpstack.integration.headers) == {"Authorization": "Bearer secret"}
+
+
+async def test_chirpstack_setup_keeps_the_integration_of_another_service(chirpstack):
+    other_url = f"{CUESTA_URL}/other-service"
+    chirpstack.integration = api.HttpIntegration(event_endpoint_url=other_url)
+    with pytest.raises(CommandError, match="allows only one"):
+        await run_command("chirpstack", chirpstack, *SETUP)
+    assert chirpstack.integration.event_endpoint_url == other_url
+
+
+async def test_chirpstack_region_file_is_checked(chirpstack, tmp_path):
+    path = tmp_path / "region_eu868.toml"
+    path.write_text('[[regions]]\nid = "eu868"\n[regions.network]\nrx1_delay = 5\nrx2_dr = 0\n')
+    _, findings = await run_command("chirpstack", chirpstack, *SETUP, "--region-file", path)
+    assert "rx2_dr = 3" in get_advice(findings)["RX2 data rate"]
+    assert "rx1_delay = 1" in get_advice(findings)["RX1 delay"]
+    path.write_text("[api]\n")
+    with pytest.raises(CommandError, match="missing required field `regions`"):
+        await run_command("chirpstack", chirpstack, "check", "--region-file", path)
+
+
+@pytest.mark.parametrize(("dialect", "prefix"), [("tts", "AA"), ("chirpstack", "BB")])
+async def test_import_reads_every_page(tts, chirpstack, ranch, dialect, prefix):
+    (client, options), server = ranch, tts if dialect == "tts" else chirpstack
+    for index in range(PAGE_SIZE):
+        server.add_device(f"{prefix}{index:014X}", {})
+    server.add_device(prefix + "E" * 14, {"herd": "heifers", "ear-tag": "ES 0042"})
+    server.add_device(prefix + "F" * 14, {"ranch": "south"})
+    result = await run_command(dialect, server, "import", *options, "--herd", "cows")
+    assert result == (0, {"registered_count": PAGE_SIZE + 1, "skipped_count": 1})
+    collar = await client.get_collar(prefix + "E" * 14)
+    assert (collar.herd_id, collar.animal_id) == ("heifers", "ES 0042")
+
+
+async def test_repeated_import_does_not_undo_a_herd_change(tts, ranch):
+    client, options = ranch
+    tts.add_device("CC00000000000001", {"herd": "heifers"})
+    await run_command("tts", tts, "import", *options)
+    await client.update_collar("CC00000000000001", CollarUpdate(herd_id="cows"))
+    assert await run_command("tts", tts, "import", *options) == (
+        0,
+        {"registered_count": 0, "skipped_count": 1},
+    )
+    assert (await client.get_collar("CC00000000000001")).herd_id == "cows"
+
+
+@pytest.mark.parametrize("attributes", [{}, {"herd": "a/b"}])
+async def test_invalid_device_imports_nothing(tts, ranch, attributes):
+    client, options = ranch
+    tts.add_device("DD00000000000001", {"herd": "cows"})
+    tts.add_device("DD00000000000002", attributes)
+    with pytest.raises(CommandError, match=r"DD00000000000002.*herd"):
+        await run_command("tts", tts, "import", *options)
+    assert [collar async for collar in client.list_collars()] == []

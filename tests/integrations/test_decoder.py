@@ -1,0 +1,59 @@
+"""The JavaScript decoder agrees with the protocol's vectors and with the reference decoder."""
+
+import json
+import random
+from pathlib import Path
+
+import dukpy
+import pytest
+
+from cuesta.integrations.application import read_decoder_script
+from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.report import decode_report
+
+STEPS = json.loads((Path(__file__).parents[2] / "docs" / "protocol-vectors.json").read_text())["steps"]
+
+
+@pytest.fixture(scope="module")
+def decode_uplink():
+    interpreter = dukpy.JSInterpreter()
+    interpreter.evaljs(read_decoder_script())
+    return lambda payload, port=PORT: interpreter.evaljs(
+        "decodeUplink(dukpy.input)", input={"bytes": list(payload), "fPort": port}
+    )
+
+
+def convert_to_degrees(point):
+    return point and {"longitude": point[0] / 100_000, "latitude": point[1] / 100_000}
+
+
+@pytest.mark.parametrize("step", STEPS, ids=lambda step: step["description"])
+def test_protocol_vector(decode_uplink, step):
+    expected = dict(step["expected_report"])
+    if telemetry := expected.get("telemetry"):
+        expected["telemetry"] = telemetry | {"position": convert_to_degrees(telemetry["position"])}
+    assert decode_uplink(bytes.fromhex(step["expected_uplink"])) == {"data": expected}
+
+
+def test_corrupted_reports_give_the_result_of_the_reference_decoder(decode_uplink):
+    stream = random.Random(1)
+    for _ in range(1000):
+        payload = bytearray.fromhex(stream.choice(STEPS)["expected_uplink"])
+        payload[stream.randrange(len(payload))] = stream.randrange(256)
+        result = decode_uplink(payload)
+        try:
+            report = decode_report(bytes(payload))
+        except DecodeError as error:
+            assert result == {"errors": [str(error)]}
+            continue
+        if report.active:
+            assert result["data"]["active"]["version"] == report.active.receipt.version
+            assert result["data"]["active"]["tag"] == report.active.receipt.tag.hex()
+        if report.telemetry:
+            assert result["data"]["telemetry"]["position"] == convert_to_degrees(report.telemetry.position)
+
+
+def test_other_port_and_empty_payload_are_errors(decode_uplink):
+    assert decode_uplink(bytes.fromhex(STEPS[0]["expected_uplink"]), 2) == {"errors": ["fPort 2 is not 10"]}
+    assert decode_uplink(b"") == {"errors": ["payload is truncated"]}

@@ -1,0 +1,184 @@
+"""Both parsers, on bodies that the real servers sent and on variations of them."""
+
+import contextlib
+import copy
+import json
+from pathlib import Path
+
+import pytest
+from chirpstack_api import integration
+from google.protobuf.json_format import ParseDict
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from cuesta.integrations.chirpstack.webhook import parse_webhook as parse_chirpstack_body
+from cuesta.integrations.errors import WebhookError
+from cuesta.integrations.tts.webhook import parse_webhook as parse_tts_body
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, Reception, Uplink
+
+CAPTURED = json.loads(Path(__file__).with_name("captured_webhooks.json").read_text())
+TTS, CHIRPSTACK = CAPTURED["tts"], CAPTURED["chirpstack"]
+TTS_EUI, CHIRPSTACK_EUI = "02C0000100000000", "02C0004F00000000"
+JSON, PROTOBUF = b"application/json", b"application/octet-stream"
+MESSAGE_TYPES = {
+    "up": integration.UplinkEvent,
+    "txack": integration.TxAckEvent,
+    "log": integration.LogEvent,
+    "join": integration.JoinEvent,
+}
+
+
+def change_field(message, path, value):
+    """Return a copy of `message` in which the dotted `path` is `value`, or is absent if that is None."""
+    parent = changed = copy.deepcopy(message)
+    *keys, last_key = (int(key) if key.isdigit() else key for key in path.split("."))
+    for key in keys:
+        parent = parent[key]
+    if value is None:
+        del parent[last_key]
+    else:
+        parent[last_key] = value
+    return changed
+
+
+def parse_tts(message):
+    return parse_tts_body(json.dumps(message).encode(), JSON, b"")
+
+
+def encode_chirpstack(event_type, message, content_type):
+    if content_type == JSON:
+        return json.dumps(message).encode()
+    return ParseDict(message, MESSAGE_TYPES[event_type]()).SerializeToString()
+
+
+@pytest.fixture(params=[JSON, PROTOBUF])
+def parse_chirpstack(request):
+    def parse_message(event_type, message):
+        body = encode_chirpstack(event_type, message, request.param)
+        return parse_chirpstack_body(body, request.param, f"event={event_type}".encode())
+
+    return parse_message
+
+
+def test_tts_uplink_has_network_server_time_and_defaults_omitted_snr():
+    reception = Reception("cuesta-sim-f0a771d5-026805ca06ad71ce", -100, 0)
+    address = "cuesta-sim-f0a771d5/eui-02c0000100000000"
+    assert parse_tts(TTS["uplink_message"]) == Uplink(
+        TTS_EUI, address, 1799377026.939837, 3, 10, b"report", 867_500_000, 9, 125_000, [reception]
+    )
+
+
+def test_tts_uplink_without_counter_port_or_payload():
+    uplink = parse_tts(TTS["empty_uplink"])
+    assert (uplink.frame_counter, uplink.port, uplink.payload) == (0, 0, b"")
+
+
+def test_tts_downlink_and_join_events():
+    assert parse_tts(TTS["downlink_sent"]) == DownlinkSent(TTS_EUI, 1799377031.139613)
+    assert parse_tts(TTS["downlink_failed"]) == DownlinkFailed(TTS_EUI, 1799377034.413749, "transmission")
+    assert parse_tts(TTS["join_accept"]) == Join(TTS_EUI, 1799377000.625788)
+    too_large = change_field(
+        TTS["downlink_failed"], "downlink_failed.error.name", "application_downlink_too_long"
+    )
+    assert parse_tts(too_large).is_too_large
+
+
+def test_tts_ignores_unknown_message_types_and_devices_without_an_eui():
+    assert parse_tts(change_field(TTS["join_accept"], "join_accept", None) | {"service_data": {}}) is None
+    assert parse_tts(change_field(TTS["uplink_message"], "end_device_ids.dev_eui", None)) is None
+
+
+def test_tts_fsk_uplink_keeps_its_payload():
+    uplink = parse_tts(
+        change_field(TTS["uplink_message"], "uplink_message.settings.data_rate", {"fsk": {"bit_rate": 50000}})
+    )
+    assert (uplink.payload, uplink.spreading_factor) == (b"report", 12)
+
+
+@pytest.mark.parametrize(
+    ("path", "value"),
+    [
+        ("end_device_ids", None),
+        ("end_device_ids.dev_eui", TTS_EUI + "\n"),
+        ("uplink_message.f_cnt", -1),
+        ("uplink_message.frm_payload", "not base64"),
+        ("uplink_message.received_at", "2027-01-08T02:57:06"),
+        ("uplink_message.rx_metadata.0.snr", "nan"),
+        ("uplink_message.rx_metadata.0.gateway_ids.gateway_id", "north\0"),
+        ("uplink_message.settings.data_rate.lora.bandwidth", 0),
+    ],
+)
+def test_tts_error_names_the_invalid_field(path, value):
+    with pytest.raises(WebhookError, match=path.rpartition(".")[2]):
+        parse_tts(change_field(TTS["uplink_message"], path, value))
+
+
+def test_chirpstack_uplink_ignores_the_gateway_clock(parse_chirpstack):
+    message = change_field(CHIRPSTACK["up"], "time", "2040-01-01T00:00:00Z")
+    eui, receptions = CHIRPSTACK_EUI, [Reception("0280aaf01ba616c2", -100, 0)]
+    assert parse_chirpstack("up", message) == Uplink(
+        eui, eui.lower(), 1799377508.787492, 1, 10, b"report", 867_500_000, 9, 125_000, receptions
+    )
+    with pytest.raises(WebhookError, match="nsTime"):
+        parse_chirpstack("up", change_field(message, "rxInfo.0.nsTime", None))
+
+
+def test_chirpstack_uplink_without_payload_or_lora_modulation(parse_chirpstack):
+    uplink = parse_chirpstack(
+        "up", change_field(CHIRPSTACK["empty_up"], "txInfo.modulation", {"fsk": {"datarate": 50000}})
+    )
+    assert (uplink.frame_counter, uplink.port, uplink.payload, uplink.spreading_factor) == (0, 0, b"", 12)
+
+
+def test_chirpstack_downlink_and_join_events(parse_chirpstack):
+    sent = DownlinkSent(CHIRPSTACK_EUI, 1799377509.185383, "0280aaf01ba616c2", 867_500_000, 9, 125_000)
+    assert parse_chirpstack("txack", CHIRPSTACK["txack"]) == sent
+    assert parse_chirpstack("join", CHIRPSTACK["join"]) == Join(
+        CHIRPSTACK_EUI, pytest.approx(1799377498.975, abs=0.001)
+    )
+
+
+@pytest.mark.parametrize(
+    ("code", "is_too_large"), [("DOWNLINK_GATEWAY", False), ("DOWNLINK_PAYLOAD_SIZE", True)]
+)
+def test_chirpstack_downlink_failures(parse_chirpstack, code, is_too_large):
+    failure = parse_chirpstack("log", change_field(CHIRPSTACK["log"], "code", code))
+    assert (failure.dev_eui, failure.reason, failure.is_too_large) == (CHIRPSTACK_EUI, code, is_too_large)
+
+
+@pytest.mark.parametrize("code", ["UPLINK_F_CNT_RESET", None])
+def test_chirpstack_ignores_other_log_codes(parse_chirpstack, code):
+    assert parse_chirpstack("log", change_field(CHIRPSTACK["log"], "code", code)) is None
+
+
+def test_chirpstack_event_parameter_selects_the_type():
+    body = encode_chirpstack("up", CHIRPSTACK["up"], JSON)
+    assert parse_chirpstack_body(body, JSON, b"last_event=join&event=up").payload == b"report"
+    assert parse_chirpstack_body(body, JSON, b"event=upgrade") is None
+    with pytest.raises(WebhookError, match="`event` is missing"):
+        parse_chirpstack_body(body, JSON, b"")
+
+
+@pytest.mark.parametrize("parse_body", [parse_tts_body, parse_chirpstack_body])
+@pytest.mark.parametrize("body", [b"", b"[]", b"{}", b"\xff", b'{"a":' + b"[" * 100_000], ids=len)
+def test_malformed_body_is_refused(parse_body, body):
+    with pytest.raises(WebhookError):
+        parse_body(body, JSON, b"event=up")
+
+
+@pytest.mark.parametrize(
+    ("parse_body", "content_type", "body"),
+    [
+        (parse_tts_body, JSON, json.dumps(TTS["uplink_message"]).encode()),
+        (parse_chirpstack_body, JSON, encode_chirpstack("up", CHIRPSTACK["up"], JSON)),
+        (parse_chirpstack_body, PROTOBUF, encode_chirpstack("up", CHIRPSTACK["up"], PROTOBUF)),
+    ],
+    ids=["tts", "chirpstack-json", "chirpstack-protobuf"],
+)
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(offset=st.integers(0, 1000), value=st.integers(0, 255))
+def test_corrupted_body_raises_no_other_error(parse_body, content_type, body, offset, value):
+    corrupted = bytearray(body)
+    corrupted[offset % len(body)] = value
+    with contextlib.suppress(WebhookError):
+        parse_body(bytes(corrupted), content_type, b"event=up")

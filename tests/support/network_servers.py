@@ -1,0 +1,119 @@
+"""Stand-ins for the servers' APIs on loopback sockets. Their responses have the shapes of the real ones."""
+
+import contextlib
+import json
+
+import grpc
+from chirpstack_api import api
+from google.protobuf.empty_pb2 import Empty
+from starlette.requests import Request
+from starlette.responses import JSONResponse
+
+from cuesta.simulator.run.http_server import serve_application
+
+API_KEY = "test-key"
+
+
+class FakeTts:
+    def __init__(self):
+        self.url = None
+        self.requests = []  # Path and JSON body.
+        self.queue_status = 200
+        self.devices = []
+        self.mac_parameters = {"rx1_delay": 5, "rx2_data_rate_index": 3}
+        self.webhook = None
+
+    def add_device(self, dev_eui, attributes):
+        self.devices.append(
+            {"ids": {"device_id": f"eui-{dev_eui.lower()}", "dev_eui": dev_eui}, "attributes": attributes}
+        )
+
+    @contextlib.asynccontextmanager
+    async def serve(self):
+        async with serve_application(self, "127.0.0.1") as self.url:
+            yield self
+
+    async def __call__(self, scope, receive, send):
+        request = Request(scope, receive)
+        body = json.loads(await request.body() or "null")
+        self.requests.append((scope["raw_path"].decode(), body))
+        status, content = self._route_request(request, body)
+        await JSONResponse(content, status, {"Location": "/redirected"})(scope, receive, send)
+
+    def _route_request(self, request, body):
+        path = request.url.path
+        if request.headers["authorization"] != f"Bearer {API_KEY}":
+            return 401, {"message": "invalid token"}
+        if path.endswith("/down/replace"):
+            return self.queue_status, {"message": "queue response"}
+        if path == "/api/v3/as/webhooks/collars/cuesta":
+            self.webhook = body["webhook"] if request.method == "PUT" else self.webhook
+            return (200, self.webhook) if self.webhook else (404, {"message": "entity not found"})
+        if path == "/api/v3/applications/collars/devices":
+            limit, page = int(request.query_params["limit"]), int(request.query_params["page"])
+            devices = self.devices[(page - 1) * limit : page * limit]
+            return 200, {"end_devices": devices} if devices else {}
+        if path.startswith("/api/v3/ns/applications/collars/devices/"):
+            return 200, {
+                "mac_state": {"desired_parameters": self.mac_parameters}
+            } if self.mac_parameters else {}
+        return 403, {"message": "no rights for application"}
+
+
+class FakeChirpStack:
+    def __init__(self):
+        self.url = None
+        self.requests = []
+        self.queue_code = None
+        self.devices = []
+        self.profile = api.DeviceProfile(name="collar", rx1_delay=5)
+        self.integration = None
+
+    def add_device(self, dev_eui, attributes):
+        self.devices.append(api.DeviceListItem(dev_eui=dev_eui.lower(), tags=attributes))
+
+    @contextlib.asynccontextmanager
+    async def serve(self):
+        devices, profiles = api.DeviceServiceServicer(), api.DeviceProfileServiceServicer()
+        devices.Enqueue = devices.FlushQueue = self._update_queue
+        devices.List, profiles.Get = self._list_devices, self._get_profile
+        applications = api.ApplicationServiceServicer()
+        applications.Get, applications.GetHttpIntegration = self._get_application, self._get_integration
+        applications.CreateHttpIntegration = applications.UpdateHttpIntegration = self._set_integration
+        server = grpc.aio.server()
+        api.add_DeviceServiceServicer_to_server(devices, server)
+        api.add_DeviceProfileServiceServicer_to_server(profiles, server)
+        api.add_ApplicationServiceServicer_to_server(applications, server)
+        self.url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        await server.start()
+        yield self
+        await server.stop(grace=None)
+
+    async def _update_queue(self, request, context):
+        if dict(context.invocation_metadata())["authorization"] != f"Bearer {API_KEY}":
+            await context.abort(grpc.StatusCode.UNAUTHENTICATED)
+        self.requests.append(request)
+        if self.queue_code:
+            await context.abort(self.queue_code, "queue response")
+        is_enqueue = isinstance(request, api.EnqueueDeviceQueueItemRequest)
+        return api.EnqueueDeviceQueueItemResponse() if is_enqueue else Empty()
+
+    async def _list_devices(self, request, context):
+        return api.ListDevicesResponse(result=self.devices[request.offset : request.offset + request.limit])
+
+    async def _get_profile(self, request, context):
+        return api.GetDeviceProfileResponse(device_profile=self.profile)
+
+    async def _get_application(self, request, context):
+        return api.GetApplicationResponse()
+
+    async def _get_integration(self, request, context):
+        if self.integration is None:
+            await context.abort(grpc.StatusCode.NOT_FOUND)
+        return api.GetHttpIntegrationResponse(integration=self.integration)
+
+    async def _set_integration(self, request, context):
+        if self.integration is not None and isinstance(request, api.CreateHttpIntegrationRequest):
+            await context.abort(grpc.StatusCode.ALREADY_EXISTS)
+        self.integration = request.integration
+        return Empty()
