@@ -9,13 +9,13 @@ from chirpstack_api import api
 from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
 from cuesta.lorawan.events import QueueUpdate
 
+# INTERNAL is no outage: ChirpStack returns it to the loser of two concurrent updates of one device.
 _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.NOT_FOUND: NotFoundError,
     grpc.StatusCode.UNAVAILABLE: NetworkServerUnavailableError,
     grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
     grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,  # The server's report of an expired deadline.
     grpc.StatusCode.RESOURCE_EXHAUSTED: NetworkServerUnavailableError,
-    grpc.StatusCode.INTERNAL: NetworkServerUnavailableError,
 }
 # gRPC's default reconnection backoff grows to 120 s, which would extend an outage by that much.
 _CHANNEL_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]

@@ -29,14 +29,11 @@ class ChirpStackServer(NetworkServer):
         super().__init__(context, ChirpStackEncoder(context))
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
+        self._send_event(session, self._encoder.encode_join(session))
         gateway = self._select_gateway(uplink)
         for window in uplink.transmission.get_receive_windows(self._region):
             if self._attempt_window(uplink, gateway, window, accept):
                 return
-
-    def _activate_session(self, session: Session, session_number: int) -> None:
-        super()._activate_session(session, session_number)
-        self._send_event(session, self._encoder.encode_join(session))
 
     def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
         added_delay_s = uplink.transmission.uplink.rx1_delay_s - self.default_rx1_delay_s
