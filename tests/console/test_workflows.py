@@ -143,7 +143,7 @@ def test_transit_move_in_the_ranch_time_zone_then_cancellation(ranch, page):
     later = datetime.datetime.now(ZoneInfo(TIME_ZONE)) + datetime.timedelta(days=2)
     dawn = later.replace(hour=6, minute=0, second=0, microsecond=0)
     start_move(page, "cows", "River")
-    page.get_by_label("Through a transit fence").check()
+    page.get_by_label("Via transit fence").check()
     page.get_by_label(TIME_ZONE).fill(f"{dawn:%Y-%m-%dT%H:%M}")
     send_move(page)
     herd = ranch.call_api("GET", "/herds/cows")
@@ -233,3 +233,33 @@ def test_collar_import_reports_the_bad_line(ranch, page):
         upload_file(page, "collars.csv", f"DevEUI,Herd\n{dev_eui},calves".encode())
         click_button(page, "Import collars")
         expect(page.get_by_text(expected)).to_be_visible()
+
+
+SYNCED = {"status": "synced", "confirmed_version": 5, "flags": []}
+PENDING = {**SYNCED, "status": "pending", "confirmed_version": 4}
+# The second collar's state, the edit's pending count, whether a move is scheduled, and the verdict.
+VERDICT_CASES = [
+    (SYNCED, 0, False, "You may open the gate"),
+    ({**SYNCED, "status": "stored"}, 0, True, "You may open the gate"),
+    (PENDING, 0, False, "Keep the gate closed"),
+    (PENDING, 0, True, "Keep the gate closed"),
+    (SYNCED, 1, False, "Keep the gate closed"),
+    ({**SYNCED, "confirmed_version": 4}, 0, False, "Keep the gate closed"),
+    ({**PENDING, "confirmed_version": 5}, 0, False, "Keep the gate closed"),
+    ({**SYNCED, "status": "pending", "flags": ["storage_lost"]}, 0, True, "Keep the gate closed"),
+    ({**SYNCED, "flags": ["unknown_version"]}, 0, False, "Keep the gate closed"),
+    ({**PENDING, "flags": ["silent"]}, 1, False, "Find 1 animal first"),
+]
+
+
+def test_gate_opens_only_when_collars_and_progress_agree(cluster, page):
+    page.goto(cluster.url)
+    decide_gate = "async herd => (await import('./js/status.js')).decideGate(herd, true).title"
+    for collar, pending_count, has_scheduled_move, expected in VERDICT_CASES:
+        progress = {"pending": pending_count, "stored": 0, "unreachable": 0, "superseded": 0}
+        herd = {
+            "collars": [SYNCED, collar],
+            "current_edit": {"version": 5, "geometry": {}, "progress": progress},
+            "scheduled_edits": [{}] * has_scheduled_move,
+        }
+        assert page.evaluate(decide_gate, herd) == expected, herd

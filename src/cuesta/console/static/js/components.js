@@ -35,7 +35,7 @@ export function createViewHeader(title, backHref) {
 }
 
 export function createSection(title, ...children) {
-  return createElement("section.section", {}, createElement("h3", {}, title), children);
+  return createElement("section.section", {}, createElement("h2.section-title", {}, title), children);
 }
 
 function createCaption(title, details) {

@@ -49,6 +49,14 @@ export function createForm({ submitLabel, variant = "primary", secondaryButton, 
   return createElement("form", { onsubmit: handleSubmit }, fieldset);
 }
 
+/** Replace one step of a form with the next, scrolled to its start so that no warning is missed. */
+export function showStep(container, form) {
+  setChildren(container, form);
+  form.tabIndex = -1;
+  form.focus();
+  container.closest(".panel").scrollTop = 0;
+}
+
 function showDialog(title, createContent) {
   const dialog = createElement("dialog", { "aria-label": title });
   setChildren(

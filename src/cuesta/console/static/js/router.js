@@ -1,4 +1,4 @@
-// Routes live in the URL fragment: #/ranches/RANCH/herds/HERD.
+// Routes live in the URL fragment: #/ranches/RANCH/herd/HERD.
 
 export function buildHref(...segments) {
   return `#/${segments.map(encodeURIComponent).join("/")}`;

@@ -2,15 +2,16 @@
 
 import { compareText, formatCount, formatDuration, formatNumber, joinDetails } from "./format.js";
 
+// `voidsReceipt` means that the collar no longer enforces the version that it last confirmed.
 const CAUSES = {
   never_heard: { text: "Never heard: switched off or out of range" },
   silent: { text: "Gone silent: out of range or lost", needsVisit: true },
   low_battery: { text: "Gone silent with a low battery" },
   key_mismatch: { text: "Rejects fences: its key does not match", needsVisit: true },
-  unknown_version: { text: "Holds a fence that the server does not know" },
+  unknown_version: { text: "Holds a fence that the server does not know", voidsReceipt: true },
   not_receiving: { text: "Reports but receives nothing", needsVisit: true },
   malformed_report: { text: "Sends unreadable reports", needsVisit: true },
-  storage_lost: { text: "Lost its stored fence" },
+  storage_lost: { text: "Lost its stored fence", voidsReceipt: true },
   awaiting_report: { text: "Waiting for its next report" },
   awaiting_downlink: { text: "Waiting for gateway airtime" },
   awaiting_activation: { text: "Holds the fence until its start time" },
@@ -79,6 +80,7 @@ export function decideGate(herd, isCurrent) {
 }
 
 function hasCurrentFence(collar, herd) {
+  if (collar.flags.some((flag) => CAUSES[flag]?.voidsReceipt)) return false;
   // While a move is scheduled, a collar is not synced although it enforces the current fence.
   const isSettled = collar.status === "synced" || herd.scheduled_edits.length > 0;
   return isSettled && collar.confirmed_version >= herd.current_edit.version;

@@ -4,6 +4,8 @@ import { getAnimalName, needsVisit } from "../status.js";
 import { ANIMAL_SYMBOLS, getAnimalSymbol } from "../symbols.js";
 
 const MAX_LABEL_COUNT = 40; // With more animals in view, only those to find are labelled.
+const LABEL_OFFSET_PX = [10, 4];
+const LABEL_HEIGHT_PX = 11;
 const HIT_RADIUS_PX = 16;
 const FULL_SIZE_ZOOM = 16;
 const SCALE_PER_ZOOM_LEVEL = 0.17;
@@ -74,12 +76,18 @@ function drawSymbol(context, { path, fill, stroke, width }, point, scale) {
   context.restore();
 }
 
+/** Label the topmost animals first, and omit a label that would overlap another. */
 function drawLabels(context, animals) {
-  const font = `600 11px ${getComputedStyle(document.body).fontFamily}`;
+  const font = `600 ${LABEL_HEIGHT_PX}px ${getComputedStyle(document.body).fontFamily}`;
   Object.assign(context, { font, fillStyle: "#1b241e", strokeStyle: "#fff", lineWidth: 3 });
-  for (const { collar, point } of animals) {
-    const label = [getAnimalName(collar), point.x + 10, point.y + 4];
-    context.strokeText(...label);
-    context.fillText(...label);
+  const occupiedBounds = [];
+  for (const { collar, point } of animals.toReversed()) {
+    const name = getAnimalName(collar);
+    const origin = point.add(LABEL_OFFSET_PX);
+    const bounds = L.bounds(origin, origin.add([context.measureText(name).width, -LABEL_HEIGHT_PX]));
+    if (occupiedBounds.some((other) => other.intersects(bounds))) continue;
+    occupiedBounds.push(bounds);
+    context.strokeText(name, origin.x, origin.y);
+    context.fillText(name, origin.x, origin.y);
   }
 }

@@ -52,7 +52,7 @@ export function createLegendControl() {
   ];
   const element = createElement(
     "details.legend",
-    { open: matchMedia("(min-width: 56rem)").matches },
+    { open: matchMedia("(width >= 75rem)").matches },
     createElement("summary", {}, "Legend"),
     createElement(
       "ul",

@@ -15,6 +15,9 @@ const HANDLE_OPTIONS = { icon: HANDLE_ICON, touchIcon: HANDLE_ICON };
 // presses, and the editor adds a corner on Leaflet's click event, which a drag does not fire.
 const RingDrawer = L.Draw.Polygon.extend({ _onTouch() {}, _onMouseDown() {}, _onMouseUp() {} });
 
+// Handles respond only to a pointer, so they must not appear as buttons in the tab order.
+L.Marker.mergeOptions({ keyboard: false });
+
 export class PolygonEditor {
   element = createElement("div.editor");
   #map;
@@ -40,7 +43,8 @@ export class PolygonEditor {
   constructor(map, maxCornerCount) {
     this.#map = map;
     this.#maxCornerCount = maxCornerCount;
-    map.leaflet.on(this.#mapHandlers);
+    // Leaflet takes any two quick taps for a double click, even at different corners.
+    map.leaflet.on(this.#mapHandlers).doubleClickZoom.disable();
   }
 
   /** Reshape a GeoJSON Polygon, or draw a new one if `geometry` is absent. */
@@ -69,7 +73,7 @@ export class PolygonEditor {
 
   dispose() {
     this.clear();
-    this.#map.leaflet.off(this.#mapHandlers);
+    this.#map.leaflet.off(this.#mapHandlers).doubleClickZoom.enable();
   }
 
   #getNextRingStyle() {

@@ -10,11 +10,13 @@ import { SHAPE_STYLES, createLegendControl } from "./legend.js";
 const MAX_ZOOM = 20;
 const MAX_TILE_ZOOM = 18;
 const MIN_FEATURE_LABEL_ZOOM = 14;
-const FIT_OPTIONS = { padding: [36, 36], maxZoom: 17, animate: false };
+const FIT_PADDING_PX = 36;
+const FIT_OPTIONS = { padding: [FIT_PADDING_PX, FIT_PADDING_PX], maxZoom: 17, animate: false };
 
 export class RanchMap {
   frame = new CoordinateFrame();
   #isSelectionEnabled = true;
+  #legend = createLegendControl();
   #animalLayer;
   #resizeObserver;
   #groups = new Map();
@@ -25,7 +27,7 @@ export class RanchMap {
     const options = { center: [0, 0], zoom: 2, maxZoom: MAX_ZOOM, zoomSnap: 0.25, attributionControl: false };
     this.leaflet = L.map(container, options);
     if (config.tile_url) addTiles(this.leaflet, config);
-    this.leaflet.addControl(L.control.scale({ imperial: false })).addControl(createLegendControl());
+    this.leaflet.addControl(L.control.scale({ imperial: false })).addControl(this.#legend);
     this.#animalLayer = new AnimalLayer(this.leaflet);
     this.leaflet.on("click", ({ containerPoint }) => {
       const collar = this.#isSelectionEnabled && this.#animalLayer.findCollarAt(containerPoint);
@@ -81,7 +83,11 @@ export class RanchMap {
     const latLngs = geometries.filter(Boolean).map((geometry) => this.frame.toLatLngs(geometry.coordinates));
     if (!latLngs.length) return;
     this.#hasFitted = true;
-    this.leaflet.invalidateSize().fitBounds(L.latLngBounds(latLngs.flat(2)), FIT_OPTIONS);
+    const paddingBottomRight = [
+      FIT_PADDING_PX,
+      FIT_PADDING_PX / 2 + this.#legend.getContainer().offsetHeight,
+    ];
+    this.leaflet.invalidateSize().fitBounds(latLngs.flat(2), { ...FIT_OPTIONS, paddingBottomRight });
   }
 
   dispose() {

@@ -35,7 +35,8 @@ const FILTERS = new Map([
 ]);
 
 export function createAnimalsView(context, filterName) {
-  const { api, store, buildLink } = context;
+  const { api, store, map, buildLink } = context;
+  map.fitRanch();
   const activeFilter = FILTERS.get(filterName) ?? FILTERS.get("all");
   const searchInput = createElement("input", { type: "search", oninput: update });
   const results = createStack();

@@ -1,19 +1,19 @@
 // The first step of a move: where and when. Submitting it only requests a dry run for review.
 
 import { createEmptyState, createStack, createViewHeader } from "../components.js";
-import { createElement, setChildren } from "../dom.js";
+import { createElement } from "../dom.js";
 import { formatArea, formatInputTime, joinDetails } from "../format.js";
-import { createField, createForm, createRadioGroup } from "../forms.js";
+import { createField, createForm, createRadioGroup, showStep } from "../forms.js";
 import { MAX_FENCE_CORNER_COUNT, PolygonEditor } from "../map/polygon-editor.js";
 import { createScheduledMovesField } from "./herd-actions.js";
 import { createMoveReview } from "./move-review.js";
 
 const DEFAULT_DELAY_S = 2 * 3600;
 const TIMING_OPTIONS = {
-  now: ["Now", "As each collar receives it"],
+  now: ["Now", "Applies on arrival"],
   urgent: ["Urgently", "Ahead of other moves"],
-  scheduled: ["At a set time", "The herd switches together"],
-  transit: ["Through a transit fence", "Both paddocks until a set time"],
+  scheduled: ["At a set time", "All switch together"],
+  transit: ["Via transit fence", "Covers both paddocks"],
 };
 
 export function createMoveView(context, herdId) {
@@ -45,10 +45,10 @@ export function createMoveView(context, herdId) {
     if (!step.isConnected) return;
     destination.editor.clear();
     function onBack() {
-      setChildren(step, form);
+      showStep(step, form);
       destination.showSelection(fence.geometry);
     }
-    setChildren(step, createMoveReview(context, { path, request, preview, onBack }));
+    showStep(step, createMoveReview(context, { path, request, preview, onBack }));
   }
 
   const element = createStack(createViewHeader(`Move ${herd.id}`, buildLink("herd", herd.id)), step);

@@ -9,18 +9,18 @@ import {
   createStack,
   createViewHeader,
 } from "../components.js";
-import { createElement, setChildren } from "../dom.js";
+import { createElement } from "../dom.js";
 import { formatArea, formatCount, formatPercent } from "../format.js";
-import { createChoice, createField, createForm } from "../forms.js";
+import { createChoice, createField, createForm, showStep } from "../forms.js";
 
 export function createPaddockImportView(context) {
-  const step = createStack();
   const form = createForm(
     { submitLabel: "Preview", onSubmit: previewImport },
     createHint("KML, KMZ, GeoJSON, a zipped shapefile, GPX or CSV. Nothing is saved until you confirm."),
     createField("File", createElement("input", { type: "file", name: "file", required: true })),
     createChoice({ type: "checkbox", name: "replace" }, "Replace paddocks imported under the same name"),
   );
+  const step = createStack(form);
 
   async function previewImport(formData) {
     const file = formData.get("file");
@@ -28,15 +28,14 @@ export function createPaddockImportView(context) {
     const uploadFile = (options) =>
       context.api.uploadFile(["imports", "paddocks"], file, { ...query, ...options });
     const preview = await uploadFile({ dry_run: true });
-    if (step.isConnected) setChildren(step, createImportReview(context, preview, uploadFile, showForm));
+    if (step.isConnected) showStep(step, createImportReview(context, preview, uploadFile, showForm));
   }
 
   function showForm() {
     context.map.showOverlay([]);
-    setChildren(step, form);
+    showStep(step, form);
   }
 
-  showForm();
   return { element: createStack(createViewHeader("Import paddocks", context.buildLink("paddocks")), step) };
 }
 
