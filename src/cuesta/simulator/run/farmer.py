@@ -140,7 +140,7 @@ class Farmer:
 
     async def _fetch_estimate(self, saved: SavedEdit) -> float | None:
         """Return the estimated time of completion on the cell's clock, if the backend gives one now."""
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(ClientError):
             if estimate := (await self._client.get_edit(saved.id)).estimated_completion_at:
                 return estimate.timestamp() - self._epoch
         return None

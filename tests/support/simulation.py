@@ -1,0 +1,31 @@
+"""Runs the simulator against a real cluster."""
+
+import sys
+from pathlib import Path
+
+from cuesta.simulator.run.options import RunOptions
+from cuesta.simulator.run.simulation import run_simulation
+from cuesta.simulator.scenario import load_scenario
+
+SCENARIO_DIRECTORY = Path(__file__).parents[1] / "system" / "scenarios"
+CUESTA_COMMAND = [sys.executable, "-m", "cuesta"]
+
+
+class PrintingObserver:
+    def show_message(self, message):
+        print(message)
+
+    def show_progress(self, time_s, confirmed_count, assignment_count):
+        assert confirmed_count <= assignment_count
+
+
+async def run_scenario(name, output_directory, overrides=(), **options):
+    """Run a scenario of SCENARIO_DIRECTORY, and return its report."""
+    scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml", overrides)
+    return await run_simulation(scenario, RunOptions(**options), output_directory, PrintingObserver())
+
+
+def assert_success(report):
+    assert report.violations == []
+    assert report.unconfirmed_count == 0
+    assert report.assignment_count > report.unreachable_count

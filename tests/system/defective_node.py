@@ -1,0 +1,73 @@
+"""`cuesta serve` with one planted defect: `python defective_node.py P1`."""
+
+import dataclasses
+import sys
+
+from msgspec import structs
+
+from cuesta.cli.main import main
+from cuesta.protocol.fence import Fence
+from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.storage import claims, edits
+
+
+def acknowledge_edit_without_commit():
+    """Version 2 of each ranch is returned to the farmer, but its transaction is rolled back."""
+    save_edits = edits.save_edits
+    affected_ranch_ids = set()
+
+    async def save_or_roll_back(database, ranch_id, submission, target, drafts):
+        uncommitted = await edits.preview_edits(database, ranch_id, target, drafts)
+        if uncommitted[0].version == 2 and ranch_id not in affected_ranch_ids:
+            affected_ranch_ids.add(ranch_id)
+            return uncommitted
+        return await save_edits(database, ranch_id, submission, target, drafts)
+
+    edits.save_edits = save_or_roll_back
+
+
+def modify_loaded_collars(modify_record):
+    update_collar = RanchReconciler.update_collar
+    RanchReconciler.update_collar = lambda self, record: update_collar(self, modify_record(record))
+
+
+def deliver_fences_without_last_corner():
+    def truncate_fences(record):
+        assignments = tuple(
+            dataclasses.replace(assignment, fence=Fence((assignment.fence.rings[0][:-1],)))
+            for assignment in record.assignments
+        )
+        return structs.replace(record, assignments=assignments) if record.dev_eui.endswith("0") else record
+
+    modify_loaded_collars(truncate_fences)
+
+
+def accept_forged_receipts():
+    claims.verify_receipt_tag = lambda *_: True
+
+
+def omit_collars_from_delivery():
+    modify_loaded_collars(
+        lambda record: structs.replace(record, assignments=()) if record.dev_eui.endswith("0") else record
+    )
+
+
+def ignore_queue_limit():
+    async def admit_edit(*_):
+        pass
+
+    edits.check_queue = admit_edit
+
+
+DEFECTS = {
+    "P1": acknowledge_edit_without_commit,
+    "P2": deliver_fences_without_last_corner,
+    "P3": accept_forged_receipts,
+    "P4": omit_collars_from_delivery,
+    "P5": ignore_queue_limit,
+}
+
+if __name__ == "__main__":
+    DEFECTS[sys.argv[1]]()
+    sys.argv[1] = "serve"
+    main()

@@ -1,0 +1,74 @@
+"""The cell clock skips idle time, and only that."""
+
+import asyncio
+import time
+
+import pytest
+
+from cuesta.simulator.run.clock import CellClock, CellLimiter
+from cuesta.simulator.run.probes import SuccessLog
+from cuesta.simulator.world.event_queue import EventQueue
+
+
+@pytest.fixture
+async def clock():
+    return CellClock(EventQueue(), handle_output=print)
+
+
+async def test_accelerated_clock_skips_sleeps_but_not_requests(clock):
+    times_s = []
+
+    async def send_request():
+        await clock.sleep_until(3600)
+        times_s.append(clock.synchronize())
+        await asyncio.sleep(0.2)
+        times_s.append(clock.synchronize())
+
+    started_at = time.monotonic()
+    clock.start_task(send_request())
+    await clock.run_accelerated(7200, CellLimiter(1), is_finished=lambda: not clock.tasks)
+    assert 3600 <= times_s[0] <= times_s[1] - 0.2
+    assert times_s[1] - 3600 <= time.monotonic() - started_at
+
+
+async def test_clock_is_stopped_while_it_waits_for_the_limiter(clock):
+    limiter = CellLimiter(0)
+    run = asyncio.create_task(clock.run_accelerated(100, limiter, is_finished=lambda: False))
+    await asyncio.sleep(0.05)
+    assert clock.synchronize() == 0
+    limiter.release()
+    await run
+    assert clock.synchronize() == 100
+
+
+async def test_paced_clock_skips_nothing(clock):
+    started_at = time.monotonic()
+    clock.start_task(clock.sleep_until(2))
+    await clock.run_paced(10, should_stop=lambda: not clock.tasks)
+    assert time.monotonic() - started_at >= 0.2
+
+
+async def test_failure_of_a_task_ends_the_run(clock):
+    async def raise_error():
+        raise LookupError
+
+    clock.start_task(raise_error())
+    with pytest.raises(LookupError):
+        await clock.run_accelerated(100, CellLimiter(1), is_finished=lambda: False)
+
+
+async def test_limiter_admits_the_cell_that_is_furthest_behind():
+    limiter = CellLimiter(0)
+    waiters = {time_s: asyncio.create_task(limiter.acquire(time_s)) for time_s in (30, 10, 20)}
+    await asyncio.sleep(0)
+    waiters[10].cancel()
+    limiter.release()
+    await waiters[20]
+    assert waiters[30].cancel()
+
+
+def test_gap_includes_the_interval_in_which_the_fault_started():
+    log = SuccessLog()
+    for succeeded_at in (0, 50, 50.25, 53.25, 53.5):
+        log.record_success(succeeded_at, succeeded_at)
+    assert log.get_longest_gap(since=50.4) == 3

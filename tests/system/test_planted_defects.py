@@ -1,0 +1,33 @@
+"""The recorder and the checker together detect a real defect against each promise."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.simulation import assert_success, run_scenario
+
+DEFECTIVE_NODE = str(Path(__file__).with_name("defective_node.py"))
+OVERRIDES = ["backend.node_count=1", "max_duration_s=3600", "collar.forged_report_probability=0.1"]
+
+
+async def test_the_same_run_without_a_defect_passes(tmp_path):
+    assert_success(await run_scenario("small", tmp_path, OVERRIDES))
+
+
+@pytest.mark.parametrize(
+    ("promise", "expected_text"),
+    [
+        ("P1", "was lost"),
+        ("P2", "another geometry"),
+        ("P3", "before it was acknowledged"),
+        ("P4", "confirmed_version 0"),
+        ("P5", "was admitted"),
+    ],
+)
+async def test_checker_reports_the_defect(tmp_path, promise, expected_text):
+    report = await run_scenario(
+        "small", tmp_path, OVERRIDES, backend_command=[sys.executable, DEFECTIVE_NODE, promise]
+    )
+    messages = [violation["message"] for violation in report.violations if violation["promise"] == promise]
+    assert any(expected_text in message for message in messages), messages

@@ -1,0 +1,31 @@
+"""Rollouts converge behind both dialects, in every region, and with scheduled moves."""
+
+import pytest
+
+from tests.support.simulation import assert_success, run_scenario
+
+CHIRPSTACK = ["network_server.dialect=chirpstack", "network_server.retry_delays_s=[]"]
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        pytest.param(["radio.region=US915"], id="tts-US915"),
+        pytest.param([*CHIRPSTACK, "network_server.enforce_duty_cycle=false"], id="chirpstack-EU868"),
+        pytest.param(
+            [*CHIRPSTACK, "radio.region=AU915", "network_server.webhook_format=protobuf"],
+            id="chirpstack-AU915",
+        ),
+    ],
+)
+async def test_rollout_survives_the_behaviours_of_real_servers(tmp_path, overrides):
+    report = await run_scenario("server_behaviours", tmp_path, overrides, replays_webhooks=True)
+    assert_success(report)
+    assert report.max_downlink_payload_bytes <= 51
+    assert report.duty_cycle_violation_count == 0
+
+
+async def test_scheduled_moves_activate_on_time(tmp_path):
+    report = await run_scenario("scheduled_moves", tmp_path, replays_webhooks=True)
+    assert_success(report)
+    assert report.scheduled_moves.assignment_count > 0
