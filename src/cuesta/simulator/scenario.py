@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, field
 
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
+from cuesta.simulator.scenario_overrides import apply_override
 
 MAX_FILE_BYTES = 1 << 20  # Several hundred times the size of the largest packaged scenario.
 PACKAGED_SCENARIOS = files("cuesta.simulator") / "scenarios"
@@ -257,7 +258,10 @@ def load_scenario(source: str | Path, overrides: Sequence[str] = (), seed: int |
     document = _read_document(source)
     document.setdefault("name", Path(source).stem)
     for override in overrides:
-        _apply_override(document, override)
+        try:
+            apply_override(document, override)
+        except ValueError as error:
+            raise ScenarioError(str(error)) from error
     if seed is not None:
         document["seed"] = seed
     try:
@@ -284,39 +288,3 @@ def _read_document(source: str | Path) -> dict[str, Any]:
         return tomllib.loads(content.decode("utf-8-sig"))
     except (ValueError, RecursionError) as error:
         raise ScenarioError(f"scenario {source} is not valid TOML: {error}") from error
-
-
-def _apply_override(document: dict[str, Any], override: str) -> None:
-    path, separator, text = override.partition("=")
-    *table_names, key = re.sub(r"\[(\d+)]", r".\1", path.strip()).split(".")
-    if not separator or not key:
-        raise ScenarioError(f"override {override!r} must have the form table.key=value")
-    node: Any = document
-    for name in table_names:
-        node = _select_child(node, name, override)
-    tables = node if isinstance(node, list) else [node]
-    if not tables or not all(isinstance(table, dict) for table in tables):
-        raise ScenarioError(f"override {override!r}: the scenario has no table {'.'.join(table_names)}")
-    for table in tables:
-        table[key] = _parse_value(text.strip())
-
-
-def _select_child(node: Any, name: str, override: str) -> Any:
-    """Return the table or array `name` of `node`. A missing table, or the next array index, is created."""
-    if isinstance(node, dict):
-        return node.setdefault(name, [] if name in ("edits", "faults") else {})
-    if not isinstance(node, list):
-        raise ScenarioError(f"override {override!r}: the parent of {name!r} is not a table")
-    if not name.isdecimal() or int(name) > len(node):
-        raise ScenarioError(f"override {override!r}: index {name!r} must be between 0 and {len(node)}")
-    if int(name) == len(node):
-        node.append({})
-    return node[int(name)]
-
-
-def _parse_value(text: str) -> Any:
-    """Parse a TOML value. Other text is a string, so that `radio.region=US915` needs no quotes."""
-    try:
-        return tomllib.loads(f"value = {text}")["value"]
-    except (ValueError, RecursionError):
-        return text
