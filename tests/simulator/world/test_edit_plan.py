@@ -4,7 +4,7 @@ from statistics import geometric_mean
 
 import pytest
 from pyproj import Geod
-from shapely import Polygon
+from shapely import Point, Polygon
 
 from cuesta.simulator.scenario import ScenarioError, load_scenario
 from cuesta.simulator.world.edit_plan import plan_edits
@@ -88,6 +88,14 @@ def test_small_fraction_selects_one_herd_and_triangles_have_the_requested_area()
         load_scenario("storm", ["edits=[{herd_fraction=1e-6, corner_count=[3,3], area_ha=[50,50]}]"])
     )
     assert measure_area_ha(edit) == pytest.approx(50, rel=0.03)
+
+
+def test_paddocks_with_few_corners_surround_their_herd():
+    scenario = load_scenario("storm", ["edits.corner_count=[3, 4]"])
+    herds = index_herds(scenario)
+    for edit in plan_edits(scenario):
+        herd, projection = herds[edit.ranch_id, edit.herd_id]
+        assert Polygon(map(projection.to_position, edit.ring)).distance(Point(herd.center)) < 1
 
 
 def test_wave_without_an_eligible_herd_is_an_error():

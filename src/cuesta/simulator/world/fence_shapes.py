@@ -3,7 +3,7 @@
 from math import cos, dist, exp, log, sin, sqrt, tau
 from random import Random
 
-from shapely import Polygon
+from shapely import Polygon, contains_xy
 
 from cuesta.protocol.fence import Ring, subtract_points
 from cuesta.simulator.scenario import EditWave
@@ -24,7 +24,10 @@ def draw_new_ring(wave: EditWave, center: Position, projection: Projection, stre
         offsets = [
             (radius * cos(angle), radius * sin(angle)) for radius, angle in zip(radii, angles, strict=True)
         ]
-        scale = sqrt(area_m2 / Polygon(offsets).area)
+        outline = Polygon(offsets)
+        if not contains_xy(outline, 0, 0):  # A few corners can all lie on one side of `center`.
+            continue
+        scale = sqrt(area_m2 / outline.area)
         ring = tuple(projection.to_point((center[0] + scale * x, center[1] + scale * y)) for x, y in offsets)
         if _is_simple(ring):
             return ring
