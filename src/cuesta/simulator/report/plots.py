@@ -77,7 +77,7 @@ def _prepare_time_axis(axes: Axes, report: Report) -> NDArray[np.float64]:
 def _draw_confirmations(axes: Axes, report: Report) -> None:
     edges, timeline = _prepare_time_axis(axes, report), report.timeline
     axes.plot(edges, [0, *timeline.assigned_counts], color=GREY, linestyle="--", label="Assigned")
-    if timeline.delivered_counts != timeline.confirmed_counts:
+    if report.scheduled_moves.assignment_count:
         axes.plot(edges, [0, *timeline.delivered_counts], color=ORANGE, label="Stored")
     axes.plot(edges, [0, *timeline.confirmed_counts], color=BLUE, linewidth=2, label="Confirmed")
     axes.fill_between(edges, [0, *timeline.confirmed_counts], color=BLUE, alpha=0.1, linewidth=0)
