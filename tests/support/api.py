@@ -55,6 +55,9 @@ class ConstantLiveView:
         ]
         return RanchView("node:1", now, dict.fromkeys(versions, now + ESTIMATED_DURATION_S), loads)
 
+    async def wait_for_version(self, ranch_id, version):
+        pass
+
     def get_nodes(self):
         return [NodeView("node:1", True, 1, 3)]
 

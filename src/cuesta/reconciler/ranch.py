@@ -4,6 +4,8 @@ All state here can be rebuilt from the database and the next uplinks. An uplink 
 collar's latest can only yield receipt claims, which the database verifies and records idempotently.
 """
 
+from functools import lru_cache
+
 from msgspec import Struct
 
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, QueueUpdate, Uplink
@@ -20,6 +22,8 @@ from cuesta.reconciler.settings import DeliverySettings
 
 # The database rounds timestamps to microseconds, and two uplinks of a collar are seconds apart.
 _TIMESTAMP_TOLERANCE_S = 0.001
+# The gateways' copies of an uplink arrive within milliseconds of each other.
+_decode_report = lru_cache(maxsize=256)(decode_report)
 
 
 class Commands(Struct, frozen=True, gc=False):
@@ -115,7 +119,7 @@ class RanchReconciler:
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, wall_time: float) -> Commands | None:
         try:
-            report = decode_report(uplink.payload) if uplink.port == PORT else None
+            report = _decode_report(uplink.payload) if uplink.port == PORT else None
         except DecodeError:
             report = None
         received_at = uplink.received_at

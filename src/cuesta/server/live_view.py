@@ -20,7 +20,7 @@ class RanchView(Struct, frozen=True):
     owner: str
     time: float
     completion_times: dict[int, float | None]  # By requested version.
-    gateway_loads: list[GatewayLoad]
+    gateway_loads: list[GatewayLoad]  # Only if no version was requested.
 
 
 class NodeView(Struct, frozen=True):
@@ -32,6 +32,9 @@ class NodeView(Struct, frozen=True):
 
 class LiveView(Protocol):
     async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
-        """Asks the ranch's owner. Given `versions`, the owner first loads the ranch's latest changes."""
+        """Ask the ranch's owner. Given `versions`, the owner first loads the ranch's latest changes."""
+
+    async def wait_for_version(self, ranch_id: str, version: int) -> None:
+        """Wait until the ranch's owner has loaded `version`."""
 
     def get_nodes(self) -> list[NodeView]: ...

@@ -16,7 +16,8 @@ RANCH_VIEW_PATH = "/internal/ranch-view"
 
 class RanchQuery(Struct, frozen=True):
     ranch_id: str
-    versions: list[int]
+    min_version: int  # The owner loads this version before it answers.
+    versions: list[int]  # Those to estimate.
 
 
 class OwnerView:
@@ -29,9 +30,14 @@ class OwnerView:
         self._get_own_status = get_own_status
 
     async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
-        self._ownership.add_ranch(ranch_id)  # It may have been created since the last poll.
-        owner = self._ownership.get_owner(ranch_id)
-        query = RanchQuery(ranch_id, list(versions))
+        return await self._ask_owner(RanchQuery(ranch_id, max(versions, default=0), list(versions)))
+
+    async def wait_for_version(self, ranch_id: str, version: int) -> None:
+        await self._ask_owner(RanchQuery(ranch_id, version, []))
+
+    async def _ask_owner(self, query: RanchQuery) -> RanchView | None:
+        self._ownership.add_ranch(query.ranch_id)  # It may have been created since the last poll.
+        owner = self._ownership.get_owner(query.ranch_id)
         if owner is None or owner == self._ownership.own_address:
             return await self.build_ranch_view(query)
         try:
@@ -51,12 +57,12 @@ class OwnerView:
     async def build_ranch_view(self, query: RanchQuery) -> RanchView | None:
         """Answer from this node's memory, or return None if the ranch cannot be loaded in time."""
         ranch = self._ranches.activate(query.ranch_id)
-        if ranch.is_stale or max(query.versions, default=0) > ranch.loaded_version:
+        if ranch.is_stale or query.min_version > ranch.loaded_version:
             done, _ = await asyncio.wait([self._ranches.start_load(ranch)], timeout=LIVE_VIEW_TIMEOUT_S)
             if not done or ranch.revision is None:
                 return None
             if self._ranches.is_store_available:
-                ranch.loaded_version = max([ranch.loaded_version, *query.versions])
+                ranch.loaded_version = max(ranch.loaded_version, query.min_version)
         reconciler, now = ranch.reconciler, time.time()
         ranch_time = ranch.get_time(now)
         clock_difference_s = ranch_time - reconciler.get_time(now)
@@ -65,5 +71,5 @@ class OwnerView:
             owner=self._ownership.own_address,
             time=ranch_time,
             completion_times={key: value and value + clock_difference_s for key, value in estimates.items()},
-            gateway_loads=reconciler.get_gateway_loads(now),
+            gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
         )

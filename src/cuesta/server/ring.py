@@ -20,7 +20,7 @@ class HashRing:
         self._point_addresses = [address for _, address in points]
 
     def find_nodes(self, key: str, count: int) -> list[str]:
-        """Returns up to `count` addresses: the owner of `key`, then its successors in takeover order."""
+        """Return up to `count` addresses: the owner of `key`, then its successors in takeover order."""
         nodes: list[str] = []
         index = bisect_left(self._points, crc32(key.encode()))
         while len(nodes) < min(count, len(self.addresses)):

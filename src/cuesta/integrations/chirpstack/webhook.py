@@ -7,6 +7,7 @@ the fields in use and default the zero values that ChirpStack omits.
 import re
 from collections.abc import Callable
 from datetime import UTC
+from sys import intern
 from typing import Any, NamedTuple
 
 import msgspec
@@ -74,7 +75,7 @@ class _UplinkEvent(_Message, frozen=True):
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            [Reception(info.gateway_id, info.rssi, info.snr) for info in self.rx_info],
+            [Reception(intern(info.gateway_id), info.rssi, info.snr) for info in self.rx_info],
         )
 
     def _get_server_time(self) -> float:

@@ -4,6 +4,8 @@ This is the hottest path of a node. The structs declare only the fields in use, 
 without allocating. The server omits zero values, so every numeric field has a default.
 """
 
+from sys import intern
+
 import msgspec
 from msgspec import Struct
 
@@ -117,7 +119,9 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             lora.bandwidth,
             [
                 Reception(
-                    metadata.gateway_ids.gateway_id, metadata.channel_rssi or metadata.rssi, metadata.snr
+                    intern(metadata.gateway_ids.gateway_id),
+                    metadata.channel_rssi or metadata.rssi,
+                    metadata.snr,
                 )
                 for metadata in uplink.rx_metadata
             ],

@@ -118,7 +118,7 @@ async def _preview_request(context: ApiContext, ranch_id: str, request: EditRequ
 
 async def _publish_edits(context: ApiContext, ranch_id: str, records: list[Edit]) -> list[SavedEdit]:
     """Have the ranch's owner load the edits, so that the next uplink gets a fragment, and convert them."""
-    await context.live_view.get_ranch(ranch_id, [record.version for record in records])
+    await context.live_view.wait_for_version(ranch_id, max(record.version for record in records))
     return [convert_saved_edit(record) for record in records]
 
 
