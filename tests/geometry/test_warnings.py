@@ -1,7 +1,7 @@
 import pytest
 
 from cuesta.geometry.landmarks import Landmark, parse_landmark_geometry
-from cuesta.geometry.warnings import WarningThresholds, find_warnings
+from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE
 from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
 
@@ -9,8 +9,8 @@ PADDOCK = make_rectangle(0, 0, 400, 300)
 POND = make_rectangle(150, 100, 250, 200)
 
 
-def collect_warnings(fence, positions=None, landmarks=(), **thresholds):
-    warnings = find_warnings(fence, positions or {}, landmarks, WarningThresholds(**thresholds))
+def collect_warnings(fence, positions=None, landmarks=()):
+    warnings = find_warnings(fence, positions or {}, landmarks)
     return {warning.code: warning for warning in warnings}
 
 
@@ -63,7 +63,6 @@ def test_acute_corner_is_numbered_and_located(step):
     warning = collect_warnings(fence)["acute_corner"]
     assert warning.message.endswith(": corner 2 (21°).")
     assert warning.locations == [pytest.approx(tuple(convert_offset(500, 0)), abs=1e-5)]
-    assert collect_warnings(fence, min_corner_angle_deg=20) == {}
 
 
 def test_sharp_obstacles_and_thin_notches_trap_no_animal():

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import Any, Literal
 
+import numpy as np
+import shapely
 from shapely import LineString, Point
 from shapely.geometry.base import BaseGeometry
 
@@ -22,10 +24,15 @@ from cuesta.geometry.polygons import build_polygon
 class Landmark:
     name: str
     kind: Literal["hazard", "water"]
-    geometry: dict[str, Any]
+    geometry: dict[str, Any]  # As returned by parse_landmark_geometry.
+
+    def build_shape(self) -> BaseGeometry:
+        """Return the geometry with continuous longitudes, without validating it again on every edit."""
+        shape = shapely.geometry.shape(self.geometry)
+        return shapely.transform(shape, lambda degrees: np.unwrap(degrees, period=360, axis=0))
 
 
-def build_landmark_shape(geometry: object) -> BaseGeometry:
+def _parse_shape(geometry: object) -> BaseGeometry:
     """Return a GeoJSON Point, LineString or Polygon as a valid shape with continuous longitudes."""
     geometry_type, coordinates = split_geometry(geometry, ["Point", "LineString", "Polygon"])
     if geometry_type == "Point":
@@ -41,4 +48,4 @@ def build_landmark_shape(geometry: object) -> BaseGeometry:
 
 def parse_landmark_geometry(geometry: object) -> dict[str, Any]:
     """Validate a landmark's GeoJSON geometry and return it in the form to store."""
-    return format_geometry(build_landmark_shape(geometry))
+    return format_geometry(_parse_shape(geometry))

@@ -9,10 +9,10 @@ from cuesta.geometry.errors import InputError
 from cuesta.geometry.polygons import build_fence_polygon, snap_polygon
 from cuesta.geometry.projection import LocalProjection
 from cuesta.geometry.simplification import SNAP_MARGIN_M, select_largest_polygon
+from cuesta.geometry.warnings import MIN_CORRIDOR_WIDTH_M
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 
-# Twice the default width below which a corridor gets a warning.
-CORRIDOR_WIDTH_M = 50
+CORRIDOR_WIDTH_M = 2 * MIN_CORRIDOR_WIDTH_M
 # An overlap or gap below this area is floating-point error along a shared edge.
 ROUNDING_AREA_M2 = 1e-3
 

@@ -10,7 +10,7 @@ import shapely
 from shapely import Point, Polygon
 
 from cuesta.geometry.coordinates import get_ring_name
-from cuesta.geometry.landmarks import Landmark, build_landmark_shape
+from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.measurements import Corner, find_narrow_corners, measure_corner_angles
 from cuesta.geometry.polygons import build_fence_polygon
 from cuesta.geometry.projection import LocalProjection, Position, measure_distances_m
@@ -20,22 +20,14 @@ WarningCode: TypeAlias = Literal[
     "far_from_herd", "animals_outside", "hazard_overlap", "no_water", "acute_corner", "narrow_corridor"
 ]
 
+# In a sharp corner or a narrow corridor, an animal that turns away from one boundary meets the next.
+# The angle is below 90 degrees so that roughly rectangular paddocks pass.
+MIN_CORNER_ANGLE_DEG = 60
+MIN_CORRIDOR_WIDTH_M = 25
+HAZARD_MARGIN_M = 5  # About a collar's position error.
+# Beyond a morning's walk, and far below the displacement that swapped axes usually cause.
+MAX_HERD_DISTANCE_M = 10_000
 MAX_LISTED_ITEM_COUNT = 5
-
-
-@dataclass(frozen=True, slots=True)
-class WarningThresholds:
-    # In a sharp corner or a narrow corridor, an animal that turns away from one boundary meets the
-    # next. The angle is below 90 degrees so that roughly rectangular paddocks pass.
-    min_corner_angle_deg: float = 60
-    min_corridor_width_m: float = 25
-    # About a collar's position error.
-    hazard_margin_m: float = 5
-    # Beyond a morning's walk, and far below the displacement that swapped axes usually cause.
-    max_herd_distance_m: float = 10_000
-
-
-DEFAULT_THRESHOLDS = WarningThresholds()
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,7 +42,6 @@ def find_warnings(
     fence: Fence,
     positions: Mapping[str, Position],
     landmarks: Sequence[Landmark],
-    thresholds: WarningThresholds = DEFAULT_THRESHOLDS,
 ) -> list[FenceWarning]:
     """Return the warnings for `fence`, most serious first.
 
@@ -63,25 +54,25 @@ def find_warnings(
     polygon = projection.project_geometry(degrees)
     shapely.prepare(polygon)
     warnings = [
-        _check_herd_distance(polygon, projection, positions, thresholds.max_herd_distance_m),
+        _check_herd_distance(polygon, projection, positions),
         _check_containment(polygon, projection, positions),
-        _check_hazards(polygon, projection, landmarks, thresholds.hazard_margin_m),
+        _check_hazards(polygon, projection, landmarks),
         _check_water(polygon, projection, landmarks),
-        _check_corners(polygon, projection, thresholds.min_corner_angle_deg),
-        _check_corridors(polygon, projection, thresholds.min_corridor_width_m),
+        _check_corners(polygon, projection),
+        _check_corridors(polygon, projection),
     ]
     return [warning for warning in warnings if warning is not None]
 
 
 def _check_herd_distance(
-    polygon: Polygon, projection: LocalProjection, positions: Mapping[str, Position], max_distance_m: float
+    polygon: Polygon, projection: LocalProjection, positions: Mapping[str, Position]
 ) -> FenceWarning | None:
     if not positions:
         return None
     degrees = np.array(list(positions.values()))
     # The median ignores stray animals and collars in storage.
     points = shapely.points(projection.project_coordinates(degrees))
-    if np.median(shapely.distance(polygon, points)) <= max_distance_m:
+    if np.median(shapely.distance(polygon, points)) <= MAX_HERD_DISTANCE_M:
         return None
     distance_km = np.median(measure_distances_m(projection.origin, degrees)) / 1000
     return FenceWarning(
@@ -110,59 +101,57 @@ def _check_containment(
 
 
 def _check_hazards(
-    polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark], margin_m: float
+    polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
 ) -> FenceWarning | None:
-    reach = polygon.buffer(margin_m)
+    reach = polygon.buffer(HAZARD_MARGIN_M)
     names, locations = [], []
     for hazard in (landmark for landmark in landmarks if landmark.kind == "hazard"):
-        overlap = reach.intersection(projection.project_geometry(build_landmark_shape(hazard.geometry)))
+        overlap = reach.intersection(projection.project_geometry(hazard.build_shape()))
         if not overlap.is_empty:
             names.append(hazard.name)
             locations.append(projection.unproject_point(overlap.representative_point()))
     if not names:
         return None
-    message = f"The fence overlaps or comes within {margin_m:g} m of a hazard: {_join_items(names)}."
+    message = f"The fence overlaps or comes within {HAZARD_MARGIN_M:g} m of a hazard: {_join_items(names)}."
     return FenceWarning("hazard_overlap", message, locations)
 
 
 def _check_water(
     polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
 ) -> FenceWarning | None:
-    shapes = [build_landmark_shape(landmark.geometry) for landmark in landmarks if landmark.kind == "water"]
+    shapes = [landmark.build_shape() for landmark in landmarks if landmark.kind == "water"]
     # A ranch that has recorded no water points would otherwise get this warning on every edit.
     if not shapes or any(polygon.intersects(projection.project_geometry(shape)) for shape in shapes):
         return None
     return FenceWarning("no_water", "None of the ranch's water points is inside this fence.")
 
 
-def _check_corners(
-    polygon: Polygon, projection: LocalProjection, min_angle_deg: float
-) -> FenceWarning | None:
-    angles = {corner: angle for corner, angle in measure_corner_angles(polygon) if angle < min_angle_deg}
+def _check_corners(polygon: Polygon, projection: LocalProjection) -> FenceWarning | None:
+    angles = {
+        corner: angle for corner, angle in measure_corner_angles(polygon) if angle < MIN_CORNER_ANGLE_DEG
+    }
     if not angles:
         return None
     return FenceWarning(
         "acute_corner",
-        f"An animal can be trapped in a corner sharper than {min_angle_deg:g}°: "
+        f"An animal can be trapped in a corner sharper than {MIN_CORNER_ANGLE_DEG:g}°: "
         f"{_describe_corners(angles, '°')}.",
         _locate_corners(angles, projection),
     )
 
 
-def _check_corridors(
-    polygon: Polygon, projection: LocalProjection, min_width_m: float
-) -> FenceWarning | None:
-    if polygon.buffer(-min_width_m / 2).is_empty:
+def _check_corridors(polygon: Polygon, projection: LocalProjection) -> FenceWarning | None:
+    if polygon.buffer(-MIN_CORRIDOR_WIDTH_M / 2).is_empty:
         location = projection.unproject_point(polygon.representative_point())
         return FenceWarning(
-            "narrow_corridor", f"The whole fence is narrower than {min_width_m:g} m.", [location]
+            "narrow_corridor", f"The whole fence is narrower than {MIN_CORRIDOR_WIDTH_M:g} m.", [location]
         )
-    widths = dict(find_narrow_corners(polygon, min_width_m))
+    widths = dict(find_narrow_corners(polygon, MIN_CORRIDOR_WIDTH_M))
     if not widths:
         return None
     return FenceWarning(
         "narrow_corridor",
-        f"A corridor is narrower than {min_width_m:g} m at {_describe_corners(widths, ' m')}.",
+        f"A corridor is narrower than {MIN_CORRIDOR_WIDTH_M:g} m at {_describe_corners(widths, ' m')}.",
         _locate_corners(widths, projection),
     )
 

@@ -11,7 +11,7 @@ MAX_PADDOCK_COUNT = 2_000
 MAX_BOUNDARY_POSITION_COUNT = 100_000
 MAX_COLLAR_ROW_COUNT = 100_000
 MAX_NAME_LENGTH = 100
-WORKER_TIMEOUT_S = 55  # Below the 60 s after which proxies commonly abandon a request.
+WORKER_TIMEOUT_S = 20  # With the wait for a free worker, below the load balancer's 30 s timeout.
 WORKER_MEMORY_BYTES = 1024 * MEBIBYTE
 
 

@@ -1,0 +1,119 @@
+"""Time from opening the console with an empty browser cache until a large ranch is drawn.
+
+Run from the repository root, with chromium on PATH: python -m benchmarks.console_load
+"""
+
+import asyncio
+import random
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+from cuesta.client.api import CuestaClient
+from cuesta.cluster.local import ClusterConfig
+from cuesta.protocol.fence import snap_point
+from cuesta.protocol.records import Contact
+from cuesta.protocol.report import Containment
+from cuesta.schema.collars import CollarRegistration
+from cuesta.schema.edits import EditRequest
+from cuesta.schema.features import FeatureRequest
+from cuesta.schema.ranches import RanchRequest
+from cuesta.storage.contacts import write_contacts
+from cuesta.storage.database import Database
+from tests.support.browser import DESKTOP, PHONE, launch_browser, open_page
+from tests.support.cluster import run_cluster_in_thread
+from tests.support.shapes import convert_offset, make_polygon, make_star
+
+HERD_COUNT = 50
+HERD_SIZE = 100
+RUN_COUNT = 7
+MOBILE_NETWORK = {
+    "offline": False,
+    "latency": 50,
+    "downloadThroughput": 10e6 / 8,
+    "uploadThroughput": 2e6 / 8,
+}
+MOBILE_CPU_SLOWDOWN = 4
+# The cards and the map are rendered in one task, so the frame after the first card completes the page.
+AWAIT_FIRST_FRAME = """() => new Promise(function poll(resolve) {
+    const isRendered = document.querySelector("a.card");
+    requestAnimationFrame(() => (isRendered ? resolve(performance.now()) : poll(resolve)));
+})"""
+SUM_TRANSFER_SIZES = "performance.getEntries().reduce((sum, entry) => sum + (entry.transferSize ?? 0), 0)"
+
+
+async def create_herd(ranch, database, herd_index):
+    generator = random.Random(herd_index)
+    herd_id, centre = f"herd-{herd_index}", [1000 * offset for offset in divmod(herd_index, 7)]
+    dev_euis = [f"{herd_index * HERD_SIZE + index:016X}" for index in range(HERD_SIZE)]
+    await ranch.register_collars(
+        CollarRegistration(dev_eui=dev_eui, herd_id=herd_id, animal_id=dev_eui[-6:]) for dev_eui in dev_euis
+    )
+    geometry = make_polygon(make_star(generator, 32, 380, centre=centre))
+    await ranch.put_feature(
+        "paddock", herd_id, FeatureRequest(name=f"Paddock {herd_index}", geometry=geometry)
+    )
+    await ranch.save_edit(EditRequest(herd_id=herd_id, paddock_id=herd_id))
+    contacts = [
+        Contact(
+            dev_eui=dev_eui,
+            seen_at=time.time() - generator.uniform(0, 300),
+            position=snap_point(*convert_offset(*(generator.gauss(offset, 100) for offset in centre))),
+            battery_percent=generator.randint(20, 100),
+            containment=Containment.CONTAINED,
+            reported_version=0,
+            gateway_id=f"gateway-{herd_index}",
+            rssi_dbm=-100,
+            received_fragment_count=0,
+            fragment_count=0,
+            condition=None,
+        )
+        for dev_eui in dev_euis
+    ]
+    await write_contacts(database, contacts)
+
+
+async def create_ranch(cluster):
+    """Return a token for a new ranch in which every collar has a position and a pending fence."""
+    database = Database(cluster.database.url)
+    async with CuestaClient(cluster.url, cluster.secrets.admin_token) as client:
+        ranch = client.select_ranch("large")
+        await ranch.put_ranch(RanchRequest(name="Large ranch"))
+        for herd_index in range(HERD_COUNT):
+            await create_herd(ranch, database, herd_index)
+        await database.close()
+        return (await ranch.create_token("Benchmark")).token
+
+
+def measure_load(browser, url, is_mobile):
+    """Return the load time in milliseconds and the bytes transferred."""
+    with open_page(browser, PHONE if is_mobile else DESKTOP) as page:
+        if is_mobile:
+            session = page.context.new_cdp_session(page)
+            session.send("Network.enable")
+            session.send("Network.emulateNetworkConditions", MOBILE_NETWORK)
+            session.send("Emulation.setCPUThrottlingRate", {"rate": MOBILE_CPU_SLOWDOWN})
+        page.goto(url, wait_until="commit")
+        return page.evaluate(AWAIT_FIRST_FRAME), page.evaluate(SUM_TRANSFER_SIZES)
+
+
+def main():
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_cluster_in_thread(ClusterConfig(Path(directory), database_node_count=1)) as cluster,
+    ):
+        url = f"{cluster.url}/console/#token={asyncio.run(create_ranch(cluster))}"
+        with launch_browser() as browser:
+            for profile in ("desktop", "mobile"):
+                runs = [measure_load(browser, url, profile == "mobile") for _ in range(RUN_COUNT)]
+                times_ms, sizes = zip(*runs, strict=True)
+                print(
+                    f"{profile}, {HERD_COUNT * HERD_SIZE} collars: "
+                    f"median {statistics.median(times_ms):.0f} ms, "
+                    f"maximum {max(times_ms):.0f} ms, {max(sizes) / 1000:.0f} kB"
+                )
+
+
+if __name__ == "__main__":
+    main()
