@@ -1,0 +1,34 @@
+# Database failover settings
+
+## Problem
+
+No single fault may lose an acknowledged commit, and writes must resume within 30 s.
+
+## Settings, each tested with and without
+
+`tests/cluster/test_replication.py` writes through all three servers continuously, including an isolated one.
+
+| Setting | Without it |
+|---|---|
+| `synchronous_mode: on` instead of `quorum`, both strict | A primary that restarted with both standbys down acknowledged 216 unreplicated rows. With `on`: none. |
+| `primary_start_timeout: 0` | A primary that came back with an old copy of its disk, within its 20 s lease, resumed as primary and lost acknowledged rows. With 0 it yields to the synchronous standby. |
+| Removing and adding an emptied etcd member | It came back under its old id, without its votes. |
+
+The second was a wrong guess: strict synchronous replication was expected to cover an old disk. It governs
+only who may take a free lease, and Patroni trusts a member that still holds one. The remaining exposure is a
+double fault: an old disk on the primary while its synchronous standby is unreachable.
+
+## Write gaps
+
+`python -m benchmarks.database_failover`, one run on a shared and overloaded 8-core machine, before
+`primary_start_timeout` was set (it does not apply while the failed node stays down). None of 6,288
+acknowledged rows was lost.
+
+| Target | kill | pause | partition | wipe |
+|---|---|---|---|---|
+| Primary | 20.9 s | 22.6 s | 22.1 s | 20.8 s |
+| Synchronous standby | 1.1 s | 6.0 s | 6.1 s | 1.0 s |
+| The primary's machine | 20.3 s | 22.4 s | 25.1 s | 20.4 s |
+
+An earlier partial run gave 24.8 s for a paused machine. The floor is the lease, and Patroni accepts no `ttl`
+below 20 s.
