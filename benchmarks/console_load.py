@@ -13,7 +13,6 @@ from pathlib import Path
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.local import ClusterConfig
 from cuesta.protocol.fence import snap_point
-from cuesta.protocol.records import Contact
 from cuesta.protocol.report import Containment
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
@@ -24,6 +23,7 @@ from cuesta.storage.database import Database
 from tests.support.browser import DESKTOP, PHONE, launch_browser, open_page
 from tests.support.cluster import run_cluster_in_thread
 from tests.support.shapes import convert_offset, make_polygon, make_star
+from tests.support.storage import build_contact
 
 HERD_COUNT = 50
 HERD_SIZE = 100
@@ -56,18 +56,12 @@ async def create_herd(ranch, database, herd_index):
     )
     await ranch.save_edit(EditRequest(herd_id=herd_id, paddock_id=herd_id))
     contacts = [
-        Contact(
+        build_contact(
             dev_eui=dev_eui,
             seen_at=time.time() - generator.uniform(0, 300),
             position=snap_point(*convert_offset(*(generator.gauss(offset, 100) for offset in centre))),
             battery_percent=generator.randint(20, 100),
             containment=Containment.CONTAINED,
-            reported_version=0,
-            gateway_id=f"gateway-{herd_index}",
-            rssi_dbm=-100,
-            received_fragment_count=0,
-            fragment_count=0,
-            condition=None,
         )
         for dev_eui in dev_euis
     ]

@@ -63,6 +63,8 @@ def _join_paddocks(first: Polygon, second: Polygon) -> BaseGeometry:
 def _add_snap_margin(area: BaseGeometry, exclusion_zones: list[Polygon]) -> Polygon | None:
     """Grow `area` so that snapping uncovers none of it. Intact exclusion zones are already on the grid."""
     # Growing further and shrinking back fills gaps so thin that snapping would make their sides cross.
-    grown = area.buffer(3 * SNAP_MARGIN_M, join_style="mitre").buffer(-SNAP_MARGIN_M, join_style="mitre")
+    closed = area.buffer(3 * SNAP_MARGIN_M, join_style="mitre").buffer(-SNAP_MARGIN_M, join_style="mitre")
+    # The mitre limit blunts needle-like tips, which shrinking then uncovers.
+    grown = closed | area.buffer(1.5 * SNAP_MARGIN_M, join_style="mitre")
     intact_zones = [zone for zone in exclusion_zones if (zone & area).area < ROUNDING_AREA_M2]
     return select_largest_polygon(grown - shapely.union_all(intact_zones))
