@@ -1,5 +1,6 @@
 """Sends the webhooks of a finished run again, shuffled and across all nodes, and records their effects."""
 
+import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
@@ -17,6 +18,8 @@ from cuesta.simulator.world.messages import Webhook
 from cuesta.simulator.world.randomness import create_stream
 
 _CONNECTIONS_PER_NODE = 4
+_SNAPSHOT_INTERVAL_S = 2.0  # Four times the interval between batches of contacts.
+_MAX_SNAPSHOT_COUNT = 10
 # It depends on the time since the last contact, and so can change without any webhook.
 _TIME_DEPENDENT_FIELDS = {"probable_cause"}
 
@@ -38,13 +41,13 @@ class Replayer:
     ) -> AsyncIterator[events.Replay]:
         """Yield one result for each ranch of `webhooks`."""
         ranch_ids = sorted({webhook.ranch_id for webhook in webhooks})
-        snapshots = [await _fetch_snapshot(client.select_ranch(ranch_id)) for ranch_id in ranch_ids]
+        old_snapshots = await _fetch_stable_snapshots(client, ranch_ids)
         shuffled = iter(create_stream(self._scenario.seed, "replay").sample(webhooks, len(webhooks)))
         await run_concurrently(
             self._send_webhooks(url, shuffled) for url in self._access.node_urls * _CONNECTIONS_PER_NODE
         )
-        for ranch_id, before in zip(ranch_ids, snapshots, strict=True):
-            after = await _fetch_snapshot(client.select_ranch(ranch_id))
+        new_snapshots = await _fetch_stable_snapshots(client, ranch_ids)
+        for ranch_id, before, after in zip(ranch_ids, old_snapshots, new_snapshots, strict=True):
             pairs = [(before.get(key, {}), after.get(key, {})) for key in before | after]
             changes = [(old, new) for old, new in pairs if old != new]
             accepted_count, enqueued = self._accepted_counts[ranch_id], self._enqueued_dev_euis[ranch_id]
@@ -56,6 +59,18 @@ class Replayer:
             for webhook in webhooks:
                 status = await sender.send_webhook(webhook)
                 self._accepted_counts[webhook.ranch_id] += is_success(status)
+
+
+async def _fetch_stable_snapshots(client: CuestaClient, ranch_ids: list[str]) -> list[_Snapshot]:
+    """Read the ranches until two reads agree, because nodes write contacts in delayed batches."""
+    previous: list[_Snapshot] = []
+    for _ in range(_MAX_SNAPSHOT_COUNT):
+        snapshots = [await _fetch_snapshot(client.select_ranch(ranch_id)) for ranch_id in ranch_ids]
+        if snapshots == previous:
+            break
+        previous = snapshots
+        await asyncio.sleep(_SNAPSHOT_INTERVAL_S)
+    return previous
 
 
 async def _fetch_snapshot(ranch: RanchClient) -> _Snapshot:
