@@ -1,0 +1,41 @@
+# Never exposing a row that a failover can lose
+
+## Problem
+
+Synchronous replication protects a commit only once it is acknowledged. PostgreSQL shows the row earlier if the
+wait for the standby is cancelled, and a resumed former primary shows stale rows. A status read could then regress,
+and a version could be delivered, lost, and reused for another fence.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, and have no measurements.
+
+| Option | Verdict |
+|---|---|
+| Read from the synchronous standby | Needs `remote_apply`, and a standby does not know that it has been replaced. |
+| Compare the WAL position with `pg_stat_replication` | Writes nothing, but a resumed former primary still lists its old standby as up to date. |
+| Write WAL in every read transaction | Correct, but each read holds a pooled connection through two disk flushes. |
+| After the read, wait for a shared WAL-writing commit on a control connection | Chosen: at most one such commit is in flight for each pool. |
+
+Three details were not obvious. A refusal reveals data too: a 409 names the latest version, so it waits for a
+barrier. The barrier must run on the same server run as the read, so the control connection is opened first and its
+failure closes the whole pool. A cancelled wait reports success with only a warning, which is recognised by its
+source function because the text is localised.
+
+## Evidence
+
+Each fix was removed in turn, and `tests/storage/test_failover.py` run on three Patroni nodes:
+
+| Removed | Result |
+|---|---|
+| Detection of the cancelled wait | The unreplicated edit was acknowledged. |
+| The WAL record in write transactions | A transaction without changes succeeded with no standby. |
+| The barrier | A 409 exposed the unreplicated version. On a resumed former primary, `synced` went back to `pending`. |
+| One connection attempt per host | No connection within 120 s of pausing the primary. |
+
+## Wrong guesses
+
+- The first test killed both standbys, then the primary, and expected a failover. None came in 120 s: Patroni had
+  recorded that no standby was synchronous, so none could be promoted. The test now pauses Patroni first.
+- Transactions first waited for a ranch's row lock while holding a pooled connection, so one busy ranch could take
+  the whole pool. They now queue in the node before they take a connection.
