@@ -21,7 +21,7 @@ double fault: an old disk on the primary while its synchronous standby is unreac
 ## Write gaps
 
 `python -m benchmarks.database_failover`, one run on a shared and overloaded 8-core machine, before
-`primary_start_timeout` was set (it does not apply while the failed node stays down). None of 6,288
+`primary_start_timeout` was set (it does not apply while the failed node stays down). None of 5,538
 acknowledged rows was lost.
 
 | Target | kill | pause | partition | wipe |
