@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+import time
 from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Annotated, Literal
@@ -24,6 +25,7 @@ from cuesta.simulator.run.simulation import run_simulation
 from cuesta.simulator.scenario import Scenario, ScenarioError, list_packaged_scenarios, load_scenario
 
 _POLICY = "Delivery policy"
+_LOG_INTERVAL_S = 30  # Between progress lines where there is no terminal to animate a bar.
 
 ScenarioArgument = Annotated[
     str, typer.Argument(help=f"A TOML file, or one of: {', '.join(list_packaged_scenarios())}.")
@@ -115,12 +117,16 @@ class _ProgressObserver:
     def __init__(self, progress: Progress) -> None:
         self._progress = progress
         self._task_id = progress.add_task("", visible=False)
+        self._logged_at = time.monotonic()
 
     def show_message(self, message: str) -> None:
         self._progress.console.print(message)
 
     def show_progress(self, time_s: float, confirmed_count: int, assignment_count: int) -> None:
         description = f"Confirmed at minute {time_s / 60:3.0f}"
+        if not self._progress.console.is_terminal and time.monotonic() > self._logged_at + _LOG_INTERVAL_S:
+            self._logged_at = time.monotonic()
+            self.show_message(f"{description}: {confirmed_count}/{assignment_count}")
         self._progress.update(
             self._task_id,
             description=description,
