@@ -91,6 +91,12 @@ def test_hazards_within_the_margin_are_named(origin):
     assert warning.message.endswith(": Lane, SH1.")
 
 
+def test_hazard_area_across_the_antimeridian():
+    origin = (179.998, -16.8)
+    bog = Landmark("Bog", "hazard", parse_landmark_geometry(make_polygon(PADDOCK, POND, origin=origin)))
+    assert "hazard_overlap" in collect_warnings(make_fence(PADDOCK, origin=origin), landmarks=[bog])
+
+
 def test_landmarks_in_an_exclusion_zone_are_out_of_reach():
     bog = Landmark("Bog", "hazard", make_polygon(make_rectangle(170, 120, 230, 180)))
     warnings = collect_warnings(make_fence(PADDOCK, POND), landmarks=[bog, make_trough(200, 150)])

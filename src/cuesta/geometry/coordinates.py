@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
-from cuesta.geometry.projection import Coordinates, Position
+from cuesta.geometry.projection import Coordinates, Position, unwrap_longitudes
 
 
 def get_ring_name(ring_index: int) -> str:
@@ -79,8 +79,7 @@ def parse_path(positions: Sequence[object]) -> Coordinates:
             parsed.append(parse_position(position))
     except InputError as error:
         raise InputError(error.code, f"position {len(parsed) + 1}: {error}") from None
-    path = np.array(parsed)
-    path[1:, 0] -= 360 * np.cumsum(np.round(np.diff(path[:, 0]) / 360))
+    path = unwrap_longitudes(np.array(parsed))
     return path[np.concatenate([[True], np.diff(path, axis=0).any(axis=1)])]
 
 

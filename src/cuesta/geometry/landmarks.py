@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from typing import Any, Literal
 
-import numpy as np
 import shapely
 from shapely import LineString, Point
 from shapely.geometry.base import BaseGeometry
@@ -18,6 +17,7 @@ from cuesta.geometry.coordinates import (
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.geojson import MAX_INPUT_POSITION_COUNT, format_geometry
 from cuesta.geometry.polygons import build_polygon
+from cuesta.geometry.projection import unwrap_longitudes
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,8 +28,7 @@ class Landmark:
 
     def build_shape(self) -> BaseGeometry:
         """Return the geometry with continuous longitudes, without validating it again on every edit."""
-        shape = shapely.geometry.shape(self.geometry)
-        return shapely.transform(shape, lambda degrees: np.unwrap(degrees, period=360, axis=0))
+        return shapely.transform(shapely.geometry.shape(self.geometry), unwrap_longitudes)
 
 
 def _parse_shape(geometry: object) -> BaseGeometry:
@@ -48,4 +47,6 @@ def _parse_shape(geometry: object) -> BaseGeometry:
 
 def parse_landmark_geometry(geometry: object) -> dict[str, Any]:
     """Validate a landmark's GeoJSON geometry and return it in the form to store."""
-    return format_geometry(_parse_shape(geometry))
+    rounded = format_geometry(_parse_shape(geometry))
+    _parse_shape(rounded)  # Rounding can make edges touch that were less than 0.1 mm apart.
+    return rounded

@@ -32,6 +32,12 @@ def wrap_longitude(longitude: LongitudeT) -> LongitudeT:
     return (longitude + 180.0) % 360.0 - 180.0
 
 
+def unwrap_longitudes(path: Coordinates) -> Coordinates:
+    """Make longitudes continuous. Unlike numpy.unwrap, this adds exact turns, so a ring stays closed."""
+    turn_counts = np.cumsum(np.round(np.diff(path[:, 0], prepend=path[0, 0]) / 360))
+    return np.column_stack([path[:, 0] - 360 * turn_counts, path[:, 1]])
+
+
 def format_position(position: Position) -> str:
     return f"longitude {wrap_longitude(position[0]):.5f}, latitude {position[1]:.5f}"
 
