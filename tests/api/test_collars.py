@@ -6,7 +6,7 @@ from cuesta.client.api import CuestaClient
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
 from cuesta.schema.collars import CollarRegistration, CollarReplacement, CollarTransfer, CollarUpdate
-from tests.support.api import ADMIN_TOKEN, HERD_ID, allocate_dev_euis, collect_items
+from tests.support.api import ADMIN_TOKEN, HERD_ID, allocate_dev_euis, collect_items, expect_refusal
 
 
 async def list_dev_euis(ranch, **filters):
@@ -65,6 +65,8 @@ async def test_collars_are_filtered_by_ear_tag_and_state(ranch):
     assert await list_dev_euis(ranch, search="%") == []
     assert await list_dev_euis(ranch, unconfirmed=True) == ranch.dev_euis[1:]
     assert await list_dev_euis(ranch, unreachable=True) == ranch.dev_euis[2:]
+    with expect_refusal(404, "not_found"):
+        await list_dev_euis(ranch, herd_id="hefers", unconfirmed=True)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from cuesta.cli.main import main
 from cuesta.schema.edits import SavedEdit
 from cuesta.storage.rollouts import check_rollouts
 from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
-from tests.support.paddock_files import make_kml, make_placemark
+from tests.support.paddock_files import make_geojson, make_kml, make_placemark
 
 
 @pytest.fixture
@@ -24,7 +24,7 @@ def run_command(monkeypatch, tmp_path, capsys):
     monkeypatch.chdir(tmp_path)
     for variable in ("HOME", "XDG_CONFIG_HOME"):
         monkeypatch.setenv(variable, str(tmp_path))
-    Path("west.json").write_text(json.dumps(WEST_PADDOCK))
+    Path("west.json").write_bytes(make_geojson({"West": WEST_PADDOCK}))
     Path("farm.kml").write_bytes(make_kml(make_placemark("[bold]East", EAST_PADDOCK["coordinates"][0])))
 
     def call_main():
@@ -80,6 +80,13 @@ async def test_wait_fails_until_every_collar_has_the_fence(run_as_farmer, ranch)
     assert (await run_as_farmer(f"edits show {edit.id} --wait --json"))["progress"]["confirmed"] == 3
     await check_rollouts(ranch.database, [ranch.id])
     assert (await run_as_farmer("events --json"))["type"] == "edit_complete"
+
+
+async def test_waiting_for_an_undo_includes_collars_that_return_to_their_own_fence(run_as_farmer, ranch):
+    collar_options = " ".join(f"--collar {dev_eui}" for dev_eui in ranch.dev_euis)
+    await run_as_farmer(f"move {collar_options} --geometry west.json")
+    edit = await ranch.move_herd(EAST_PADDOCK)
+    assert "3 of 3 collars" in await run_as_farmer(f"edits undo {edit.id} --timeout 0", 1)
 
 
 async def test_a_move_is_previewed_scheduled_cancelled_and_undone(run_as_farmer):

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.errors import CommandError
-from cuesta.cli.files import read_json_object, read_upload, write_output
+from cuesta.cli.files import read_geometry, read_upload, write_output
 from cuesta.cli.output import print_json, print_table, print_warning
 from cuesta.cli.session import Columns, Session, api_command
 from cuesta.client.ranch import RanchClient
@@ -56,7 +56,7 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
     async def save_feature(
         session: Session, name: str, file: Annotated[Path, typer.Argument(help="A GeoJSON geometry.")]
     ) -> None:
-        request = FeatureRequest(name=name, geometry=read_json_object(file))
+        request = FeatureRequest(name=name, geometry=read_geometry(file))
         ranch = await session.select_ranch()
         existing = await find_feature(ranch, kind, name)
         feature = await ranch.put_feature(kind, existing.id if existing else derive_feature_id(name), request)

@@ -27,6 +27,16 @@ def read_json_object(path: Path) -> dict[str, Any]:
     return value
 
 
+def read_geometry(path: Path) -> dict[str, Any]:
+    """Read a GeoJSON geometry, which drawing tools wrap in a Feature or a FeatureCollection."""
+    match document := read_json_object(path):
+        case {"geometry": dict(geometry)} | {"features": [{"geometry": dict(geometry)}]}:
+            return geometry
+        case {"features": list(features)} if len(features) != 1:
+            raise CommandError(f"{path} has {len(features)} features; expected one")
+    return document
+
+
 def write_output(path: Path, content: bytes, *, is_secret: bool = False) -> None:
     if is_secret:
         path.touch(0o600)

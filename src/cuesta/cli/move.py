@@ -9,7 +9,7 @@ import typer
 
 from cuesta.cli.errors import CommandError
 from cuesta.cli.features import get_feature_id
-from cuesta.cli.files import read_json_object
+from cuesta.cli.files import read_geometry
 from cuesta.cli.output import print_json
 from cuesta.cli.rollout import (
     ProofOption,
@@ -93,7 +93,7 @@ def _parse_activation(text: str | None) -> dict[str, datetime]:
 async def _resolve_fence(ranch: RanchClient, paddock: str | None, geometry: Path | None) -> dict[str, object]:
     if paddock is not None:
         return {"paddock_id": await get_feature_id(ranch, "paddock", paddock)}
-    return {"geometry": None if geometry is None else read_json_object(geometry)}
+    return {"geometry": None if geometry is None else read_geometry(geometry)}
 
 
 async def _preview_move(session: Session, ranch: RanchClient, request: EditRequest) -> None:

@@ -13,7 +13,7 @@ from cuesta.cli.files import write_output
 from cuesta.cli.output import create_progress, print_json, print_warning
 from cuesta.cli.session import Session, format_value, get_time_zone
 from cuesta.client.ranch import RanchClient
-from cuesta.schema.edits import Edit, EditPreview, SavedEdit, ScheduledMovePolicy
+from cuesta.schema.edits import Edit, EditPreview, Reversal, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.proof import ProofSubject
 
 ScheduledMovesOption = Annotated[
@@ -60,21 +60,25 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
 
 
 async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, options: WaitOptions) -> None:
+    edits = [edit, *edit.additional_edits] if isinstance(edit, Reversal) else [edit]
     if not session.as_json:
-        await print_summary(ranch, edit)
+        for each in edits:
+            await print_summary(ranch, each)
     if not options.is_enabled:
         _print_state(session, edit)
         return
-    final = await _wait_for_rollout(ranch, edit.id, options.timeout_s)
-    _print_state(session, final)
+    deadline = None if options.timeout_s is None else asyncio.get_running_loop().time() + options.timeout_s
+    results = [await _wait_for_rollout(ranch, each.id, deadline) for each in edits]
+    _print_state(session, results[0])
     if options.proof_path is not None:
         write_output(options.proof_path, await ranch.export_proof(ProofSubject(edit_id=edit.id)))
-    if missing_count := final.progress.total - final.progress.delivered:
-        raise CommandError(
-            f"{missing_count} of {final.progress.total} collars have not acknowledged the fence: "
-            f"see `cuesta edits collars {edit.id}`",
-            EXIT_FAILURE,
-        )
+    for result in results:
+        if missing_count := result.progress.total - result.progress.delivered:
+            raise CommandError(
+                f"{missing_count} of {result.progress.total} collars have not acknowledged the fence: "
+                f"see `cuesta edits collars {result.id}`",
+                EXIT_FAILURE,
+            )
 
 
 def describe_progress(edit: Edit) -> str:
@@ -91,11 +95,11 @@ def _print_state(session: Session, edit: SavedEdit) -> None:
         print(f"{describe_progress(edit)}.")
 
 
-async def _wait_for_rollout(ranch: RanchClient, edit_id: str, timeout_s: float | None) -> Edit:
+async def _wait_for_rollout(ranch: RanchClient, edit_id: str, deadline: float | None) -> Edit:
     edit = await ranch.get_edit(edit_id)
     with create_progress() as display, suppress(TimeoutError):
         task = display.add_task(describe_progress(edit), total=edit.progress.total)
-        async with asyncio.timeout(timeout_s):
+        async with asyncio.timeout_at(deadline):
             async for edit in ranch.watch_edit(edit_id):
                 display.update(task, description=describe_progress(edit), completed=edit.progress.delivered)
     return edit

@@ -17,8 +17,8 @@ class Resource:
     path: str
 
     def __truediv__(self, segment: str) -> "Resource":
-        # URL normalization would resolve these to the parent resource.
-        if segment in ("", ".", ".."):
+        # Even when escaped, these would address another resource.
+        if segment in ("", ".", "..") or "/" in segment:
             raise InvalidArgumentError(f"{segment!r} is not a valid id")
         return Resource(self.transport, f"{self.path}/{quote(segment, safe='')}")
 

@@ -22,7 +22,7 @@ from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.routing import UploadRoute, create_router
-from cuesta.storage import collars, proofs, registration
+from cuesta.storage import collars, herds, proofs, registration
 from cuesta.storage.database import Database
 
 router = create_router("collars")
@@ -62,6 +62,9 @@ async def list_collars(
         after=cursor,
         limit=limit + 1,
     )
+    if not records and herd_id is not None:
+        # For a misspelled herd, an empty list would read as "every collar has confirmed".
+        await herds.get_herd(context.database, ranch_id, herd_id)
     items = await asyncio.to_thread(lambda: [convert_collar(record) for record in records])
     return build_page(items, limit, lambda collar: collar.dev_eui)
 
