@@ -21,7 +21,7 @@ from cuesta.simulator.udp.forwarder import (
 )
 from cuesta.simulator.udp.mac import LoRaWanMac
 
-_START_INTERVAL_S = 0.3  # Between the collars of one gateway: room for about three downlinks at SF7.
+_START_INTERVAL_S = 0.6  # Between the collars of one gateway: room for each one's three downlinks at SF7.
 _MAX_UPLINK_COUNT = 12
 _DATA_RATE = DataRate(7)
 _JOIN_CHANNEL_COUNT = 3  # An EU868 device has no other channels before it joins.

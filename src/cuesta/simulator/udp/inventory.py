@@ -10,7 +10,7 @@ from typing import NamedTuple
 from cuesta.simulator.udp.frames import Identity
 from cuesta.simulator.world.layout import CellLayout
 
-_COLLARS_PER_ACTIVATION_GATEWAY = 50
+_COLLARS_PER_ACTIVATION_GATEWAY = 25
 
 
 class Inventory(NamedTuple):
