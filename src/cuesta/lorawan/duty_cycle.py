@@ -110,6 +110,15 @@ class TransmitBudget:
         """
         if 0 < self._max_per_minute == len(self._minute_expiry_times_s):
             time_s = max(time_s, self._minute_expiry_times_s[0])
+        return self._get_earliest_airtime(time_s, airtime_s, frequency_hz, ceiling)
+
+    def has_airtime(self, start_s: float, airtime_s: float, frequency_hz: int) -> bool:
+        """Return whether the duty cycle admits the frame, whatever the per-minute limit."""
+        return self._get_earliest_airtime(start_s, airtime_s, frequency_hz, 1.0) == start_s
+
+    def _get_earliest_airtime(
+        self, time_s: float, airtime_s: float, frequency_hz: int, ceiling: float
+    ) -> float:
         sub_band = self._region.get_sub_band(frequency_hz)
         if sub_band.duty_cycle == 1:
             return time_s

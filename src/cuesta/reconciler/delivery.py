@@ -10,6 +10,7 @@ from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, TransferPlan, plan_tran
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import EncodingName
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
@@ -17,6 +18,7 @@ from cuesta.reconciler.settings import EncodingName
 _DEAF_ARRIVAL_COUNT = 7.0
 _MIN_SUCCESS_PROBABILITY = 0.2
 _KEY_MISMATCH_FAILURE_COUNT = 2
+_SCHEDULED_LEAD_S = 7200.0
 _FIRST_BACKOFF_S = 120.0
 _MAX_BACKOFF_DOUBLINGS = 5  # About one downlink an hour.
 
@@ -27,6 +29,8 @@ class Delivery(Struct, gc=False):
     encoding: EncodingName
     condition: Condition | None = None
     retry_at: float = 0.0
+    gateway: Gateway | None = None  # The one that hears the collar best.
+    missing_count: int = 0
     _plan: TransferPlan | None = None
     _payload_limit: int = MAX_FRAGMENT_BYTES
     _progress: TransferSection = NO_TRANSFER
@@ -44,6 +48,11 @@ class Delivery(Struct, gc=False):
                 max_payload_bytes=self._payload_limit,
             )
         return self._plan
+
+    @property
+    def queued_at(self) -> float:
+        """The time from which this delivery counts as waiting. A move due tomorrow can wait for others."""
+        return max(self.assignment.assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
 
     def list_missing_fragments(self) -> list[int]:
         transfer = self.plan.transfer

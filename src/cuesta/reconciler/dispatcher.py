@@ -1,25 +1,35 @@
 """Turns the uplinks of collars with fragments to receive into updates of their downlink queues."""
 
-from collections import Counter
 from math import inf
 
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import NO_HINT
+from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
+from cuesta.reconciler.backlog import Backlog
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.device_queues import DeviceQueues
-from cuesta.reconciler.gateways import GatewayLoad, GatewayModel, compute_signal_dbm
-from cuesta.reconciler.scheduler import SCHEDULERS, Opportunity
-from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.gateways import GatewayTable, compute_signal_dbm
+from cuesta.reconciler.routing import Router
+from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
+from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.uplink_loss import UplinkLossModel
+from cuesta.reconciler.windows import list_windows
+
+_SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
+    SchedulerName.AIRTIME: AirtimeScheduler,
+    SchedulerName.GREEDY: GreedyScheduler,
+    SchedulerName.WINDOW: WindowScheduler,
+}
 
 
 class Dispatcher:
     def __init__(self, settings: DeliverySettings) -> None:
-        self.deliveries: dict[str, Delivery] = {}
+        self.gateways = GatewayTable(settings)
+        self.backlog = Backlog(self.gateways)
         self.queues = DeviceQueues()
-        self.gateway_model = GatewayModel(settings)
-        self.loss_model = UplinkLossModel()
+        self.router = Router(settings, self.gateways)
+        self._loss_model = UplinkLossModel()
         self._settings = settings
         self._scheduler = SCHEDULERS[settings.scheduler]()
 
@@ -27,29 +37,29 @@ class Dispatcher:
         """Measure the link with a new uplink, which `collar` does not reflect yet."""
         best_gateway, best_signal_dbm = None, -inf
         for reception in uplink.receptions:
-            gateway = self.gateway_model.get_gateway(reception.gateway_id)
+            gateway = self.gateways[reception.gateway_id]
             if uplink.received_at > gateway.last_seen_at:
                 gateway.last_seen_at = uplink.received_at
             if (signal_dbm := compute_signal_dbm(reception)) > best_signal_dbm:
                 best_gateway, best_signal_dbm = gateway, signal_dbm
         if best_gateway:
             frame_gap = 0 if collar.frame_counter is None else uplink.frame_counter - collar.frame_counter
-            self.loss_model.record_uplink(collar.link, best_gateway.frame_gap, best_signal_dbm, frame_gap)
+            self._loss_model.record_uplink(collar.link, best_gateway.frame_gap, best_signal_dbm, frame_gap)
 
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
         dev_eui = collar.record.dev_eui
         target = collar.select_target(now)
-        delivery = self.deliveries.get(dev_eui)
+        delivery = self.backlog.by_collar.get(dev_eui)
         if target and delivery and target.version == delivery.assignment.version:
             return None
         removal = self.end_delivery(dev_eui)
         if target:
-            self.deliveries[dev_eui] = Delivery(collar, target, self._settings.encoding)
+            self.backlog.add_delivery(Delivery(collar, target, self._settings.encoding))
         return removal
 
     def end_delivery(self, dev_eui: str) -> QueueUpdate | None:
-        self.deliveries.pop(dev_eui, None)
+        self.backlog.remove_delivery(dev_eui)
         return self.queues.flush(dev_eui)
 
     def dispatch(
@@ -58,7 +68,7 @@ class Dispatcher:
         """Answer a new uplink, which `collar` already reflects."""
         now = uplink.received_at
         removal = self.update_target(collar, now)
-        delivery = self.deliveries.get(uplink.dev_eui)
+        delivery = self.backlog.by_collar.get(uplink.dev_eui)
         if delivery is None:
             return removal
         delivery.apply_progress(
@@ -68,63 +78,29 @@ class Dispatcher:
             return self.queues.flush(uplink.dev_eui)
         return self._offer_fragment(delivery, uplink, receptions) or removal
 
-    def list_gateway_loads(self, now: float) -> list[GatewayLoad]:
-        collar_counts: Counter[str] = Counter()
-        fragment_counts: Counter[str] = Counter()
-        for delivery in self.deliveries.values():
-            if reception := delivery.collar.get_best_reception():
-                collar_counts[reception.gateway_id] += 1
-                fragment_counts[reception.gateway_id] += len(delivery.list_missing_fragments())
-        limit = self._settings.max_downlinks_per_minute
-        loads = []
-        for gateway_id, gateway in self.gateway_model.gateways.items():
-            rate = gateway.get_downlinks_per_minute(now)
-            utilization = max(rate / limit if limit else 0.0, gateway.budget.get_duty_cycle_utilization(now))
-            loads.append(
-                GatewayLoad(
-                    gateway_id=gateway_id,
-                    last_seen_at=gateway.last_seen_at,
-                    pending_collar_count=collar_counts[gateway_id],
-                    pending_fragment_count=fragment_counts[gateway_id],
-                    downlinks_per_minute=rate,
-                    utilization=min(utilization, 1.0),
-                    uplink_delivery_ratio=1 / gateway.frame_gap.value,
-                )
-            )
-        return loads
-
     def _offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: list[Reception]
     ) -> QueueUpdate | None:
-        model = self.gateway_model
-        rx1_channel = model.get_rx1_channel(uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
-        if rx1_channel and self._settings.large_fragments:
-            delivery.set_payload_limit(model.get_payload_limit(rx1_channel))
-        plan = delivery.plan
-        missing_indices = delivery.list_missing_fragments()
-        fragment_key = plan.transfer, missing_indices[0]
+        settings, now = self._settings, uplink.received_at
+        windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
+        if windows and settings.large_fragments:
+            delivery.set_payload_limit(windows[0].payload_limit)
+        plan, missing_indices = delivery.plan, delivery.list_missing_fragments()
+        self.backlog.update_gateway_totals(delivery, len(missing_indices))
         hint, routes = NO_HINT, []
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
-        if rx1_channel and receptions:
-            routes = model.predict_routes(receptions, rx1_channel, plan.payload_bytes, uplink.received_at)
-            success_probabilities = {
-                reception.gateway_id: model.predict_success(reception, rx1_channel)
-                for reception in model.list_candidates(receptions, rx1_channel)
-            }
-            opportunity = Opportunity(
-                delivery,
-                uplink.received_at,
-                len(missing_indices),
-                self.loss_model.estimate_frames_per_uplink(delivery.collar.link),
-                success_probabilities,
-                routes,
-            )
+        if windows and receptions:
+            candidates = self.router.list_candidates(receptions, windows[0])
+            routes = self.router.predict_routes(candidates, windows, plan.payload_bytes, now)
+            frames_per_uplink = self._loss_model.estimate_frames_per_uplink(delivery.collar.link)
+            opportunity = Opportunity(delivery, now, frames_per_uplink, windows, candidates, routes)
             if not self._scheduler.admit(opportunity):
                 return self.queues.flush(uplink.dev_eui)
-            model.record_attempt(uplink.dev_eui, routes)
-            if self._settings.poll_hints:
+            self.router.reserve_routes(uplink.dev_eui, routes, windows, plan.payload_bytes)
+            if settings.poll_hints:
                 hint = self._scheduler.choose_hint(opportunity)
-        if not self.queues.offer(uplink, fragment_key, routes[0].success_probability if routes else 0.0):
+        success_probability = routes[0].success_probability if routes else 0.0
+        if not self.queues.offer(uplink, (plan.transfer, missing_indices[0]), success_probability):
             return None
         payload = plan.build_payload(delivery.collar.record.key, uplink.dev_eui, missing_indices[0], hint)
         return QueueUpdate(uplink.queue_address, uplink.port, payload)

@@ -16,7 +16,7 @@ from cuesta.protocol.report import Report, decode_report
 from cuesta.reconciler.clock import RanchClock
 from cuesta.reconciler.collar import CollarState, merge_receptions
 from cuesta.reconciler.dispatcher import Dispatcher
-from cuesta.reconciler.estimate import estimate_remaining_s
+from cuesta.reconciler.estimate import CompletionEstimator
 from cuesta.reconciler.gateways import GatewayLoad
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -36,9 +36,9 @@ class Commands(Struct, frozen=True, gc=False):
 
 class RanchReconciler:
     def __init__(self, settings: DeliverySettings) -> None:
-        self._settings = settings
         self._clock = RanchClock()
         self._dispatcher = Dispatcher(settings)
+        self._estimator = CompletionEstimator(settings, self._dispatcher)
         self._collars: dict[str, CollarState] = {}
         self._contacted: dict[str, CollarState] = {}
 
@@ -49,7 +49,7 @@ class RanchReconciler:
     @property
     def pending_count(self) -> int:
         """The number of collars with fragments to receive."""
-        return len(self._dispatcher.deliveries)
+        return len(self._dispatcher.backlog.by_collar)
 
     def has_collar(self, dev_eui: str) -> bool:
         return dev_eui in self._collars
@@ -79,11 +79,11 @@ class RanchReconciler:
         dispatcher = self._dispatcher
         if isinstance(event, DownlinkSent):
             dispatcher.queues.record_sent(event.dev_eui, event.sent_at)
-            dispatcher.gateway_model.record_sent(event)
+            dispatcher.router.record_sent(event)
         else:
             dispatcher.queues.record_loss(event.dev_eui)
             if isinstance(event, DownlinkFailed):
-                dispatcher.gateway_model.release_reservation(event.dev_eui)
+                dispatcher.router.release_routes(event.dev_eui)
         return None
 
     def handle_enqueue_failure(self, dev_eui: str) -> None:
@@ -100,7 +100,7 @@ class RanchReconciler:
     def drain_contacts(self) -> list[Contact]:
         """Return the latest contact of each collar heard since the previous call."""
         contacted, self._contacted = self._contacted, {}
-        deliveries = self._dispatcher.deliveries
+        deliveries = self._dispatcher.backlog.by_collar
         return [
             collar.build_contact(deliveries[dev_eui].condition if dev_eui in deliveries else None)
             for dev_eui, collar in contacted.items()
@@ -111,11 +111,12 @@ class RanchReconciler:
 
     def estimate_completion(self, version: int, wall_time: float) -> float | None:
         """Return the ranch time by which `version` should be delivered; None if no collar awaits it."""
-        remaining_s = estimate_remaining_s(self._dispatcher.deliveries.values(), version, self._settings)
+        remaining_s = self._estimator.estimate_remaining_s(version, self.get_time(wall_time))
         return None if remaining_s is None else self.get_time(wall_time) + remaining_s
 
     def get_gateway_loads(self, wall_time: float) -> list[GatewayLoad]:
-        return self._dispatcher.list_gateway_loads(self.get_time(wall_time))
+        now = self.get_time(wall_time)
+        return [gateway.build_load(now) for gateway in self._dispatcher.gateways.values()]
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, wall_time: float) -> Commands | None:
         try:
@@ -145,7 +146,9 @@ class RanchReconciler:
         collar.apply_uplink(uplink, report)
         collar.is_malformed = report is None and uplink.port == PORT
         self._contacted[collar.record.dev_eui] = collar
-        if report is None or not (collar.record.assignments or uplink.dev_eui in self._dispatcher.deliveries):
+        if report is None or not (
+            collar.record.assignments or uplink.dev_eui in self._dispatcher.backlog.by_collar
+        ):
             return None
         receptions = uplink.receptions
         if collar.has_separate_copies:

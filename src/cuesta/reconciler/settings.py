@@ -33,4 +33,13 @@ class DeliverySettings:
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
+    # Sizes fragments to the data rate, up to 242 bytes, so that most fences take one downlink. It is off
+    # because a collar must accept such frames, and a transfer restarts when its data rate drops. Turn it on
+    # where the firmware allows it. See journal/large-fragments.md.
     large_fragments: bool = False
+
+    @property
+    def is_duty_cycle_enforced(self) -> bool:
+        if self.network_enforces_duty_cycle is None:
+            return self.network_server == "tts"
+        return self.network_enforces_duty_cycle

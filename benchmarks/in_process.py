@@ -1,0 +1,110 @@
+"""Runs a scenario's radio cells directly against the reconciler, with no sockets and no database.
+
+It is deterministic and several times faster than `cuesta simulate`, which suits comparing policies. It ignores
+faults and collar replacements, and gives each webhook a response time of zero.
+"""
+
+from math import inf
+
+from msgspec import structs
+
+from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
+from cuesta.integrations.tts import webhook as tts_webhook
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.records import KNOWN_FENCE_COUNT, ClaimResult, CollarRecord
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.simulator.report.summary import build_report
+from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.edit_plan import plan_edits
+from cuesta.simulator.world.layout import build_layout
+from cuesta.simulator.world.messages import QueueItem, QueueRequest, Webhook
+
+EPOCH = 1_800_000_000
+FLEET_KEY = bytes(32)
+PARSERS = {"tts": tts_webhook.parse_webhook, "chirpstack": chirpstack_webhook.parse_webhook}
+
+
+class CellRun:
+    def __init__(self, scenario, layout, edits, policy):
+        radio = scenario.radio
+        settings = DeliverySettings(
+            network_server=scenario.network_server.dialect,
+            region=radio.region,
+            rx2_spreading_factor=radio.rx2_spreading_factor,
+            max_downlinks_per_minute=radio.max_downlinks_per_minute,
+            duty_cycle_model=radio.duty_cycle_model,
+            network_enforces_duty_cycle=scenario.network_server.enforce_duty_cycle,
+            **policy,
+        )
+        self.cell = Cell(scenario, layout, edits, FLEET_KEY, EPOCH)
+        self.parse_webhook = PARSERS[settings.network_server]
+        self.reconcilers = {ranch.ranch_id: RanchReconciler(settings) for ranch in layout.ranches}
+        self.herds = {}
+        for ranch in layout.ranches:
+            for herd in ranch.herds:
+                records = self.herds[ranch.ranch_id, herd.herd_id] = [
+                    CollarRecord(collar.dev_eui, derive_collar_key(FLEET_KEY, collar.dev_eui))
+                    for collar in herd.collars
+                ]
+                for record in records:
+                    self.reconcilers[ranch.ranch_id].update_collar(record)
+
+    def advance(self, until_s):
+        cell = self.cell
+        while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
+            for output in cell.advance(until_s):
+                if isinstance(output, Webhook):
+                    self._handle_webhook(output)
+
+    def save_edit(self, edit):
+        now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
+        activate_at = edit.activate_at_s and int(EPOCH + edit.activate_at_s)
+        assignment = Assignment(edit.index + 1, Fence((edit.ring,)), activate_at, edit.urgent, now)
+        records = self.herds[edit.ranch_id, edit.herd_id]
+        for index, record in enumerate(records):
+            held_fences = (*(item.fence for item in record.assignments), *record.held_fences)
+            records[index] = structs.replace(
+                record, assignments=(assignment,), held_fences=held_fences[:KNOWN_FENCE_COUNT]
+            )
+            self._update_queue(record.dev_eui, reconciler.update_collar(records[index]))
+        estimate = reconciler.estimate_completion(assignment.version, now)
+        self.cell.rollout.record_saved_edit(edit, assignment.version, estimate - EPOCH)
+
+    def _handle_webhook(self, webhook):
+        reconciler = self.reconcilers[webhook.ranch_id]
+        event = self.parse_webhook(webhook.body, webhook.content_type.encode(), webhook.query.encode())
+        if event and (commands := reconciler.handle_event(event, EPOCH + webhook.time_s)):
+            self._update_queue(webhook.dev_eui, commands.queue_update)
+            for claim in commands.claims:
+                reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+        self.cell.complete_webhook(webhook, succeeded=True)
+
+    def _update_queue(self, dev_eui, update):
+        if update:
+            items = [QueueItem(update.port, update.payload)] if update.payload else []
+            self.cell.update_queue(QueueRequest(dev_eui, items, replace=True))
+
+
+def run_cell(scenario, layout, edits, policy):
+    run = CellRun(scenario, layout, edits, policy)
+    for edit in edits:
+        run.advance(edit.at_s)
+        run.save_edit(edit)
+    run.advance(scenario.max_duration_s)
+    return run.cell.get_result()
+
+
+def run_cells(pool, scenario, policy):
+    """`policy` holds the fields of DeliverySettings that do not come from `scenario`."""
+    edits = plan_edits(scenario)
+    arguments = [
+        (scenario, layout, [edit for edit in edits if edit.cell_index == layout.index], policy)
+        for layout in build_layout(scenario)
+    ]
+    return pool.starmap(run_cell, arguments, chunksize=1)
+
+
+def run_scenario(pool, scenario, policy):
+    return build_report(scenario, run_cells(pool, scenario, policy), wall_time_s=0, settings=policy)

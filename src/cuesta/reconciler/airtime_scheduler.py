@@ -1,0 +1,131 @@
+"""The default policy: spend each gateway's scarce downlinks where they shorten the rollout most.
+
+A gateway's capacity cannot be saved up, and a collar that is refused may not be heard again for 300 s. So an
+uplink is refused only if its downlink would probably be lost, or if the gateway's last free slots will
+probably be needed within seconds by collars of higher priority. journal/scheduler.md has the measurements
+behind each constant.
+"""
+
+from collections import defaultdict, deque
+from typing import NamedTuple
+
+from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S, NO_HINT, PollHint
+from cuesta.reconciler.gateways import Gateway
+from cuesta.reconciler.routing import Route
+from cuesta.reconciler.scheduler import Opportunity, Scheduler
+from cuesta.reconciler.windows import compute_duty_cycle_rate
+
+# Priority is first in, first out by edit, which keeps a herd together. Bonuses are in seconds of waiting.
+STARTED_BONUS_S = 120.0
+MISSED_UPLINK_BONUS_S = 180.0  # For each frame that a collar loses per uplink heard.
+FULL_PRECEDENCE_S = 300.0  # A smaller lead counts in proportion.
+
+# With n free slots, yield above PRECEDING_RATE * n ** SLOT_EXPONENT uplinks per second of higher priority.
+PRECEDING_RATE = 0.15
+SLOT_EXPONENT = 1.6
+URGENT_RESERVE_S = 180.0  # Keep a free slot for each urgent uplink expected in this time.
+DEMAND_PERIOD_S = 120.0
+MAX_DEMAND_COUNT = 48
+
+# A gateway's last slot needs this chance of success. The bar falls with each further free slot, and in
+# proportion to the backlog below FULL_BACKLOG_S.
+LAST_SLOT_SUCCESS = 0.85
+SUCCESS_STEP_PER_SLOT = 0.09
+FULL_BACKLOG_S = 540.0
+MIN_FALLBACK_SUCCESS = 0.35  # For any gateway but the collar's best.
+INTERFERENCE_PENALTY = 0.7  # Two downlinks that overlap can destroy each other.
+
+CONGESTED_FRAMES_PER_UPLINK = 1.5
+SLOW_POLL_MARGIN = 2.0
+SLOW_POLL_LOSS_EXPONENT = 4.0
+REPEAT_BACKLOG_S = 360.0  # Per frame per uplink. With more backlog, a regular report acknowledges in time.
+ACKNOWLEDGEMENT_LOSS_FACTOR = 0.4  # Accepted loss, relative to the frames that the cell loses per uplink.
+
+
+class _Demand(NamedTuple):
+    time: float
+    priority: float
+    success_probability: float
+    is_urgent: bool
+
+
+class AirtimeScheduler(Scheduler):
+    def __init__(self) -> None:
+        self._demands: defaultdict[str, deque[_Demand]] = defaultdict(lambda: deque(maxlen=MAX_DEMAND_COUNT))
+
+    def admit(self, opportunity: Opportunity) -> bool:
+        delivery, routes = opportunity.delivery, opportunity.routes
+        priority = (
+            STARTED_BONUS_S * opportunity.has_started
+            + MISSED_UPLINK_BONUS_S * (opportunity.frames_per_uplink - 1)
+            - delivery.queued_at
+        )
+        is_admitted = any(
+            _is_likely_to_arrive(opportunity, route) and not self._must_yield(opportunity, route, priority)
+            for route in routes
+        )
+        for reception in opportunity.candidates:
+            success_probability = opportunity.windows[0].predict_success(reception)
+            demand = _Demand(opportunity.now, priority, success_probability, delivery.assignment.urgent)
+            self._demands[reception.gateway_id].append(demand)
+            if routes and reception.gateway_id == routes[-1].gateway.gateway_id:
+                break  # The network server would not reach the others.
+        return is_admitted
+
+    def choose_hint(self, opportunity: Opportunity) -> PollHint:
+        delivery, frames_per_uplink = opportunity.delivery, opportunity.frames_per_uplink
+        gateway = delivery.gateway or opportunity.routes[0].gateway
+        backlog_s = 0.0 if delivery.assignment.urgent else _compute_backlog_s(opportunity, gateway)
+        if delivery.missing_count > 1 and gateway.frame_gap.value >= CONGESTED_FRAMES_PER_UPLINK:
+            # Strong collars win collisions. Slowing them while there is time lets the weak ones be heard.
+            max_interval_s = backlog_s / (SLOW_POLL_MARGIN * frames_per_uplink**SLOW_POLL_LOSS_EXPONENT)
+            intervals_s = [item for item in HINT_INTERVALS_S if item and item < max_interval_s]
+            return PollHint(interval_s=max(intervals_s, default=None))
+        if delivery.missing_count == 1 and backlog_s <= REPEAT_BACKLOG_S * frames_per_uplink:
+            # A lost acknowledgement costs a whole idle interval, but each repeat adds to the congestion.
+            loss = 1 - 1 / frames_per_uplink
+            accepted_loss = ACKNOWLEDGEMENT_LOSS_FACTOR * max(gateway.frame_gap.value - 1, 0.01)
+            counts = [count for count in HINT_ACKNOWLEDGEMENT_COUNTS if loss**count <= accepted_loss]
+            return PollHint(acknowledgement_count=min(counts, default=HINT_ACKNOWLEDGEMENT_COUNTS[-1]))
+        return NO_HINT
+
+    def _must_yield(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
+        demands = self._demands[route.gateway.gateway_id]
+        period_s = DEMAND_PERIOD_S
+        if len(demands) == MAX_DEMAND_COUNT:
+            period_s = min(max(opportunity.now - demands[0].time, 1.0), period_s)
+        is_urgent = opportunity.delivery.assignment.urgent
+        since = opportunity.now - period_s
+        urgent_count = preceding_count = 0.0
+        for time, other_priority, success_probability, is_other_urgent in reversed(demands):
+            if time < since:
+                break
+            if is_other_urgent > is_urgent:
+                urgent_count += success_probability
+            elif other_priority > priority and is_other_urgent == is_urgent:
+                lead = (other_priority - priority) / FULL_PRECEDENCE_S
+                preceding_count += success_probability * (lead if lead < 1 else 1)
+        max_preceding_rate: float = PRECEDING_RATE * route.free_slot_count**SLOT_EXPONENT
+        return (
+            urgent_count / period_s * URGENT_RESERVE_S > route.free_slot_count
+            or preceding_count / period_s > max_preceding_rate
+        )
+
+
+def _compute_backlog_s(opportunity: Opportunity, gateway: Gateway) -> float:
+    duty_cycle_rate = compute_duty_cycle_rate(opportunity.windows, opportunity.delivery.plan.payload_bytes)
+    return gateway.pending_fragment_count / gateway.get_sustained_rate(duty_cycle_rate)
+
+
+def _is_likely_to_arrive(opportunity: Opportunity, route: Route) -> bool:
+    success = route.success_probability - INTERFERENCE_PENALTY * route.is_interfered
+    if success >= LAST_SLOT_SUCCESS:
+        return True
+    is_fallback = route.gateway.gateway_id != opportunity.candidates[0].gateway_id
+    if not is_fallback and not route.is_interfered:
+        return True  # The collar has no better route to wait for.
+    required = LAST_SLOT_SUCCESS - SUCCESS_STEP_PER_SLOT * (route.free_slot_count - 1)
+    backlog_s = (
+        0.0 if opportunity.delivery.assignment.urgent else _compute_backlog_s(opportunity, route.gateway)
+    )
+    return success >= max(required * min(backlog_s / FULL_BACKLOG_S, 1.0), MIN_FALLBACK_SUCCESS * is_fallback)
