@@ -1,7 +1,7 @@
 """Runs a scenario's radio cells directly against the reconciler, with no sockets and no database.
 
-It is deterministic and several times faster than `cuesta simulate`, which suits comparing policies. It ignores
-faults and collar replacements, and gives each webhook a response time of zero.
+It is deterministic and several times faster than `cuesta simulate`, which suits comparing policies. It
+ignores faults and collar replacements, and gives each webhook a response time of zero.
 """
 
 from math import inf

@@ -19,8 +19,10 @@ _DEAF_ARRIVAL_COUNT = 7.0
 _MIN_SUCCESS_PROBABILITY = 0.2
 _KEY_MISMATCH_FAILURE_COUNT = 2
 _SCHEDULED_LEAD_S = 7200.0
-_FIRST_BACKOFF_S = 120.0
-_MAX_BACKOFF_DOUBLINGS = 5  # About one downlink an hour.
+# A backoff proportional to the time without progress delays a misjudged collar by at most this fraction.
+_BACKOFF_FRACTION = 0.25
+_MIN_BACKOFF_S = 60.0
+_MAX_BACKOFF_S = 3600.0
 
 
 class Delivery(Struct, gc=False):
@@ -36,7 +38,7 @@ class Delivery(Struct, gc=False):
     _progress: TransferSection = NO_TRANSFER
     _expected_arrival_count: float = 0.0
     _checksum_failure_count: int = 0
-    _backoff_count: int = 0
+    _condition_since: float = 0.0
 
     @property
     def plan(self) -> TransferPlan:
@@ -79,7 +81,7 @@ class Delivery(Struct, gc=False):
         if has_changed:
             self._expected_arrival_count = self.retry_at = 0.0
             if self.condition is Condition.NOT_RECEIVING:
-                self.condition, self._backoff_count = None, 0
+                self.condition = None
         elif sent_success_probability is None:
             return
         else:
@@ -92,6 +94,7 @@ class Delivery(Struct, gc=False):
             self._back_off(Condition.NOT_RECEIVING, now)
 
     def _back_off(self, condition: Condition, now: float) -> None:
-        self.condition = condition
-        self.retry_at = now + _FIRST_BACKOFF_S * 2 ** min(self._backoff_count, _MAX_BACKOFF_DOUBLINGS)
-        self._backoff_count += 1
+        if self.condition is not condition:
+            self.condition, self._condition_since = condition, now
+        backoff_s = _BACKOFF_FRACTION * (now - self._condition_since)
+        self.retry_at = now + min(max(backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)

@@ -31,7 +31,7 @@ class Dispatcher:
         self.router = Router(settings, self.gateways)
         self._loss_model = UplinkLossModel()
         self._settings = settings
-        self._scheduler = SCHEDULERS[settings.scheduler]()
+        self._scheduler = _SCHEDULERS[settings.scheduler]()
 
     def record_uplink(self, collar: CollarState, uplink: Uplink) -> None:
         """Measure the link with a new uplink, which `collar` does not reflect yet."""

@@ -5,14 +5,9 @@ collars, from the time at which earlier versions leave them free. The constants 
 journal/completion-estimate.md.
 """
 
-from collections import defaultdict
-from math import inf, log
 
-from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
-from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.windows import list_windows
 
 
 class CompletionEstimator:

@@ -1,9 +1,9 @@
 """Predicts the gateway and window that the network server will choose, and charges them.
 
 The Things Stack tries each gateway by descending signal, RX1 and then RX2, and does not say which it used.
-ChirpStack draws one gateway among those with enough margin, and names it afterwards. Each possible route holds
-a reservation until the sent event. Without that event, the routes are charged wherever the downlink may
-have been sent unnoticed and nothing else would keep the duty cycle.
+ChirpStack draws one gateway among those with enough margin, and names it afterwards. Each possible route
+holds a reservation until the sent event. Without that event, the routes are charged wherever the downlink
+may have been sent unnoticed and nothing else would keep the duty cycle.
 """
 
 from collections import deque
