@@ -16,6 +16,7 @@ from cuesta.schema.ranches import RanchRequest
 from tests.support.network_servers import API_KEY
 
 CUESTA_URL = "http://127.0.0.1:8000"  # Only stored by the stand-in servers.
+APPLICATION_IDS = {"tts": "collars", "chirpstack": "083d8ec3-b6a6-4de6-9051-256c80f1256e"}
 SETUP = ("setup", "--cuesta-url", CUESTA_URL, "--webhook-token", "secret")
 
 
@@ -26,7 +27,7 @@ async def run_command(dialect, server, command, *options, key=API_KEY):
         "CUESTA_NETWORK_SERVER_URL": server.url,
         "CUESTA_NETWORK_SERVER_KEY": key,
     }
-    arguments = [command, "collars", "--json", *map(str, options)]
+    arguments = [command, APPLICATION_IDS[dialect], "--json", *map(str, options)]
     result = await asyncio.to_thread(
         CliRunner().invoke, app, arguments, env=environment, catch_exceptions=False
     )

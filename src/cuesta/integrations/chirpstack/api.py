@@ -2,6 +2,7 @@
 
 from typing import Any
 from urllib.parse import urlsplit
+from uuid import UUID
 
 import grpc
 from chirpstack_api import api
@@ -19,6 +20,13 @@ _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
 }
 # gRPC's default reconnection backoff grows to 120 s, which would extend an outage by that much.
 _CHANNEL_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]
+
+
+def validate_uuid(name: str, value: str) -> str:
+    try:
+        return str(UUID(value))
+    except ValueError:
+        raise NetworkServerError(f"ChirpStack's {name} is a UUID, but {value!r} is not") from None
 
 
 class ChirpStackApi:

@@ -7,7 +7,7 @@ from chirpstack_api import api
 
 from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
-from cuesta.integrations.chirpstack.api import ChirpStackApi
+from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
 from cuesta.integrations.errors import NetworkServerError, NotFoundError
 from cuesta.integrations.findings import Finding
 
@@ -23,7 +23,7 @@ _RX1_REMEDY = f"Set the device profile's RX1 Delay to {findings.RECOMMENDED_RX1_
 
 class ChirpStackApplication:
     def __init__(self, server: ChirpStackApi, application_id: str) -> None:
-        self._id = application_id
+        self._id = validate_uuid("application id", application_id)
         self._send_request = server.send_request
         self._devices = server.devices
         self._applications = api.ApplicationServiceStub(server.channel)

@@ -5,7 +5,7 @@ from contextlib import AsyncExitStack, aclosing
 from chirpstack_api import api
 
 from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S, ServerAccess
-from cuesta.integrations.chirpstack.api import ChirpStackApi
+from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.udp.inventory import Inventory
 
@@ -14,6 +14,7 @@ async def provision_chirpstack(
     cleanup: AsyncExitStack, access: ServerAccess, tenant_id: str, scenario: Scenario, inventory: Inventory
 ) -> str:
     """Return the application's id. `cleanup` deletes each entity that was created, and no other."""
+    tenant_id = validate_uuid("tenant id", tenant_id)
     server = await cleanup.enter_async_context(
         aclosing(ChirpStackApi(access.url, access.key, MANAGEMENT_TIMEOUT_S))
     )
