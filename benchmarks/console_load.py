@@ -1,17 +1,20 @@
 """Time from opening the console with an empty browser cache until a large ranch is drawn.
 
-Run from the repository root, with chromium on PATH: python -m benchmarks.console_load
+Run from the repository root, with chromium on PATH: python -m benchmarks.console_load [HISTORY_DAYS]
 """
 
 import asyncio
 import random
 import statistics
+import sys
 import tempfile
 import time
 from pathlib import Path
 
+from benchmarks.edit_api import COLLAR_COUNT, RANCH_ID, confirm_all, generate_collars, generate_polygon
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.local import ClusterConfig
+from cuesta.geometry.geojson import parse_fence
 from cuesta.protocol.fence import snap_point
 from cuesta.protocol.report import Containment
 from cuesta.schema.collars import CollarRegistration
@@ -23,11 +26,11 @@ from cuesta.storage.database import Database
 from tests.support.browser import DESKTOP, PHONE, launch_browser, open_page
 from tests.support.cluster import run_cluster_in_thread
 from tests.support.shapes import convert_offset, make_polygon, make_star
-from tests.support.storage import build_contact
+from tests.support.storage import RanchDriver, build_contact
 
 HERD_COUNT = 50
 HERD_SIZE = 100
-RUN_COUNT = 7
+RUN_COUNT = 5
 MOBILE_NETWORK = {
     "offline": False,
     "latency": 50,
@@ -68,15 +71,27 @@ async def create_herd(ranch, database, herd_index):
     await write_contacts(database, contacts)
 
 
-async def create_ranch(cluster):
+async def store_daily_edits(ranch, database, day_count):
+    herd_ids = [herd.id async for herd in ranch.list_herds()]
+    for _ in range(day_count):
+        await confirm_all(database)
+        for herd_id in herd_ids:
+            await RanchDriver(database, RANCH_ID).save(herd_id, parse_fence(generate_polygon()))
+
+
+async def create_ranch(cluster, history_day_count):
     """Return a token for a new ranch in which every collar has a position and a pending fence."""
-    database = Database(cluster.database.url)
-    async with CuestaClient(cluster.url, cluster.secrets.admin_token) as client:
-        ranch = client.select_ranch("large")
+    async with (
+        CuestaClient(cluster.url, cluster.secrets.admin_token) as client,
+        Database(cluster.database.url) as database,
+    ):
+        ranch, other_ranch = client.select_ranch(RANCH_ID), client.select_ranch("other")
         await ranch.put_ranch(RanchRequest(name="Large ranch"))
+        await other_ranch.put_ranch(RanchRequest(name="Rest of the fleet"))
+        await other_ranch.register_collars(generate_collars(COLLAR_COUNT - HERD_COUNT * HERD_SIZE))
         for herd_index in range(HERD_COUNT):
             await create_herd(ranch, database, herd_index)
-        await database.close()
+        await store_daily_edits(ranch, database, history_day_count)
         return (await ranch.create_token("Benchmark")).token
 
 
@@ -92,12 +107,12 @@ def measure_load(browser, url, is_mobile):
         return page.evaluate(AWAIT_FIRST_FRAME), page.evaluate(SUM_TRANSFER_SIZES)
 
 
-def main():
+def main(history_day_count):
     with (
         tempfile.TemporaryDirectory() as directory,
         run_cluster_in_thread(ClusterConfig(Path(directory), database_node_count=1)) as cluster,
     ):
-        url = f"{cluster.url}/console/#token={asyncio.run(create_ranch(cluster))}"
+        url = f"{cluster.url}/console/#token={asyncio.run(create_ranch(cluster, history_day_count))}"
         with launch_browser() as browser:
             for profile in ("desktop", "mobile"):
                 runs = [measure_load(browser, url, profile == "mobile") for _ in range(RUN_COUNT)]
@@ -110,4 +125,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    main(int(sys.argv[1]) if len(sys.argv) > 1 else 0)
