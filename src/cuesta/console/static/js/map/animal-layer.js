@@ -17,17 +17,18 @@ export class AnimalLayer {
   #canvas;
   #animals = [];
   #visibleAnimals = [];
+  #isDrawScheduled = false;
 
   constructor(map) {
     this.#map = map;
     this.#canvas = L.DomUtil.create("canvas", "leaflet-zoom-hide", map.createPane("animals"));
-    map.on("moveend", () => this.#draw());
+    map.on("moveend", () => this.#scheduleDraw());
   }
 
   /** `animals` is an array of { collar, latLng }. Those that need a visit are drawn on top. */
   setAnimals(animals) {
     this.#animals = animals.toSorted((left, right) => needsVisit(left.collar) - needsVisit(right.collar));
-    this.#draw();
+    this.#scheduleDraw();
   }
 
   findCollarAt(containerPoint) {
@@ -36,7 +37,14 @@ export class AnimalLayer {
     return hits.sort((left, right) => getDistance(left) - getDistance(right))[0]?.collar;
   }
 
+  /** Draw once, however many changes the current task makes. */
+  #scheduleDraw() {
+    if (!this.#isDrawScheduled) queueMicrotask(() => this.#draw());
+    this.#isDrawScheduled = true;
+  }
+
   #draw() {
+    this.#isDrawScheduled = false;
     const size = this.#map.getSize();
     const viewport = L.bounds([0, 0], size);
     this.#visibleAnimals = this.#animals

@@ -117,17 +117,10 @@ export class RanchMap {
     const anchor = isCentred
       ? L.latLngBounds(corners).getCenter()
       : corners.reduce((northmost, corner) => (corner.lat > northmost.lat ? corner : northmost));
-    const options = {
-      permanent: true,
-      direction: isCentred ? "center" : "top",
-      className: `${groupName}-label`,
-    };
-    return [
-      layer,
-      L.tooltip(options)
-        .setLatLng(anchor)
-        .setContent(createElement("span", {}, label)),
-    ];
+    // Unlike a tooltip, an icon is placed without forcing a layout, which matters with many paddocks.
+    const html = createElement(isCentred ? "span.centred" : "span", {}, label);
+    const icon = L.divIcon({ html, className: `map-label ${groupName}-label`, iconSize: null });
+    return [layer, L.marker(anchor, { icon, interactive: false })];
   }
 }
 
