@@ -16,7 +16,7 @@ from urllib.parse import SplitResult, urlsplit
 import httptools
 
 REQUEST_TIMEOUT_S = 5.0  # That of both network servers.
-MAX_CONNECTION_COUNT = 1024  # The number of The Things Stack's webhook workers.
+MAX_CONNECTION_COUNT = 4096
 MAX_CONNECTING_COUNT = 32
 CONNECT_TIMEOUT_S = 1.0
 FAILED_URL_RETRY_S = 3.0
@@ -29,20 +29,17 @@ _Request = tuple[bytes, float, Callable[[int, float], None]]
 @dataclass
 class _Server:
     url: SplitResult
-    connection_count: int = 0
     failed_at: float = -math.inf
 
 
 class _Connection(asyncio.Protocol):
-    def __init__(self, pool: "HttpPool", server: _Server) -> None:
-        self.server = server
+    def __init__(self, pool: "HttpPool") -> None:
         self.request: _Request | None = None
         self._pool = pool
         self._parser = httptools.HttpResponseParser(self)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._pool.add_connection(self)
 
     def data_received(self, data: bytes) -> None:
         self._parser.feed_data(data)
@@ -60,7 +57,8 @@ class _Connection(asyncio.Protocol):
 
     def send_request(self, request: _Request) -> None:
         self.request = request
-        self.transport.write(request[0])
+        if not self.transport.is_closing():  # Otherwise `connection_lost` ends the request.
+            self.transport.write(request[0])
 
     def _finish_request(self, status: int) -> None:
         if request := self.request:
@@ -72,7 +70,7 @@ class HttpPool:
     """Spreads its connections over the reachable ones of equivalent `urls`."""
 
     def __init__(self, urls: list[str], token: str) -> None:
-        self._servers = [_Server(urlsplit(url)) for url in urls]
+        self._servers = deque(_Server(urlsplit(url)) for url in urls)
         self._headers = (
             f"Host: {self._servers[0].url.netloc}\r\nUser-Agent: cuesta-bench\r\nAccept-Encoding: gzip\r\n"
             f"Authorization: Bearer {token}\r\nContent-Type: application/json\r\nX-Tts-Domain: bench"
@@ -110,10 +108,6 @@ class HttpPool:
             if connection.request and connection.request[1] < expired_before:
                 connection.transport.abort()
 
-    def add_connection(self, connection: _Connection) -> None:
-        self._connections.add(connection)
-        self.release_connection(connection)
-
     def release_connection(self, connection: _Connection) -> None:
         if self._backlog:
             connection.send_request(self._backlog.popleft())
@@ -121,7 +115,6 @@ class HttpPool:
             self._idle[connection] = None
 
     def remove_connection(self, connection: _Connection) -> None:
-        connection.server.connection_count -= 1
         self._connections.discard(connection)
         self._idle.pop(connection, None)
 
@@ -134,15 +127,19 @@ class HttpPool:
 
     async def _open_connection(self) -> None:
         retry_before = time.monotonic() - FAILED_URL_RETRY_S
-        for server in sorted(self._servers, key=lambda s: (s.failed_at > retry_before, s.connection_count)):
+        loop = asyncio.get_running_loop()
+        self._servers.rotate()
+        for server in sorted(self._servers, key=lambda each: each.failed_at > retry_before):
             is_tls = server.url.scheme == "https"
             address = server.url.hostname or "", server.url.port or (443 if is_tls else 80)
-            server.connection_count += 1
             try:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                    factory = partial(_Connection, self, server)
-                    await asyncio.get_running_loop().create_connection(factory, *address, ssl=is_tls)
-                    return
+                    factory = partial(_Connection, self)
+                    _, connection = await loop.create_connection(factory, *address, ssl=is_tls)
             except OSError:
-                server.connection_count -= 1
                 server.failed_at = time.monotonic()
+            else:
+                if not connection.transport.is_closing():
+                    self._connections.add(connection)
+                    self.release_connection(connection)
+                return

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import json
+import math
 import os
 import secrets
 import tempfile
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
 START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
+NODES_PER_NGINX_WORKER = 2  # A webhook costs nginx about half as much as it costs a node.
 
 # Takes a description of the current step, and the elapsed seconds of load.
 ProgressCallback = Callable[[str, int], None]
@@ -88,7 +90,9 @@ def _create_cluster(setup: LocalSetup, directory: Path, key: str, ranch_urls: di
         "CUESTA_NETWORK_SERVER_KEY": key,
         "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
     }
-    return LocalCluster(ClusterConfig(directory, setup.node_count, setup.database_node_count, environment))
+    config = ClusterConfig(directory, setup.node_count, setup.database_node_count, environment)
+    worker_count = math.ceil(setup.node_count / NODES_PER_NGINX_WORKER / config.machine_count)
+    return LocalCluster(replace(config, load_balancer_worker_count=worker_count))
 
 
 async def _measure_cluster(

@@ -46,7 +46,7 @@ class Directory:
         return {
             dev_eui: ranch.ranch_id
             for ranch in self._ranches.list_all()
-            for dev_eui in filter(ranch.reconciler.has_collar, dev_euis)
+            for dev_eui in filter(ranch.has_collar, dev_euis)
         }
 
     async def _look_up_batch(self, dev_euis: list[str]) -> Sequence[str | None]:

@@ -10,10 +10,10 @@
 import asyncio
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cuesta.lorawan.events import QueueUpdate
-from cuesta.protocol.records import Contact
+from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.server.logs import logger
 from cuesta.server.ownership import Ownership
@@ -34,6 +34,8 @@ UNOWNED_IDLE_TIMEOUT_S = 5.0
 class Ranch:
     ranch_id: str
     reconciler: RanchReconciler
+    # Changes loaded while inactive, by DevEUI. A record takes a third of the memory of its reconciler state.
+    standby_records: dict[str, CollarRecord] = field(default_factory=dict)
     revision: int | None = None  # None until the first load.
     loaded_version: int = 0  # Every assignment up to this version is known to be loaded.
     is_active: bool = False  # This node handles the ranch's uplinks. False on the standby.
@@ -54,6 +56,17 @@ class Ranch:
         self.is_stale = True
         self.invalidation_count += 1
         self.catch_up_deadline = None
+
+    def set_active(self, is_active: bool) -> None:
+        if is_active != self.is_active:
+            self.is_active = is_active
+            self.invalidate()
+            for record in self.standby_records.values():
+                self.reconciler.update_collar(record)
+            self.standby_records = {}
+
+    def has_collar(self, dev_eui: str) -> bool:
+        return dev_eui in self.standby_records or self.reconciler.has_collar(dev_eui)
 
 
 class Ranches:
@@ -86,9 +99,7 @@ class Ranches:
     def activate(self, ranch_id: str) -> Ranch:
         """Return the ranch for handling uplinks. If it is stale, call `catch_up` first."""
         ranch = self._get_or_add(ranch_id)
-        if not ranch.is_active:
-            ranch.is_active = True
-            ranch.invalidate()
+        ranch.set_active(True)
         return ranch
 
     async def catch_up(self, ranch: Ranch) -> None:
@@ -114,7 +125,7 @@ class Ranches:
         previously_owned = set(self.list_owned())
         self._ownership.set_nodes(addresses)
         for ranch in previously_owned.symmetric_difference(self.list_owned()):
-            ranch.is_active = False
+            ranch.set_active(False)
 
     async def poll_store(self) -> None:
         """Load, one at a time, each held ranch that is behind the database, and release the other ranches."""
@@ -146,7 +157,7 @@ class Ranches:
         idle_since = time.monotonic() - UNOWNED_IDLE_TIMEOUT_S
         for ranch in self.list_all():
             if ranch.used_at < idle_since and not self._ownership.is_owned(ranch.ranch_id):
-                ranch.is_active = False
+                ranch.set_active(False)
                 if not self._ownership.is_held(ranch.ranch_id):
                     self.drain_contacts(ranch)
                     del self._ranches[ranch.ranch_id]
@@ -186,15 +197,21 @@ class Ranches:
         if changes.is_complete:
             self.drain_contacts(ranch)
             ranch.reconciler = RanchReconciler(self._settings.delivery)
+            ranch.standby_records = {}
             ranch.has_uplinks = False
             ranch.clock_offset_s = changes.now - time.time()
         ranch.revision = changes.revision
+        if not ranch.is_active:
+            ranch.standby_records.update({record.dev_eui: record for record in changes.collars})
+            for dev_eui in changes.removed_dev_euis:
+                ranch.standby_records.pop(dev_eui, None)
+                ranch.reconciler.remove_collar(dev_eui)
+            return
         updates = [
             *map(ranch.reconciler.update_collar, changes.collars),
             *map(ranch.reconciler.remove_collar, changes.removed_dev_euis),
         ]
-        # On a former owner, a removal would discard the fragment that the new owner has enqueued.
-        if ranch.is_active and (removals := list(filter(None, updates))):
+        if removals := list(filter(None, updates)):
             self._send_removals(ranch.ranch_id, removals)
 
     def _set_store_error(self, error: StoreUnavailableError | None) -> None:
