@@ -1,5 +1,6 @@
 """The API traffic of one load generator: registration, edits, status reads and the final verification."""
 
+import math
 from random import Random
 
 from cuesta.bench.fleet import PROJECTION, Device, Fleet, Herd, Ranch
@@ -25,7 +26,7 @@ class Farmers:
         for ranch in self._fleet.ranches:
             await self._register_ranch(ranch)
         herds = self._fleet.herds
-        for herd in self._stream.sample(herds, round(PENDING_FRACTION * len(herds))):
+        for herd in self._stream.sample(herds, math.ceil(PENDING_FRACTION * len(herds))):
             await self._save_edit(herd)
 
     async def edit_random_herd(self) -> None:

@@ -20,6 +20,7 @@ from cuesta.bench.plan import LoadPlan, RanchPlan, Target
 from cuesta.bench.samples import OPERATIONS, Operation, Samples
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ClientError
+from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 
@@ -53,9 +54,11 @@ class Generator:
         self._fleet_time = 0.0
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
-        return await self._cleanup.enter_async_context(
-            serve_queue_api("tts", key, self._update_queue, address)
-        )
+        try:
+            server = serve_queue_api("tts", key, self._update_queue, address)
+            return await self._cleanup.enter_async_context(server)
+        except OSError as error:
+            raise SimulationError(f"cannot serve the queue API: {error.strerror}") from None
 
     async def register_fleet(self, target: Target) -> None:
         self._pool = HttpPool(target.urls, target.webhook_token)
