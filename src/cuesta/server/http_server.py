@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import resource
 import signal
 import socket
 from functools import partial
@@ -20,6 +21,9 @@ GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event str
 # With the default of 700, the requests in progress trigger collections and survive them, so that full
 # collections, which visit every collar, become frequent.
 GC_ALLOCATION_THRESHOLD = 20_000
+# libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
+# connection to an overloaded node waited about 10 s.
+LISTENER_COUNT = 64
 
 
 class NodeServer(uvicorn.Server):
@@ -47,6 +51,8 @@ class NodeServer(uvicorn.Server):
         self._socket.bind((node.settings.host, node.settings.port))
 
     async def run_node(self) -> None:
+        # Each queued webhook holds a connection, and the usual soft limit is 1,024.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         gc.freeze()  # Later collections skip the imported modules.
         gc.set_threshold(GC_ALLOCATION_THRESHOLD)
         preparation = asyncio.create_task(self._node.prepare())
@@ -63,7 +69,7 @@ class NodeServer(uvicorn.Server):
             await asyncio.wait([preparation])
             if not self.should_exit:
                 preparation.result()
-                await self.serve([self._socket])
+                await self.serve([self._socket, *(self._socket.dup() for _ in range(LISTENER_COUNT - 1))])
         finally:
             await self._node.aclose()
         logger.info("node_stopped")
