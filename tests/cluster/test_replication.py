@@ -136,3 +136,24 @@ async def test_wiped_machine_rebuilds_its_standby_and_joins_etcd_as_a_new_member
     final_ids = await list_member_ids()
     assert final_ids.pop(member.name) != initial_ids.pop(member.name)
     assert final_ids == initial_ids
+
+
+async def test_most_advanced_standby_replaces_a_wiped_primary_that_had_no_synchronous_standby(store):
+    database = store.database
+    primary_index, synchronous_index = await database.find_primary(), await database.find_replica()
+    [lagging_index] = {0, 1, 2} - {primary_index, synchronous_index}
+
+    async def has_no_synchronous_standby():
+        async with connect_database(database.nodes[primary_index].superuser_url) as connection:
+            return await connection.fetchval("SHOW synchronous_standby_names") == "*"
+
+    async with RowWriter(database) as writer:
+        faults = [await store.inject_fault("kill", "database_replica", lagging_index)]
+        await writer.wait_for_commits()
+        faults.append(await store.inject_fault("kill", "database_replica", synchronous_index))
+        await wait_until("the primary has no synchronous standby", has_no_synchronous_standby)
+        faults.append(await store.inject_fault("wipe", "database_primary"))
+        await run_concurrently(map(store.recover_fault, faults))
+        assert await database.find_primary() == synchronous_index
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()

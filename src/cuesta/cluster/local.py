@@ -8,6 +8,7 @@ Services are grouped into at most three machines, as in production. Machine i ho
 database node i, etcd member i, and each backend node whose index is i modulo the machine count.
 """
 
+import asyncio
 import contextlib
 import json
 import sys
@@ -155,7 +156,12 @@ class LocalCluster:
 
     async def recover_fault(self, fault: Fault) -> None:
         """Resume or reconnect the fault's services, or restart them and wait until they are ready."""
-        await revert_fault(fault, self.context.network)
+        with contextlib.ExitStack() as cleanup:
+            if fault.action == "wipe" and fault.target != "backend":
+                cleanup.callback(
+                    asyncio.create_task(self.database.resolve_stalled_elections(fault.index)).cancel
+                )
+            await revert_fault(fault, self.context.network)
 
     def _create_services(self) -> None:
         config = self.config

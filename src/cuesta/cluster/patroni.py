@@ -8,7 +8,7 @@ from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.files import write_service_files
 from cuesta.cluster.ports import LOOPBACK_HOST
 from cuesta.cluster.postgres import DatabaseNode
-from cuesta.cluster.probes import fetch_json
+from cuesta.cluster.probes import fetch_body, fetch_json
 from cuesta.cluster.process import Command
 from cuesta.cluster.programs import find_program
 
@@ -69,3 +69,16 @@ class PatroniNode(DatabaseNode):
         url = f"https://{self.api_endpoint.listen_address}/{role}"
         status = await fetch_json(self._context.http_client, url)
         return bool(status) and (role == "primary" or status.get("replication_state") == "streaming")
+
+    async def fetch_leaderless_position(self) -> tuple[int, int] | None:
+        """Return the timeline and WAL position of a standby that has no leader and no WAL to replay."""
+        status = await fetch_json(self._context.http_client, f"https://{self.api_endpoint.address}/patroni")
+        wal = status.get("xlog", {})
+        if not (status.get("cluster_unlocked") and status.get("timeline") and wal.get("replayed_location")):
+            return None
+        is_replayed = wal["replayed_location"] >= wal["received_location"]
+        return (status["timeline"], wal["replayed_location"]) if is_replayed else None
+
+    async def request_promotion(self) -> None:
+        url = f"https://{self.api_endpoint.address}/failover"
+        await fetch_body(self._context.http_client, url, {"candidate": self.name})
