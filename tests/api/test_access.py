@@ -55,7 +55,7 @@ def build_requests(operation, template, ids):
         bodies = [f"dev_eui,herd_id\n{dev_eui},taken\n".encode()]
     elif "requestBody" in operation:
         paddock_move = {"herd_id": HERD_ID, "paddock_id": "f", "activate_at": "2090-01-01T00:00:00Z"}
-        reference = operation["requestBody"]["content"]["application/json"]["schema"]["$ref"]
+        schema = operation["requestBody"]["content"]["application/json"]["schema"]
         bodies = {
             "RanchRequest": [{"name": "changed"}],
             "TokenRequest": [{"name": "changed"}],
@@ -66,7 +66,7 @@ def build_requests(operation, template, ids):
             "RegistrationRequest": [{"collars": [{"dev_eui": dev_eui, "herd_id": "taken"}]}],
             "EditRequest": [{"dev_euis": [dev_eui], "geometry": EAST_PADDOCK}, paddock_move],
             "TransitMoveRequest": [paddock_move],
-        }[reference.rpartition("/")[2]]
+        }[schema.get("title") or schema["$ref"].rpartition("/")[2]]
     return [(template.format(**ids) + query, body) for query, body in itertools.product(queries, bodies)]
 
 

@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from cuesta.schema.base import MAX_JSON_BYTES
+from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT
 from tests.support.api import HERD_ID, WEST_PADDOCK, assert_problem, collect_items, serve_api
 from tests.support.shapes import close_rings
 
@@ -85,6 +85,13 @@ async def test_a_validation_error_is_bounded_and_does_not_repeat_a_key(ranch):
     assert_problem(reply, 422, "invalid_request", "collars.0.key: must be 32 hexadecimal digits")
     assert "5EC2E7" not in reply.text
     assert len(reply.text) < 1000
+
+
+async def test_a_body_with_too_many_members_or_values_gets_one_error(ranch):
+    reply = await ranch.send_request("POST", "/edits", dict.fromkeys(range(1000)))
+    assert_problem(reply, 422, "invalid_request", "has 1000 members")
+    reply = await ranch.send_request("POST", "/collars", {"collars": [0] * MAX_JSON_DELIMITER_COUNT})
+    assert_problem(reply, 413, "too_large", "values")
 
 
 @pytest.mark.parametrize("is_chunked", [False, True])

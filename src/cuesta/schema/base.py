@@ -4,12 +4,22 @@ from collections.abc import Mapping, Sequence
 from datetime import date, datetime
 from typing import Annotated, Any, Generic, TypeVar
 
-from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, StringConstraints
+from pydantic import (
+    AfterValidator,
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    StringConstraints,
+    model_validator,
+)
 
 MAX_JSON_BYTES = 2**20
 # Enough for MAX_COLLARS_PER_REQUEST collars with keys and ear tags.
 MAX_UPLOAD_BYTES = 16 * 2**20
 MAX_COLLARS_PER_REQUEST = 100_000
+# Of commas and opening brackets, which bound the objects that parsing allocates. A collar has up to five.
+MAX_JSON_DELIMITER_COUNT = 6 * MAX_COLLARS_PER_REQUEST
 DEFAULT_PAGE_SIZE = 100
 # One page holds the whole map of the largest ranch.
 MAX_PAGE_SIZE = 10_000
@@ -17,7 +27,8 @@ MAX_PAGE_SIZE = 10_000
 MAX_EDIT_PAGE_SIZE = 200
 MAX_ID_LENGTH = 64
 
-# These two bound the size of an error response.
+# These bound the cost and the size of an error response.
+_MAX_MEMBER_COUNT = 64
 _MAX_REPORTED_ERRORS = 10
 _MAX_LOCATION_PART_LENGTH = 64
 
@@ -73,6 +84,14 @@ class RequestModel(BaseModel):
     """A request body. Unknown fields are errors: a misspelled ``activate_at`` must not move a herd now."""
 
     model_config = ConfigDict(extra="forbid", frozen=True)
+
+    @model_validator(mode="before")
+    @classmethod
+    def limit_member_count(cls, value: object) -> object:
+        """Refuse with one error what would otherwise get an error for each unknown member."""
+        if isinstance(value, dict) and len(value) > _MAX_MEMBER_COUNT:
+            raise ValueError(f"has {len(value)} members; the valid ones are {', '.join(cls.model_fields)}")
+        return value
 
 
 class ResponseModel(BaseModel):

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Iterable
 from typing import Annotated
 
-from fastapi import Query, Response
+from fastapi import Body, Query, Response
+from pydantic import SkipValidation
 
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, DevEui, Name, Page, RanchId, ResourceId
 from cuesta.schema.collars import (
@@ -21,6 +22,7 @@ from cuesta.server.api.access import ADMINISTRATOR_ONLY
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
+from cuesta.server.api.problems import validate_input
 from cuesta.server.api.routing import UploadRoute, create_router
 from cuesta.storage import collars, herds, proofs, registration
 from cuesta.storage.database import Database
@@ -31,9 +33,13 @@ bulk_router = create_router("collars", route_class=UploadRoute)
 
 @bulk_router.post("/collars", responses={201: {"model": RegistrationResult}})
 async def register_collars(
-    context: Context, ranch_id: RanchId, request: RegistrationRequest, response: Response
+    context: Context,
+    ranch_id: RanchId,
+    body: Annotated[RegistrationRequest, SkipValidation, Body()],
+    response: Response,
 ) -> RegistrationResult:
     """Create or update all of the collars, or none. Missing herds are created."""
+    request = await asyncio.to_thread(validate_input, RegistrationRequest, body, "body")
     result = await save_registrations(context.database, ranch_id, request.collars)
     if result.created_count:
         response.status_code = 201

@@ -2,10 +2,9 @@
 
 import asyncio
 from collections.abc import Iterator
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 from fastapi import Query, Request
-from pydantic import ValidationError
 from shapely.geometry import shape
 
 from cuesta.geometry.files import paddocks
@@ -14,23 +13,19 @@ from cuesta.protocol.fence import MAX_CORNERS
 from cuesta.schema.base import (
     Name,
     RanchId,
-    RequestModel,
     ResourceId,
-    convert_validation_errors,
-    summarize_errors,
 )
 from cuesta.schema.collars import CollarRegistration, RegistrationResult
 from cuesta.schema.features import FeatureRequest, ImportedFeature, ImportResult, derive_feature_id
 from cuesta.server.api.collars import save_registrations
 from cuesta.server.api.context import ApiContext, Context
-from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.problems import ProblemError, validate_input
 from cuesta.server.api.routing import FILE_BODY, UploadRoute, create_router
 from cuesta.storage import features
 from cuesta.storage.features import FeatureRecord
 
 router = create_router("files", route_class=UploadRoute)
 
-RequestT = TypeVar("RequestT", bound=RequestModel)
 
 # Bounds the uploads that wait in memory for a parser process.
 _QUEUE_TIMEOUT_S = 5
@@ -74,7 +69,7 @@ async def import_paddocks(
 
 def _read_collars(content: bytes, default_herd_id: str | None) -> Iterator[CollarRegistration]:
     for row in parse_collar_csv(content, default_herd_id):
-        yield _validate_entry(CollarRegistration, row, f"line {row.line_number}")
+        yield validate_input(CollarRegistration, row, f"line {row.line_number}")
 
 
 async def _parse_paddocks(context: ApiContext, content: bytes, filename: str) -> paddocks.PaddockImport:
@@ -95,7 +90,7 @@ def _merge_paddocks(parsed: paddocks.PaddockImport, existing: list[FeatureRecord
     saved_by_name = {paddock.name: paddock for paddock in existing}
     imported, notes = [], list(parsed.skipped)
     for paddock in parsed.paddocks:
-        name = _validate_entry(FeatureRequest, paddock, paddock.source).name
+        name = validate_input(FeatureRequest, paddock, paddock.source).name
         geometry = paddock.geometry
         notes += [f"{name}: {note}" for note in paddock.notes]
         if saved := saved_by_name.get(name):
@@ -125,12 +120,3 @@ def _refuse_simplification(imported: list[ImportedFeature]) -> None:
                 "and requires approve_simplification"
             )
             raise ProblemError(422, "simplification_required", detail)
-
-
-def _validate_entry(model: type[RequestT], entry: object, source: str) -> RequestT:
-    """Apply the rules of a JSON request to the row or feature ``source`` of a file."""
-    try:
-        return model.model_validate(entry, from_attributes=True)
-    except ValidationError as error:
-        detail = summarize_errors(convert_validation_errors(error.errors()))
-        raise ProblemError(422, "invalid_request", f"{source}: {detail}") from None

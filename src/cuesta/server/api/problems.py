@@ -2,16 +2,20 @@
 
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
+from typing import TypeVar
 
 import structlog
 from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
+from pydantic import ValidationError
 from starlette.exceptions import HTTPException
 
 from cuesta.geometry.errors import InputError, InputTooLargeError
-from cuesta.schema.base import FieldError, Problem, convert_validation_errors, summarize_errors
+from cuesta.schema.base import FieldError, Problem, RequestModel, convert_validation_errors, summarize_errors
 from cuesta.storage import errors
 from cuesta.storage.features import FeatureExistsError
+
+RequestT = TypeVar("RequestT", bound=RequestModel)
 
 logger = structlog.get_logger()
 
@@ -47,6 +51,16 @@ class ProblemError(HTTPException):
         self.problem = Problem(
             title=title, status=status, detail=detail, code=code, errors=list(field_errors)
         )
+
+
+def validate_input(model: type[RequestT], value: object, source: str) -> RequestT:
+    """Validate outside FastAPI, as in a worker thread. ``source`` names the body, row or feature."""
+    try:
+        return model.model_validate(value, from_attributes=True)
+    except ValidationError as error:
+        field_errors = convert_validation_errors(error.errors())
+        detail = f"{source}: {summarize_errors(field_errors)}"
+        raise ProblemError(422, "invalid_request", detail, None, field_errors) from None
 
 
 def add_problem_handlers(app: FastAPI) -> None:

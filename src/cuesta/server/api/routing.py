@@ -8,7 +8,7 @@ from fastapi.routing import APIRoute
 from pydantic_core import from_json
 from starlette.types import Message, Receive
 
-from cuesta.schema.base import MAX_JSON_BYTES, MAX_UPLOAD_BYTES
+from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES
 from cuesta.server.api.access import authorize_request
 from cuesta.server.api.problems import ProblemError
 
@@ -27,8 +27,11 @@ FILE_BODY = {
 class _StrictJsonRequest(Request):
     async def json(self) -> Any:
         """Unlike the standard parser, this one refuses lone surrogates and over 200 levels of nesting."""
+        body = await self.body()
+        if sum(map(body.count, b",[{")) > MAX_JSON_DELIMITER_COUNT:
+            raise ProblemError(413, "too_large", f"the body has more than {MAX_JSON_DELIMITER_COUNT} values")
         try:
-            return from_json(await self.body())
+            return from_json(body)
         except ValueError as error:
             raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
 
