@@ -131,7 +131,7 @@ class Transport:
 
     async def close(self) -> None:
         await self._client.close()
-        await _wait_for_native_callbacks()
+        await wait_for_native_callbacks()
 
     async def send_request(self, request: Request) -> bytes:
         """Return the body of a 2xx response, or raise ApiError or UnavailableError."""
@@ -185,7 +185,7 @@ class Transport:
         return Attempt(request, base_url, started_at, time.monotonic(), response.status, body, retry_after_s)
 
 
-async def _wait_for_native_callbacks() -> None:
+async def wait_for_native_callbacks() -> None:
     """Wait until pyreqwest's native thread has returned from the call that woke the event loop.
 
     If the interpreter starts to exit before that, the process aborts although its request succeeded.

@@ -35,7 +35,7 @@ bulk_router = create_router("collars", route_class=UploadRoute)
 async def register_collars(
     context: Context,
     ranch_id: RanchId,
-    body: Annotated[RegistrationRequest, SkipValidation, Body()],
+    body: Annotated[RegistrationRequest, SkipValidation, Body(title="RegistrationRequest")],
     response: Response,
 ) -> RegistrationResult:
     """Create or update all of the collars, or none. Missing herds are created."""
