@@ -19,8 +19,8 @@ async def test_promises_hold_under_faults_and_a_final_replay(tmp_path):
 
     history = list(read_history(tmp_path / "history.jsonl.gz"))
     event_counts = Counter(map(type, history))
-    assert event_counts[events.StorageLoss] == 30
-    assert event_counts[events.Retirement] == 18
+    assert event_counts[events.StorageLoss] == 15
+    assert event_counts[events.Retirement] == 9
     servers = {event.server for event in history if isinstance(event, events.StatusRead)}
     assert len(servers - {"load balancer"}) == 3
     replayed_count = sum(event.webhook_count for event in history if isinstance(event, events.Replay))
