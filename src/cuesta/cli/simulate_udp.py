@@ -56,7 +56,7 @@ def simulate_behind_server(
     )
     with translate_simulator_errors(), translate_server_errors():
         run_and_print(
-            load_scenario(scenario, overrides or (), seed),
+            load_scenario(scenario, [*(overrides or ()), f"network_server.dialect={dialect}"], seed),
             RunOptions(),
             output_directory,
             partial(run_behind_server, settings),

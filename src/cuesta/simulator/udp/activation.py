@@ -22,7 +22,8 @@ from cuesta.simulator.udp.forwarder import (
 from cuesta.simulator.udp.mac import LoRaWanMac
 
 _START_INTERVAL_S = 0.6  # Between the collars of one gateway: room for each one's three downlinks at SF7.
-_MAX_UPLINK_COUNT = 12
+_MAX_UPLINK_COUNT = 16
+_FINAL_UNANSWERED_COUNT = 2  # A single unanswered uplink can also mean that the server is busy.
 _DATA_RATE = DataRate(7)
 _JOIN_CHANNEL_COUNT = 3  # An EU868 device has no other channels before it joins.
 _RSSI_DBM, _SNR_DB = -60, 10.0
@@ -42,12 +43,14 @@ async def _activate_collar(
     forwarder: PacketForwarder, mac: LoRaWanMac, region: Region, delay_s: float
 ) -> None:
     await asyncio.sleep(delay_s)
+    unanswered_count = 0
     for uplink_index in range(_MAX_UPLINK_COUNT):
         channel = Channel(region.uplink_frequencies_hz[uplink_index % _JOIN_CHANNEL_COUNT], _DATA_RATE)
         is_answered = await _exchange_frames(
             forwarder, mac, channel, region.uplink_payload_limits[_DATA_RATE]
         )
-        if mac.is_joined and not is_answered:
+        unanswered_count = unanswered_count + 1 if mac.is_joined and not is_answered else 0
+        if unanswered_count == _FINAL_UNANSWERED_COUNT:
             return
     problem = "still receives MAC commands" if mac.is_joined else "received no join accept"
     raise NetworkServerError(

@@ -50,8 +50,8 @@ async def run_behind_server(
     output_directory: Path,
     observer: RunObserver,
 ) -> Report:
-    """Do what `run_simulation` does, with the server of `settings` in place of the simulated one."""
-    scenario = _adapt_scenario(scenario, settings.access.dialect)
+    """Do what `run_simulation` does, behind a real server of the scenario's dialect."""
+    scenario = _adapt_scenario(scenario)
     server = _RealServer(settings)
     async with contextlib.AsyncExitStack() as cleanup:
         observer.show_message("Registering and joining the simulated fleet")
@@ -70,21 +70,16 @@ async def run_behind_server(
         return await run_simulation(scenario, options, output_directory, observer)
 
 
-def _adapt_scenario(scenario: Scenario, dialect: Dialect) -> Scenario:
+def _adapt_scenario(scenario: Scenario) -> Scenario:
     """Make the scenario describe the real network, because the backend is configured from it."""
     if any(fault.target == "network_server" for fault in scenario.faults):
         raise ScenarioError('fault target "network_server" is not available with a real server')
     settings = scenario.network_server
-    is_tts = dialect == Dialect.TTS
+    is_enforced = settings.enforce_duty_cycle and settings.dialect == Dialect.TTS
     return replace(
         scenario,
         radio=replace(scenario.radio, max_downlinks_per_minute=0),
-        network_server=replace(
-            settings,
-            dialect=dialect.value,
-            webhook_format="json" if is_tts else settings.webhook_format,
-            enforce_duty_cycle=is_tts and settings.enforce_duty_cycle,
-        ),
+        network_server=replace(settings, enforce_duty_cycle=is_enforced),
     )
 
 
