@@ -7,13 +7,14 @@ behind each constant.
 """
 
 from collections import defaultdict, deque
+from itertools import takewhile
+from math import inf
 from typing import NamedTuple
 
 from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S, NO_HINT, PollHint
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.routing import Route
 from cuesta.reconciler.scheduler import Opportunity, Scheduler
-from cuesta.reconciler.windows import compute_duty_cycle_rate
 
 # Priority is first in, first out by edit, which keeps a herd together. Bonuses are in seconds of waiting.
 STARTED_BONUS_S = 120.0
@@ -35,6 +36,12 @@ FULL_BACKLOG_S = 540.0
 MIN_FALLBACK_SUCCESS = 0.35  # For any gateway but the collar's best.
 INTERFERENCE_PENALTY = 0.7  # Two downlinks that overlap can destroy each other.
 
+# One of an edit's last collars that finds its gateway full has a slot held for its next uplink.
+STRAGGLER_COUNT = 60
+HOLD_LEAD_S = 35.0
+IDLE_INTERVAL_S = 300.0
+IDLE_JITTER_S = 30.0
+
 CONGESTED_FRAMES_PER_UPLINK = 1.5
 SLOW_POLL_MARGIN = 2.0
 SLOW_POLL_LOSS_EXPONENT = 4.0
@@ -49,9 +56,16 @@ class _Demand(NamedTuple):
     is_urgent: bool
 
 
+class _Hold(NamedTuple):
+    gateway: Gateway | None
+    expected_at: float
+    queued_at: float
+
+
 class AirtimeScheduler(Scheduler):
     def __init__(self) -> None:
         self._demands: defaultdict[str, deque[_Demand]] = defaultdict(lambda: deque(maxlen=MAX_DEMAND_COUNT))
+        self._holds: dict[str, _Hold] = {}  # By DevEUI, earliest first.
 
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
@@ -60,22 +74,32 @@ class AirtimeScheduler(Scheduler):
             + MISSED_UPLINK_BONUS_S * (opportunity.frames_per_uplink - 1)
             - delivery.queued_at
         )
+        self._holds.pop(delivery.collar.record.dev_eui, None)
         is_admitted = any(
-            _is_likely_to_arrive(opportunity, route) and not self._must_yield(opportunity, route, priority)
+            _is_likely_to_arrive(opportunity, route)
+            and not self._is_held(opportunity, route)
+            and not self._must_yield(opportunity, route, priority)
             for route in routes
         )
         for reception in opportunity.candidates:
-            success_probability = opportunity.windows[0].predict_success(reception)
+            success_probability = opportunity.rx1.predict_success(reception)
             demand = _Demand(opportunity.now, priority, success_probability, delivery.assignment.urgent)
             self._demands[reception.gateway_id].append(demand)
             if routes and reception.gateway_id == routes[-1].gateway.gateway_id:
                 break  # The network server would not reach the others.
+        is_straggler = opportunity.version_pending_count <= STRAGGLER_COUNT or delivery.assignment.urgent
+        if is_straggler and delivery.missing_count > is_admitted and not opportunity.has_started:
+            self._holds[delivery.collar.record.dev_eui] = _Hold(
+                delivery.gateway,
+                opportunity.now + IDLE_INTERVAL_S,
+                -inf if delivery.assignment.urgent else delivery.queued_at,
+            )
         return is_admitted
 
     def choose_hint(self, opportunity: Opportunity) -> PollHint:
         delivery, frames_per_uplink = opportunity.delivery, opportunity.frames_per_uplink
         gateway = delivery.gateway or opportunity.routes[0].gateway
-        backlog_s = 0.0 if delivery.assignment.urgent else _compute_backlog_s(opportunity, gateway)
+        backlog_s = _compute_backlog_s(opportunity, gateway)
         if delivery.missing_count > 1 and gateway.frame_gap.value >= CONGESTED_FRAMES_PER_UPLINK:
             # Strong collars win collisions. Slowing them while there is time lets the weak ones be heard.
             max_interval_s = backlog_s / (SLOW_POLL_MARGIN * frames_per_uplink**SLOW_POLL_LOSS_EXPONENT)
@@ -88,6 +112,20 @@ class AirtimeScheduler(Scheduler):
             counts = [count for count in HINT_ACKNOWLEDGEMENT_COUNTS if loss**count <= accepted_loss]
             return PollHint(acknowledgement_count=min(counts, default=HINT_ACKNOWLEDGEMENT_COUNTS[-1]))
         return NO_HINT
+
+    def _is_held(self, opportunity: Opportunity, route: Route) -> bool:
+        if route.free_slot_count > 1 or opportunity.delivery.assignment.urgent:
+            return False
+        is_held = False
+        due = takewhile(
+            lambda item: item[1].expected_at < opportunity.now + HOLD_LEAD_S, self._holds.items()
+        )
+        for dev_eui, hold in list(due):
+            if hold.expected_at < opportunity.now - IDLE_JITTER_S:
+                del self._holds[dev_eui]
+            else:
+                is_held |= hold.gateway is route.gateway and hold.queued_at < opportunity.delivery.queued_at
+        return is_held
 
     def _must_yield(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
         demands = self._demands[route.gateway.gateway_id]
@@ -113,8 +151,10 @@ class AirtimeScheduler(Scheduler):
 
 
 def _compute_backlog_s(opportunity: Opportunity, gateway: Gateway) -> float:
-    duty_cycle_rate = compute_duty_cycle_rate(opportunity.windows, opportunity.delivery.plan.payload_bytes)
-    return gateway.pending_fragment_count / gateway.get_sustained_rate(duty_cycle_rate)
+    """Return the time that the gateway's waiting fragments take. An urgent edit waits for none of them."""
+    if opportunity.delivery.assignment.urgent:
+        return 0.0
+    return gateway.pending_fragment_count / opportunity.downlink_rate
 
 
 def _is_likely_to_arrive(opportunity: Opportunity, route: Route) -> bool:
@@ -125,7 +165,5 @@ def _is_likely_to_arrive(opportunity: Opportunity, route: Route) -> bool:
     if not is_fallback and not route.is_interfered:
         return True  # The collar has no better route to wait for.
     required = LAST_SLOT_SUCCESS - SUCCESS_STEP_PER_SLOT * (route.free_slot_count - 1)
-    backlog_s = (
-        0.0 if opportunity.delivery.assignment.urgent else _compute_backlog_s(opportunity, route.gateway)
-    )
+    backlog_s = _compute_backlog_s(opportunity, route.gateway)
     return success >= max(required * min(backlog_s / FULL_BACKLOG_S, 1.0), MIN_FALLBACK_SUCCESS * is_fallback)

@@ -14,7 +14,7 @@ from cuesta.reconciler.routing import Router
 from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.uplink_loss import UplinkLossModel
-from cuesta.reconciler.windows import list_windows
+from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
 
 _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
     SchedulerName.AIRTIME: AirtimeScheduler,
@@ -29,7 +29,7 @@ class Dispatcher:
         self.backlog = Backlog(self.gateways)
         self.queues = DeviceQueues()
         self.router = Router(settings, self.gateways)
-        self._loss_model = UplinkLossModel()
+        self.loss_model = UplinkLossModel()
         self._settings = settings
         self._scheduler = _SCHEDULERS[settings.scheduler]()
 
@@ -44,7 +44,7 @@ class Dispatcher:
                 best_gateway, best_signal_dbm = gateway, signal_dbm
         if best_gateway:
             frame_gap = 0 if collar.frame_counter is None else uplink.frame_counter - collar.frame_counter
-            self._loss_model.record_uplink(collar.link, best_gateway.frame_gap, best_signal_dbm, frame_gap)
+            self.loss_model.record_uplink(collar.link, best_gateway.frame_gap, best_signal_dbm, frame_gap)
 
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
@@ -92,8 +92,19 @@ class Dispatcher:
         if windows and receptions:
             candidates = self.router.list_candidates(receptions, windows[0])
             routes = self.router.predict_routes(candidates, windows, plan.payload_bytes, now)
-            frames_per_uplink = self._loss_model.estimate_frames_per_uplink(delivery.collar.link)
-            opportunity = Opportunity(delivery, now, frames_per_uplink, windows, candidates, routes)
+            frames_per_uplink = self.loss_model.estimate_frames_per_uplink(delivery.collar.link)
+            opportunity = Opportunity(
+                delivery,
+                now,
+                frames_per_uplink,
+                windows[0],
+                candidates,
+                routes,
+                downlink_rate=min(
+                    settings.max_downlink_rate, compute_duty_cycle_rate(windows, plan.payload_bytes)
+                ),
+                version_pending_count=len(self.backlog.by_version[plan.transfer.version]),
+            )
             if not self._scheduler.admit(opportunity):
                 return self.queues.flush(uplink.dev_eui)
             self.router.reserve_routes(uplink.dev_eui, routes, windows, plan.payload_bytes)

@@ -1,7 +1,6 @@
 """A gateway as the backend knows it from webhooks: its remaining capacity and the work that waits for it."""
 
 from collections import deque
-from math import inf
 
 from msgspec import Struct
 
@@ -42,10 +41,6 @@ class Gateway:
 
     def get_free_frame_count(self, time: float) -> float:
         return self.budget.get_remaining_frame_count(time) - self.reserved_frame_count
-
-    def get_sustained_rate(self, duty_cycle_rate: float) -> float:
-        """Return the downlinks per second, given the rate that the duty cycle permits."""
-        return min(self._max_per_minute / 60 or inf, duty_cycle_rate)
 
     def record_transmission(self, start: float, airtime_s: float, frequency_hz: int) -> None:
         self.budget.record_transmission(start, airtime_s, frequency_hz)

@@ -1,7 +1,6 @@
 """Admission policies: whether a collar that has just transmitted gets its next fragment now."""
 
 from collections import defaultdict
-from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from cuesta.lorawan.events import Reception
@@ -17,9 +16,11 @@ class Opportunity(NamedTuple):
     delivery: Delivery
     now: float
     frames_per_uplink: float
-    windows: Sequence[Window]
+    rx1: Window
     candidates: list[Reception]  # In the network server's order.
     routes: list[Route]  # Empty if no gateway has capacity.
+    downlink_rate: float  # What one gateway sustains for this collar, per second.
+    version_pending_count: int  # Collars that still await this version.
 
     @property
     def has_started(self) -> bool:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from enum import StrEnum
+from math import inf
 from typing import Literal
 
 from cuesta.lorawan.duty_cycle import DutyCycleModel
@@ -37,6 +38,11 @@ class DeliverySettings:
     # because a collar must accept such frames, and a transfer restarts when its data rate drops. Turn it on
     # where the firmware allows it. See journal/large-fragments.md.
     large_fragments: bool = False
+
+    @property
+    def max_downlink_rate(self) -> float:
+        """A gateway's limit in downlinks per second."""
+        return self.max_downlinks_per_minute / 60 or inf
 
     @property
     def is_duty_cycle_enforced(self) -> bool:
