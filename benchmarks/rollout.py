@@ -1,0 +1,160 @@
+"""Compares delivery policies on equal scenarios and seeds, and prints one line of figures for each run.
+
+    python -m benchmarks.rollout dawn rotation storm --seeds 101 102 103 --output results --jobs 6
+
+Each run is a `cuesta simulate` with its own cluster, unless --in-process is given.
+"""
+
+import argparse
+import json
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing import Pool
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from benchmarks.in_process import run_scenario
+from benchmarks.system_runs import TENTH_SIZE, execute_run, format_overrides
+from cuesta.simulator.scenario import load_scenario
+
+POLICIES = {
+    "baseline": {"scheduler": "greedy", "encoding": "raw"},
+    "default": {},
+    "raw": {"encoding": "raw"},
+    "raw-no-hints": {"encoding": "raw", "poll_hints": False},
+    "greedy-compact": {"scheduler": "greedy", "encoding": "compact"},
+    "greedy": {"scheduler": "greedy"},
+    "window": {"scheduler": "window"},
+    "no-hints": {"poll_hints": False},
+    "large": {"large_fragments": True},
+}
+
+
+class Case(NamedTuple):
+    name: str
+    scenario: str
+    overrides: dict
+    policies: tuple = ("baseline", "default")
+
+
+# The urgent wave is the first table in both cases, so that it selects the same herds.
+URGENT = {
+    "edits.0.urgent": "true",
+    "edits.0.herd_fraction": 0.02,
+    "edits.0.start_s": 1800,
+    "edits.0.spread_s": 60,
+}
+VARIATIONS = {
+    "skew": {"fleet.ranch_size_sigma": 1.2, "fleet.gateway_allocation": "equal"},
+    "shared-cells": {"fleet.ranches_per_cell": 3},
+    "poor-links": {
+        "radio.frame_loss_probability": 0.25,
+        "radio.loss_burst_frames": 3,
+        "radio.path_loss_1km_db": 131,
+    },
+    "small-fences": {"edits.corner_count": "[4, 6]", "edits.area_ha": "[1, 5]"},
+    "separate-copies": {"network_server.deduplicate": "false"},
+    "no-rate-limit": {"radio.max_downlinks_per_minute": 0},
+    "off-time": {"radio.duty_cycle_model": "off_time"},
+    "slow-rx2": {"radio.rx2_spreading_factor": 12, "radio.min_spreading_factor": 9},
+}
+STEPS = ("baseline", "greedy-compact", "greedy", "window", "no-hints", "default", "large")
+SUITES = {
+    "dawn": [Case("dawn", "dawn", {})],
+    "rotation": [Case("rotation", "rotation", {})],
+    "storm": [Case("storm", "storm", {}, ("baseline", "raw", "default"))],
+    "storm-scale": [
+        Case(f"storm-{count}", "storm", {"fleet.collar_count": count})
+        for count in (24_000, 12_000, 6000, 3000)
+    ],
+    "urgent": [
+        Case("urgent-busy", "dawn", {**URGENT, "edits.1.start_s": 0}, ("default",)),
+        Case("urgent-idle", "dawn", URGENT, ("default",)),
+    ],
+    "planned": [Case("planned", "planned", {}, ("default",))],
+    "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],
+    "steps": [
+        Case("dawn-tenth", "dawn", TENTH_SIZE, STEPS),
+        Case("rotation-steps", "rotation", {}, STEPS),
+        Case("rotation-sent-ahead", "rotation", {"edits.4.shape": "return"}, ("default",)),
+        Case("storm-steps", "storm", {}, ("baseline", "raw-no-hints", "raw", *STEPS[2:-1])),
+    ],
+}
+
+
+def simulate_in_process(pool, case, seed, policy, directory):
+    overrides = [f"{key}={value}" for key, value in case.overrides.items()]
+    report = run_scenario(pool, load_scenario(case.scenario, overrides, seed), policy)
+    directory.mkdir(parents=True)
+    (directory / "report.json").write_bytes(msgspec.json.encode(report))
+
+
+def simulate_on_cluster(extra_arguments, case, seed, policy, directory):
+    options = [
+        {True: f"--{name}", False: f"--no-{name}"}.get(value, f"--{name}={value}").replace("_", "-")
+        for name, value in policy.items()
+    ]
+    arguments = [
+        case.scenario,
+        f"--seed={seed}",
+        *format_overrides(case.overrides),
+        *options,
+        *extra_arguments,
+    ]
+    execute_run((directory.name, arguments), directory.parent)
+
+
+def format_figures(report):
+    def format_minutes(*values):
+        return "/".join("-" if value is None else f"{value / 60:.1f}" for value in values)
+
+    return (
+        f"p50/p99/max {format_minutes(*report['latency_s'].values())} min, "
+        f"ideal {format_minutes(report['ideal_latency_s']['p99'])}, "
+        f"worst ranch {format_minutes(report['worst_ranch_p99_s'])}, "
+        f"urgent {format_minutes(report['urgent_latency_s']['p99'])}, "
+        f"spread {format_minutes(report['herd_spread_s']['p50'])}, "
+        f"downlinks {report['downlinks_per_confirmation']:.2f}, uplinks {report['uplinks_per_confirmation']:.1f}, "
+        f"per minute {report['confirmations_per_minute'] or 0:.0f}, "
+        f"estimates {report['completion_estimates']['within_25_percent_ratio']:.2f}, "
+        f"on time {report['scheduled_moves']['within_5_s_ratio']}, "
+        f"unconfirmed {report['unconfirmed_count']}, violations {len(report['violations'])}"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `cuesta simulate`.")
+    parser.add_argument("suites", nargs="+", choices=SUITES)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
+    parser.add_argument("--policies", nargs="+", choices=POLICIES, help="replaces each suite's policies")
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs")
+    parser.add_argument("--in-process", action="store_true")
+    options, extra_arguments = parser.parse_known_args()
+
+    def execute_case(case, seed, policy_name):
+        directory = options.output / f"{case.name}-{policy_name}-{seed}"
+        if options.in_process:
+            simulate_in_process(pool, case, seed, POLICIES[policy_name], directory)
+        else:
+            simulate_on_cluster(extra_arguments, case, seed, POLICIES[policy_name], directory)
+        print(
+            f"{directory.name}: {format_figures(json.loads((directory / 'report.json').read_text()))}",
+            flush=True,
+        )
+
+    with Pool(None if options.in_process else 1) as pool, ThreadPoolExecutor(options.jobs) as executor:
+        futures = [
+            executor.submit(execute_case, case, seed, policy_name)
+            for suite in options.suites
+            for case in SUITES[suite]
+            for policy_name in options.policies or case.policies
+            for seed in options.seeds
+        ]
+    for future in futures:
+        future.result()
+
+
+if __name__ == "__main__":
+    main()
