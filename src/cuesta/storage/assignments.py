@@ -3,6 +3,8 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec import Struct
+
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.storage.database import Connection
 from cuesta.storage.plans import Plan, PlanChange, Step, list_edit_ids
@@ -11,8 +13,7 @@ from cuesta.storage.versions import LockedRanch, allocate_version
 OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
 
 
-@dataclass(frozen=True, slots=True)
-class LockedCollar:
+class LockedCollar(Struct, frozen=True, gc=False):
     dev_eui: str
     herd_id: str
     plan: Plan
@@ -147,6 +148,8 @@ async def fetch_assignments(
     connection: Connection, keys: set[tuple[str, int]]
 ) -> dict[tuple[str, int], Assignment]:
     """Return what each (ranch id, version) of `keys` assigns."""
+    if not keys:
+        return {}
     rows = await connection.fetch(
         """
         SELECT v.ranch_id, v.version, fence, activate_at, urgent, assigned_at

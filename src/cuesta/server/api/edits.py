@@ -29,6 +29,10 @@ from cuesta.storage import edits, reverts
 from cuesta.storage.edit_records import Edit
 from cuesta.storage.idempotency import Submission, find_saved_edits
 
+# Loading a larger edit would delay the response by tens of milliseconds. The owner starts that load on the
+# change notification, and a read of the edit waits for it (journal/storage-layout.md).
+_MAX_AWAITED_COLLAR_COUNT = 500
+
 router = create_router("edits")
 
 
@@ -117,8 +121,9 @@ async def _preview_request(context: ApiContext, ranch_id: str, request: EditRequ
 
 
 async def _publish_edits(context: ApiContext, ranch_id: str, records: list[Edit]) -> list[SavedEdit]:
-    """Have the ranch's owner load the edits, so that the next uplink gets a fragment, and convert them."""
-    await context.live_view.wait_for_version(ranch_id, max(record.version for record in records))
+    """Have the ranch's owner load small edits, so that the next uplink gets a fragment, and convert them."""
+    if sum(record.collar_count for record in records) <= _MAX_AWAITED_COLLAR_COUNT:
+        await context.live_view.wait_for_version(ranch_id, max(record.version for record in records))
     return [convert_saved_edit(record) for record in records]
 
 
