@@ -1,6 +1,7 @@
 """``cuesta network-server``: connect an application of The Things Stack or ChirpStack to the backend."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
@@ -18,6 +19,7 @@ from cuesta.cli.server_options import (
     translate_server_errors,
 )
 from cuesta.cli.session import Session, api_command
+from cuesta.client.transport import wait_for_native_callbacks
 from cuesta.integrations.application import Device, ServerAccess, open_application, read_decoder_script
 from cuesta.integrations.chirpstack.region_file import check_region_file
 from cuesta.integrations.dialect import Dialect, validate_base_url
@@ -143,7 +145,9 @@ async def _check_settings(
 ) -> list[Finding]:
     """`webhook` is a URL and a token to register first."""
     with translate_server_errors():
-        async with open_application(access, application_id) as application:
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(wait_for_native_callbacks)
+            application = await stack.enter_async_context(open_application(access, application_id))
             if webhook:
                 await application.register_webhook(*webhook)
             return await application.check_settings(rx2_spreading_factor)

@@ -22,6 +22,7 @@ from cuesta.simulator.udp.forwarder import (
 from cuesta.simulator.udp.mac import LoRaWanMac
 
 _START_INTERVAL_S = 0.6  # Between the collars of one gateway: room for each one's three downlinks at SF7.
+_COLLARS_PER_SECOND = 5  # Over all gateways. An overloaded server answers every join request too late.
 _MAX_UPLINK_COUNT = 16
 _FINAL_UNANSWERED_COUNT = 2  # A single unanswered uplink can also mean that the server is busy.
 _DATA_RATE = DataRate(7)
@@ -30,8 +31,15 @@ _RSSI_DBM, _SNR_DB = -60, 10.0
 
 
 async def activate_collars(
-    gateway_eui: str, address: tuple[str, int], macs: Sequence[LoRaWanMac], region: Region
+    gateway_eui: str,
+    address: tuple[str, int],
+    macs: Sequence[LoRaWanMac],
+    region: Region,
+    start_lock: asyncio.Lock,
 ) -> None:
+    """All gateways of a run share `start_lock`, which spaces their starts."""
+    async with start_lock:
+        await asyncio.sleep(len(macs) / _COLLARS_PER_SECOND)
     async with connect_forwarder(gateway_eui, address) as forwarder:
         await run_concurrently(
             _activate_collar(forwarder, mac, region, index * _START_INTERVAL_S)

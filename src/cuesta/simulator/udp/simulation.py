@@ -1,5 +1,6 @@
 """Runs a scenario behind a real network server: provisions and joins the fleet, runs it, and deletes it."""
 
+import asyncio
 import contextlib
 import dataclasses
 import secrets
@@ -52,11 +53,11 @@ async def run_behind_server(
 ) -> Report:
     """Do what `run_simulation` does, behind a real server of the scenario's dialect."""
     scenario = _adapt_scenario(scenario)
-    server = _RealServer(settings)
+    server, start_lock = _RealServer(settings), asyncio.Lock()
     async with contextlib.AsyncExitStack() as cleanup:
         observer.show_message("Registering and joining the simulated fleet")
         await run_concurrently(
-            server.provision_cell(cleanup, scenario, layout) for layout in build_layout(scenario)
+            server.provision_cell(cleanup, scenario, layout, start_lock) for layout in build_layout(scenario)
         )
         mac = server.get_first_mac()
         observer.show_message(
@@ -75,7 +76,7 @@ def _adapt_scenario(scenario: Scenario) -> Scenario:
     if any(fault.target == "network_server" for fault in scenario.faults):
         raise ScenarioError('fault target "network_server" is not available with a real server')
     settings = scenario.network_server
-    is_enforced = settings.enforce_duty_cycle and settings.dialect == Dialect.TTS
+    is_enforced = settings.enforce_duty_cycle and settings.dialect == "tts"
     return replace(
         scenario,
         radio=replace(scenario.radio, max_downlinks_per_minute=0),
@@ -93,7 +94,11 @@ class _RealServer:
         self._cells: dict[int, _ProvisionedCell] = {}  # By cell index.
 
     async def provision_cell(
-        self, cleanup: contextlib.AsyncExitStack, scenario: Scenario, layout: CellLayout
+        self,
+        cleanup: contextlib.AsyncExitStack,
+        scenario: Scenario,
+        layout: CellLayout,
+        start_lock: asyncio.Lock,
     ) -> None:
         settings, region = self._settings, REGIONS[scenario.radio.region]
         inventory = generate_inventory(layout)
@@ -102,7 +107,7 @@ class _RealServer:
         macs = [LoRaWanMac(identity, region.rx2_frequency_hz) for identity in inventory.identities]
         euis = inventory.activation_gateway_euis
         await run_concurrently(
-            activate_collars(eui, settings.gateway_address, macs[index :: len(euis)], region)
+            activate_collars(eui, settings.gateway_address, macs[index :: len(euis)], region, start_lock)
             for index, eui in enumerate(euis)
         )
         self._cells[layout.index] = _ProvisionedCell(
