@@ -34,3 +34,9 @@ Profiles showed more time after the commit, while the response waited for the ra
    get a fragment. The same change made the locked collar rows cheaper to construct (4% of the samples).
 
 Not tried: planning each transfer at the collar's first uplink, which would remove most of the cost of step 3.
+
+## A wrong guess about undo
+
+Each assignment first recorded the version that it replaced. That value went stale when a fence was saved or
+cancelled before a scheduled move, and a replacement collar had none, so undo could assign a cancelled fence or
+remove one. The predecessor is now part of the plan, and changes with it.

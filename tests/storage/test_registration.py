@@ -18,12 +18,14 @@ from cuesta.storage.registration import (
     transfer_collar,
     update_collar,
 )
+from cuesta.storage.reverts import undo_edit
 from tests.support.storage import (
     BULL_1,
     BULLS,
     COW_1,
     COW_2,
     COW_3,
+    FARMER,
     FENCE_A,
     FENCE_B,
     FENCE_C,
@@ -140,3 +142,20 @@ async def test_collar_list_is_filtered_and_paged(database, ranch):
     assert await list_dev_euis(statuses=["pending"]) == [COW_2]
     assert await list_dev_euis(search="0a3") == [COW_3]
     assert await list_dev_euis(search="%") == []
+
+
+async def test_unconfirmed_removal_survives_a_move_to_a_herd_with_only_a_scheduled_fence(ranch):
+    await ranch.save("bulls", FENCE_B, activate_at=START + HOUR)
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_1)
+    await ranch.save("cows", NO_FENCE)
+    await ranch.register(bulls=[COW_1])
+    assert [fence for _, fence in await ranch.list_pending(COW_1)] == [NO_FENCE, FENCE_B]
+
+
+async def test_undo_returns_a_replacement_to_the_earlier_fence_of_its_animal(database, ranch):
+    await ranch.save("cows", FENCE_A)
+    edit = await ranch.save([COW_1], FENCE_B)
+    await replace_collar(database, ranch.id, COW_1, SPARE)
+    [undo] = await undo_edit(database, ranch.id, FARMER, edit.edit_id)
+    assert await ranch.list_pending(SPARE) == [(undo.version, FENCE_A)]

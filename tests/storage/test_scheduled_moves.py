@@ -138,3 +138,19 @@ async def test_random_edits_match_a_timetable_per_collar(ranch, seed):
             assert versions == sorted(set(versions))
             actual = [(each.activate_at or 0, each.fence) for each in record.assignments]
             assert actual == sorted(timetables[record.dev_eui].items())
+
+
+async def test_undo_of_a_kept_move_restores_the_fence_saved_before_it(database, ranch, move):
+    await ranch.save("cows", FENCE_C, scheduled_moves="keep")
+    await ranch.set_time(NOON)
+    [undo] = await undo_edit(database, ranch.id, FARMER, move.edit_id)
+    assert await ranch.list_pending(COW_1) == [(undo.version, FENCE_C)]
+
+
+async def test_undo_never_restores_a_cancelled_move(database, ranch, move):
+    second_move = await ranch.save("cows", FENCE_C, activate_at=EVENING)
+    await cancel_edit(database, ranch.id, FARMER, move.edit_id)
+    await ranch.set_time(EVENING)
+    await ranch.save("cows", FENCE_D, activate_at=EVENING + HOUR)
+    [undo] = await undo_edit(database, ranch.id, FARMER, second_move.edit_id, "cancel")
+    assert await ranch.list_pending(COW_1) == [(undo.version, FENCE_A)]

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 from msgspec import Struct
 
@@ -10,6 +11,7 @@ from cuesta.storage.database import Connection
 from cuesta.storage.plans import Plan, PlanChange, Step, list_edit_ids
 from cuesta.storage.versions import LockedRanch, allocate_version
 
+PLAN_COLUMN = "previous_version || live_versions AS plan_versions"
 OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
 
 
@@ -33,7 +35,7 @@ class HerdPlan:
 async def fetch_plans(
     connection: Connection, ranch_id: str, version_lists: Iterable[Sequence[int]]
 ) -> dict[tuple[int, ...], Plan]:
-    """Return the plan for each distinct list of live versions."""
+    """Return the plan for each distinct value of `PLAN_COLUMN`."""
     distinct_lists = {tuple(versions) for versions in version_lists}
     rows = await connection.fetch(
         """
@@ -43,20 +45,23 @@ async def fetch_plans(
         ranch_id,
         set().union(*distinct_lists),
     )
-    steps = {row["version"]: Step(*row) for row in rows}
-    return {versions: tuple(steps[version] for version in versions) for versions in distinct_lists}
+    steps = {row["version"]: tuple(row) for row in rows}
+    return {
+        versions: tuple(Step(previous, *steps[version]) for previous, version in pairwise(versions))
+        for versions in distinct_lists
+    }
 
 
 async def fetch_herd_plans(ranch: LockedRanch, herd_ids: Iterable[str]) -> dict[str, HerdPlan]:
     rows = await ranch.connection.fetch(
-        "SELECT herd_id, live_versions, edit_version FROM herds WHERE ranch_id = $1 AND herd_id = ANY ($2)",
+        f"SELECT herd_id, {PLAN_COLUMN}, edit_version FROM herds WHERE ranch_id = $1 AND herd_id = ANY ($2)",
         ranch.ranch_id,
         set(herd_ids),
     )
-    plans = await fetch_plans(ranch.connection, ranch.ranch_id, (row["live_versions"] for row in rows))
+    plans = await fetch_plans(ranch.connection, ranch.ranch_id, (row["plan_versions"] for row in rows))
     return {
-        herd_id: HerdPlan(herd_id, plans[tuple(live_versions)], edit_version)
-        for herd_id, live_versions, edit_version in rows
+        herd_id: HerdPlan(herd_id, plans[tuple(plan_versions)], edit_version)
+        for herd_id, plan_versions, edit_version in rows
     }
 
 
@@ -65,15 +70,15 @@ async def lock_collars(
 ) -> list[LockedCollar]:
     """Lock the ranch's active collars that are in `herd_id` or in `dev_euis`."""
     rows = await ranch.connection.fetch(
-        """
-        SELECT dev_eui, herd_id, live_versions, edit_version, desired_version, confirmed_version,
+        f"""
+        SELECT dev_eui, herd_id, {PLAN_COLUMN}, edit_version, desired_version, confirmed_version,
             queued_at IS NOT NULL
         FROM collars WHERE ranch_id = $1 AND retired_at IS NULL AND (herd_id = $2 OR dev_eui = ANY ($3))
         ORDER BY dev_eui FOR NO KEY UPDATE
         """,
         *(ranch.ranch_id, herd_id, dev_euis),
     )
-    plans = await fetch_plans(ranch.connection, ranch.ranch_id, (row["live_versions"] for row in rows))
+    plans = await fetch_plans(ranch.connection, ranch.ranch_id, (row["plan_versions"] for row in rows))
     return [LockedCollar(row[0], row[1], plans[tuple(row[2])], *row[3:]) for row in rows]
 
 
@@ -107,8 +112,12 @@ class PlanWriter:
 
     async def update_herd(self, herd_id: str, change: PlanChange) -> None:
         await self._ranch.connection.execute(
-            "UPDATE herds SET live_versions = $3, edit_version = $4 WHERE ranch_id = $1 AND herd_id = $2",
+            """
+            UPDATE herds SET live_versions = $3, edit_version = $4, previous_version = $5
+            WHERE ranch_id = $1 AND herd_id = $2
+            """,
             *(self._ranch.ranch_id, herd_id, self._list_live_versions(change), change.added_version),
+            change.previous_version,
         )
 
     async def update_collars(
@@ -120,17 +129,17 @@ class PlanWriter:
         for dev_euis, change in changes:
             live_versions = self._list_live_versions(change)
             new_versions = live_versions[len(change.retained) :]
-            assignment = (dev_euis, new_versions, ranch.ranch_id, change.replaced_version)
+            assignment = (dev_euis, new_versions, ranch.ranch_id, change.previous_version)
             state = (live_versions, live_versions[-1], edit_version, ranch.revision, ranch.now)
             arguments.append(assignment + state)
         await ranch.connection.executemany(
             """
             WITH inserted AS (
                 INSERT INTO assignments
-                SELECT dev_eui, version, $3, $4 FROM unnest($1::text[]) dev_eui, unnest($2::integer[]) version
+                SELECT dev_eui, version, $3 FROM unnest($1::text[]) dev_eui, unnest($2::integer[]) version
             )
             UPDATE collars SET live_versions = $5, desired_version = $6, edit_version = $7, revision = $8,
-                queued_at = coalesce(queued_at, $9)
+                previous_version = $4, queued_at = coalesce(queued_at, $9)
             WHERE dev_eui = ANY ($1)
             """,
             arguments,

@@ -38,7 +38,6 @@ class Edit(EditDraft):
     saved_at: float
     collar_count: int  # When it was saved.
     replaced_dev_euis: Sequence[str]  # Collars whose individual fence this herd edit replaced.
-    replaced_version: int  # The herd's fence before this edit; 0 for none.
 
 
 _FIELD_NAMES = [field.name for field in fields(Edit)]
@@ -69,7 +68,6 @@ async def insert_edit(
     *,
     herd_id: str | None = None,
     replaced_dev_euis: Sequence[str] = (),
-    replaced_version: int = 0,
 ) -> Edit:
     """Store `draft` under a new version. The caller assigns that version."""
     values = vars(draft) | {
@@ -82,7 +80,6 @@ async def insert_edit(
         "saved_at": ranch.now,
         "collar_count": collar_count,
         "replaced_dev_euis": replaced_dev_euis,
-        "replaced_version": replaced_version,
     }
     [row] = await ranch.connection.fetch(_INSERT_EDIT, *(values[name] for name in _FIELD_NAMES))
     await insert_version(ranch, row["version"], row["edit_id"])

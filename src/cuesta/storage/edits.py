@@ -9,7 +9,7 @@ from cuesta.storage.assignments import PlanWriter
 from cuesta.storage.database import Database
 from cuesta.storage.edit_records import Edit, EditDraft, insert_edit
 from cuesta.storage.idempotency import Submission, save_once
-from cuesta.storage.plans import Plan, get_current_step, get_replaced_version, insert_step
+from cuesta.storage.plans import Plan, get_current_step, insert_step
 from cuesta.storage.versions import LockedRanch, lock_ranch
 
 
@@ -66,7 +66,6 @@ async def apply_draft(
         *(ranch, draft, author, len(target.collars)),
         herd_id=herd.herd_id if herd else None,
         replaced_dev_euis=_list_individually_fenced(dev_euis_by_plan, activate_at) if herd else (),
-        replaced_version=get_replaced_version(herd.plan, activate_at, now) if herd else 0,
     )
     changes = {
         plan: insert_step(plan, edit.version, activate_at, now, kept_edit_ids) for plan in target.plans

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from cuesta.storage.assignments import fetch_plans
+from cuesta.storage.assignments import PLAN_COLUMN, fetch_plans
 from cuesta.storage.database import Database
 from cuesta.storage.edit_records import parse_edit
 from cuesta.storage.errors import NotFoundError
@@ -41,7 +41,7 @@ async def _select_herds(
         now = (await fetch_ranch(connection, ranch_id)).now
         rows = await connection.fetch(
             f"""
-            SELECT herd_id, edit_version, counts.*, live_versions FROM herds h, LATERAL (
+            SELECT herd_id, edit_version, counts.*, {PLAN_COLUMN} FROM herds h, LATERAL (
                 SELECT count(*) AS collar_count, count(*) FILTER (WHERE status = 'synced') AS synced_count
                 FROM collar_states c WHERE c.ranch_id = $1 AND c.herd_id = h.herd_id AND retired_at IS NULL
             ) counts
@@ -49,7 +49,7 @@ async def _select_herds(
             """,
             *(ranch_id, herd_id, limit),
         )
-        plans = await fetch_plans(connection, ranch_id, (row["live_versions"] for row in rows))
+        plans = await fetch_plans(connection, ranch_id, (row["plan_versions"] for row in rows))
         edit_ids = list_edit_ids(plans.values())
         edit_rows = await connection.fetch("SELECT * FROM edits WHERE edit_id = ANY ($1)", edit_ids)
         statuses = await fetch_edit_statuses(connection, [parse_edit(row) for row in edit_rows])
@@ -58,7 +58,7 @@ async def _select_herds(
     herds = []
     for row in rows:
         values = dict(row)
-        plan = plans[tuple(values.pop("live_versions"))]
+        plan = plans[tuple(values.pop("plan_versions"))]
         current = get_current_step(plan, now)
         herds.append(
             Herd(

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 
 class Step(NamedTuple):
+    previous_version: int  # The fence that applies until this step, and that an undo restores; 0 for none.
     version: int
     edit_id: str
     activate_at: int  # 0 activates on arrival.
@@ -26,7 +27,14 @@ class PlanChange(NamedTuple):
     retained: Plan = ()
     added_version: int | None = None
     reissued: Plan = ()
-    replaced_version: int = 0  # The fence that an undo of `added_version` restores.
+    replaced_version: int = 0  # The current version before the change.
+
+    @property
+    def previous_version(self) -> int:
+        """The fence before the first step of the new plan."""
+        if self.retained or self.added_version is None:
+            return (self.retained or self.reissued)[0].previous_version
+        return self.replaced_version
 
 
 def get_current_step(plan: Plan, now: float) -> Step | None:
@@ -38,9 +46,9 @@ def get_current_version(plan: Plan, now: float) -> int:
     return step.version if step else 0
 
 
-def get_replaced_version(plan: Plan, activate_at: float, now: float) -> int:
-    """Return the version that applies until a new step activates at `activate_at` >= `now`."""
-    return get_current_version(plan, max(activate_at - 1, now))
+def get_previous_version(plan: Plan, now: float) -> int:
+    step = get_current_step(plan, now)
+    return step.previous_version if step else 0
 
 
 def get_later_steps(plan: Plan, time: float) -> Plan:
@@ -70,4 +78,4 @@ def insert_step(
         else ()
     )
     reissued = tuple(step for step in get_later_steps(plan, activate_at) if step.edit_id in kept_edit_ids)
-    return PlanChange(retained, version, reissued, get_replaced_version(plan, activate_at, now))
+    return PlanChange(retained, version, reissued, get_current_version(plan, now))

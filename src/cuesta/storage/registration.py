@@ -159,8 +159,10 @@ async def _adopt_plan(
 
 
 def _may_have_fence(collar: LockedCollar) -> bool:
-    """Retirement empties a collar's plan, but leaves its fence on the device."""
-    return any(step.has_fence for step in collar.plan) if collar.plan else collar.desired_version > 0
+    if not collar.plan:  # Retirement empties a collar's plan, but leaves its fence on the device.
+        return collar.desired_version > 0
+    is_unconfirmed = collar.desired_version > collar.confirmed_version
+    return is_unconfirmed or any(step.has_fence for step in collar.plan)
 
 
 async def _lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Record]:

@@ -4,7 +4,7 @@ Collars that return to different fences get separate edits. The herd's edit come
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.storage.admission import LockedTarget, ScheduledMovePolicy, check_queue, select_kept_moves
@@ -14,7 +14,7 @@ from cuesta.storage.edit_records import Edit, EditDraft, EditKind, fetch_edit
 from cuesta.storage.edits import apply_draft
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.idempotency import Submission, save_once
-from cuesta.storage.plans import Plan, drop_expired_steps, get_current_version
+from cuesta.storage.plans import Plan, drop_expired_steps, get_current_version, get_previous_version
 from cuesta.storage.versions import LockedRanch
 
 
@@ -81,31 +81,22 @@ class _Reversal:
         return (self._edit.activate_at or 0) > self._now
 
     async def cancel(self) -> list[Edit]:
-        target, now = self._target, self._now
-        groups = await self._group_by_fence(
-            get_current_version(target.herd.plan, now) if target.herd else 0,
-            {collar.dev_eui: get_current_version(collar.plan, now) for collar in target.collars},
-        )
-        kept_edit_ids = set(target.list_later_edit_ids(now)) - {self._edit.edit_id}
+        groups = await self._group_by_fence(get_current_version)
+        kept_edit_ids = set(self._target.list_later_edit_ids(self._now)) - {self._edit.edit_id}
         return await self._assign_fences("cancellation", groups, kept_edit_ids)
 
     async def undo(self, scheduled_moves: ScheduledMovePolicy | None) -> list[Edit]:
         kept_edit_ids = select_kept_moves(self._target, self._now, scheduled_moves)
-        rows = await self._ranch.connection.fetch(
-            "SELECT dev_eui, replaced_version FROM assignments WHERE ranch_id = $1 AND version = $2",
-            self._ranch.ranch_id,
-            self._edit.version,
-        )
-        groups = await self._group_by_fence(self._edit.replaced_version, {row[0]: row[1] for row in rows})
+        groups = await self._group_by_fence(get_previous_version)
         if any(fence.rings for fence in groups):
             await check_queue(self._ranch, self._target, self._edit.urgent)
         return await self._assign_fences("undo", groups, kept_edit_ids)
 
-    async def _group_by_fence(
-        self, herd_version: int, collar_versions: Mapping[str, int]
-    ) -> dict[Fence, LockedTarget]:
-        """Split the target by the fence of each version. A collar without a version follows the herd."""
+    async def _group_by_fence(self, get_version: Callable[[Plan, float], int]) -> dict[Fence, LockedTarget]:
+        """Split the target by the fence of the version that `get_version` selects from each plan."""
         ranch_id, target = self._ranch.ranch_id, self._target
+        herd_version = get_version(target.herd.plan, self._now) if target.herd else 0
+        collar_versions = {collar.dev_eui: get_version(collar.plan, self._now) for collar in target.collars}
         versions = {herd_version, *collar_versions.values()} - {0}
         assignments = await fetch_assignments(self._ranch.connection, {(ranch_id, each) for each in versions})
         if len(assignments) < len(versions):
@@ -116,7 +107,7 @@ class _Reversal:
         if target.herd:
             collars_by_fence[fences[herd_version]] = []
         for collar in target.collars:
-            collars_by_fence[fences[collar_versions.get(collar.dev_eui, herd_version)]].append(collar)
+            collars_by_fence[fences[collar_versions[collar.dev_eui]]].append(collar)
         return {
             fence: LockedTarget(target.herd if fence == fences[herd_version] else None, collars)
             for fence, collars in collars_by_fence.items()

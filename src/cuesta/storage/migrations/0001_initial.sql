@@ -38,6 +38,7 @@ CREATE TABLE herds (
     herd_id text COLLATE "C",
     edit_version integer NOT NULL DEFAULT 0,  -- The version of the latest edit.
     live_versions integer[] NOT NULL DEFAULT '{}',  -- The plan: see storage/plans.py.
+    previous_version integer NOT NULL DEFAULT 0,  -- The fence before the first live version; 0 for none.
     PRIMARY KEY (ranch_id, herd_id)
 );
 
@@ -55,6 +56,7 @@ CREATE TABLE collars (
     revision bigint NOT NULL,
     edit_version integer NOT NULL DEFAULT 0,
     live_versions integer[] NOT NULL DEFAULT '{}',
+    previous_version integer NOT NULL DEFAULT 0,
     desired_version integer NOT NULL DEFAULT 0,
     stored_version integer NOT NULL DEFAULT 0,
     confirmed_version integer NOT NULL DEFAULT 0,
@@ -110,7 +112,6 @@ CREATE TABLE edits (
     collar_count integer NOT NULL,  -- When it was saved.
     replaced_dev_euis text[] NOT NULL,  -- Collars whose individual fence this herd edit replaced.
     reverted_edit_id text,  -- The edit that an undo or a cancellation reverts.
-    replaced_version integer NOT NULL,  -- The herd's fence before this edit; 0 for none.
     UNIQUE (ranch_id, version)
 );
 CREATE INDEX edits_by_herd ON edits (ranch_id, herd_id, version);
@@ -129,7 +130,6 @@ CREATE TABLE assignments (
     dev_eui text COLLATE "C",
     version integer,
     ranch_id text COLLATE "C" NOT NULL,
-    replaced_version integer NOT NULL,  -- The collar's fence before this one; 0 for none.
     PRIMARY KEY (dev_eui, version)
 );
 CREATE INDEX assignments_by_version ON assignments (ranch_id, version);
