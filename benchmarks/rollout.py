@@ -115,7 +115,8 @@ def format_figures(report):
         f"worst ranch {format_minutes(report['worst_ranch_p99_s'])}, "
         f"urgent {format_minutes(report['urgent_latency_s']['p99'])}, "
         f"spread {format_minutes(report['herd_spread_s']['p50'])}, "
-        f"downlinks {report['downlinks_per_confirmation']:.2f}, uplinks {report['uplinks_per_confirmation']:.1f}, "
+        f"downlinks {report['downlinks_per_confirmation']:.2f}, "
+        f"uplinks {report['uplinks_per_confirmation']:.1f}, "
         f"per minute {report['confirmations_per_minute'] or 0:.0f}, "
         f"estimates {report['completion_estimates']['within_25_percent_ratio']:.2f}, "
         f"on time {report['scheduled_moves']['within_5_s_ratio']}, "
@@ -139,10 +140,8 @@ def main():
             simulate_in_process(pool, case, seed, POLICIES[policy_name], directory)
         else:
             simulate_on_cluster(extra_arguments, case, seed, POLICIES[policy_name], directory)
-        print(
-            f"{directory.name}: {format_figures(json.loads((directory / 'report.json').read_text()))}",
-            flush=True,
-        )
+        report = json.loads((directory / "report.json").read_text())
+        print(f"{directory.name}: {format_figures(report)}", flush=True)
 
     with Pool(None if options.in_process else 1) as pool, ThreadPoolExecutor(options.jobs) as executor:
         futures = [

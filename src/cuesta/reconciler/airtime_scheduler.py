@@ -117,9 +117,7 @@ class AirtimeScheduler(Scheduler):
         if route.free_slot_count > 1 or opportunity.delivery.assignment.urgent:
             return False
         is_held = False
-        due = takewhile(
-            lambda item: item[1].expected_at < opportunity.now + HOLD_LEAD_S, self._holds.items()
-        )
+        due = takewhile(lambda item: item[1].expected_at < opportunity.now + HOLD_LEAD_S, self._holds.items())
         for dev_eui, hold in list(due):
             if hold.expected_at < opportunity.now - IDLE_JITTER_S:
                 del self._holds[dev_eui]

@@ -20,7 +20,7 @@ _MIN_SUCCESS_PROBABILITY = 0.2
 _KEY_MISMATCH_FAILURE_COUNT = 2
 _SCHEDULED_LEAD_S = 7200.0
 # A backoff proportional to the time without progress delays a misjudged collar by at most this fraction.
-_BACKOFF_FRACTION = 0.25
+_BACKOFF_FRACTION = 0.1
 _MIN_BACKOFF_S = 60.0
 _MAX_BACKOFF_S = 3600.0
 

@@ -16,14 +16,15 @@ from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
 
-_SAMPLE_SIZE = 16  # Collars per version.
+_SAMPLE_SIZE = 28  # Collars per version.
 _CACHE_LIFETIME_S = 10.0
 _SILENCE_S = 3600.0  # A collar unheard for this long since its assignment is not waited for.
 _HALF_USE_COLLAR_COUNT = 10.0  # A gateway that reaches this many of the collars is busy half of the time.
-_SUCCESS_EXPONENT = 2.0  # A poor route loses downlinks, and is also refused more often.
+_SUCCESS_EXPONENT = 2.5  # A poor route loses downlinks, and is also refused more often.
 _PRECEDENCE = 0.6  # The share of a gateway that an earlier version takes from later ones.
+_TYPICAL_GATEWAY_COUNT = 1.5
 _TYPICAL_DOWNLINK_RATE = 0.3  # Per second: what the EU868 duty cycles sustain with RX2 at SF9.
-_TAIL_S = 450.0  # The wait for the last collar's uplink and acknowledgement, with no uplink loss.
+_TAIL_S = 400.0  # The wait for the last collar's uplink and acknowledgement, with no uplink loss.
 
 
 class _Link(NamedTuple):
@@ -65,8 +66,9 @@ class CompletionEstimator:
     ) -> float:
         """Return the time until the gateways have sent the version's fragments, and extend `busy_s`."""
         uses, rates = {}, {}
-        for gateway_id, links in self._list_links(sample).items():
-            reached_count = collar_count * len(links) / len(sample)
+        heard = [delivery for delivery in sample if delivery.collar.receptions] or sample
+        for gateway_id, links in self._list_links(heard).items():
+            reached_count = collar_count * len(links) / len(heard)
             uses[gateway_id] = reached_count / (reached_count + _HALF_USE_COLLAR_COUNT)
             rates[gateway_id] = uses[gateway_id] * fmean(
                 link.downlink_rate * link.success_probability**_SUCCESS_EXPONENT for link in links
@@ -83,7 +85,7 @@ class CompletionEstimator:
         return duration_s
 
     def _list_links(self, sample: list[Delivery]) -> dict[str, list[_Link]]:
-        """List the usable links by gateway id. A herd that is not yet heard gets one typical gateway."""
+        """List the usable links by gateway id. A herd that is not yet heard gets typical gateways."""
         links: defaultdict[str, list[_Link]] = defaultdict(list)
         for delivery in sample:
             collar = delivery.collar
@@ -102,9 +104,8 @@ class CompletionEstimator:
                     links[reception.gateway_id].append(
                         _Link(max(success_probability, MIN_FALLBACK_SUCCESS), rate)
                     )
-        return links or {
-            "": [_Link(1.0, min(self._settings.max_downlink_rate, _TYPICAL_DOWNLINK_RATE))] * len(sample)
-        }
+        typical_rate = _TYPICAL_GATEWAY_COUNT * min(self._settings.max_downlink_rate, _TYPICAL_DOWNLINK_RATE)
+        return links or {"": [_Link(1.0, typical_rate)] * len(sample)}
 
     def _estimate_tail_s(self, sample: list[Delivery], collar_count: float) -> float:
         """Add the idle intervals that the unluckiest collar loses to collisions."""

@@ -1,0 +1,108 @@
+import pytest
+
+from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
+from cuesta.lorawan.events import Reception
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fragment import NO_HINT, decode_fragment
+from tests.reconciler.harness import START, STRONG, Ranch
+from tests.support.fences import create_paddock
+
+OLD = Assignment(1, create_paddock(1), assigned_at=START - 900)
+NEW = Assignment(2, create_paddock(2), assigned_at=START)
+URGENT = Assignment(3, create_paddock(3), urgent=True, assigned_at=START)
+
+
+def start_transfers(ranch, assignment, count, after_s=2, **options):
+    """Let `count` new collars transmit in turn, and return whether each got a fragment."""
+    collars = [ranch.add_collar(assignment) for _ in range(count)]
+    return [bool(ranch.exchange_frames(collar, after_s=after_s, **options)) for collar in collars]
+
+
+@pytest.mark.parametrize(("scheduler", "expected_count"), [("airtime", 6), ("window", 6), ("greedy", 9)])
+def test_only_greedy_enqueues_beyond_a_gateways_limit(scheduler, expected_count):
+    assert sum(start_transfers(Ranch(scheduler=scheduler), NEW, 9)) == expected_count
+
+
+def test_window_limits_the_half_received_collars():
+    assert sum(start_transfers(Ranch(scheduler="window", max_downlinks_per_minute=0), NEW, 20)) == 12
+
+
+@pytest.mark.parametrize(
+    ("fallback", "expected"), [(Reception("b", -105, 8), True), (Reception("b", -117, -11), False)]
+)
+def test_second_gateway_is_used_only_if_the_collar_can_hear_it(fallback, expected):
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 6)
+    assert start_transfers(ranch, NEW, 1, receptions=[fallback, STRONG]) == [expected]
+
+
+def test_unsent_items_do_not_use_capacity():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 1)
+    assert all(ranch.request_payload(ranch.add_collar(NEW), after_s=4) for _ in range(12))
+
+
+def test_last_slots_go_to_the_older_edit():
+    ranch = Ranch()
+    admissions = [start_transfers(ranch, NEW, 1, 1) + start_transfers(ranch, OLD, 1, 1) for _ in range(120)]
+    new_count, old_count = map(sum, zip(*admissions[30:], strict=True))
+    assert old_count >= 15
+    assert new_count <= 2
+
+
+def test_urgent_edit_displaces_an_older_one():
+    ranch = Ranch()
+    admissions = [start_transfers(ranch, OLD, 4) + start_transfers(ranch, URGENT, 1, 4) for _ in range(20)]
+    assert admissions[-8:] == [[False] * 4 + [True]] * 8
+
+
+def test_slot_is_held_for_the_last_collar_of_an_older_edit():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 6)
+    straggler = ranch.add_collar(OLD)
+    assert not ranch.exchange_frames(straggler, after_s=20)
+    start_transfers(ranch, NEW, 160)
+    assert ranch.exchange_frames(straggler, after_s=9.5)
+
+
+def test_backend_keeps_the_duty_cycle_where_the_network_does_not():
+    ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
+    payloads = [
+        ranch.request_payload(ranch.add_collar(NEW), after_s=4, spreading_factor=12) for _ in range(50)
+    ]
+    airtime_s = sum(compute_downlink_airtime_s(len(payload), DataRate(12)) for payload in payloads if payload)
+    assert 33 < airtime_s <= 36
+
+
+@pytest.mark.parametrize("poll_hints", [True, False])
+def test_congestion_slows_strong_collars_and_repeats_the_acknowledgements_of_weak_ones(poll_hints):
+    ranch = Ranch(poll_hints=poll_hints)
+    weak_link = {"receptions": [Reception("near", -108, 7)], "frame_gap": 6}
+    strong, weak, *others = (ranch.add_collar() for _ in range(100))
+    for _ in range(10):
+        ranch.exchange_frames(weak, **weak_link)
+        for collar in (strong, *others[:4]):
+            ranch.exchange_frames(collar)
+    for collar in others:
+        ranch.exchange_frames(collar)
+    for collar in (strong, weak, *others):
+        ranch.update_record(collar, assignments=(NEW,))
+    payloads = [ranch.exchange_frames(strong), *(ranch.exchange_frames(weak, **weak_link) for _ in range(2))]
+    hints = [decode_fragment(payload).hint for payload in payloads]
+    assert hints == ([(300, 1), NO_HINT, (None, 8)] if poll_hints else [NO_HINT] * 3)
+
+
+def test_gateway_load_and_estimates_follow_the_backlog():
+    ranch = Ranch()
+    for assignment in [OLD] * 60 + [NEW] * 60 + [URGENT] * 60:
+        collar = ranch.add_collar()
+        ranch.exchange_frames(collar, after_s=1)
+        ranch.update_record(collar, assignments=(assignment,))
+    [load] = ranch.reconciler.get_gateway_loads(ranch.now)
+    assert (load.pending_collar_count, load.pending_fragment_count) == (180, 360)
+    old, new, urgent = (
+        ranch.reconciler.estimate_completion(version, ranch.now) - ranch.now for version in (1, 2, 3)
+    )
+    assert 1200 < urgent < 2100 < old < new  # 120 fragments take 1,200 s at 6 a minute.
+    assert ranch.reconciler.estimate_completion(4, ranch.now) is None
+    assert ranch.reconciler.estimate_completion(1, ranch.now + 7200) is None  # Every collar is silent.
