@@ -1,5 +1,6 @@
 """The console against `cuesta demo --interactive`: a real cluster with a simulated fleet."""
 
+import re
 import signal
 import subprocess
 import sys
@@ -14,7 +15,7 @@ ROLLOUT_TIMEOUT_MS = 240_000
 
 @pytest.fixture
 def sign_in_link(browser):
-    command = [sys.executable, "-u", "-m", "cuesta", "demo", "--interactive", "--speed", "100"]
+    command = [sys.executable, "-u", "-m", "cuesta", "demo", "--interactive"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield next(word for line in process.stdout for word in line.split() if "#token=" in word)
@@ -42,6 +43,7 @@ def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, page
     draw_ring(page, CORNERS, page.mouse.click)
     send_move(page)
     expect(page.locator(".gate")).to_contain_text("Keep the gate closed")
+    expect(page.locator(".gate .detail")).not_to_have_text(re.compile("^0 of"), timeout=ROLLOUT_TIMEOUT_MS)
 
     follow_link(page, "Move herd")
     page.get_by_role("combobox").select_option(label="Adjust the current fence")
@@ -57,7 +59,7 @@ def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, page
     }
     redrawn, drawn, *_ = page.request.get(saved.value.url, **options).json()["items"]
     collars = page.request.get(saved.value.url.replace("/edits", "/collars"), **options).json()["items"]
-    assert drawn["progress"]["superseded"] > 0
+    assert 0 < drawn["progress"]["confirmed"] < len(collars)
     assert {(each["status"], each["confirmed_version"]) for each in collars} == {
         ("synced", redrawn["version"])
     }
