@@ -74,6 +74,36 @@ def test_one_wrong_timestamp_does_not_stall_the_ranch(ranch, error_s):
     assert ranch.reconciler.get_time(ranch.now) == ranch.now
 
 
+def test_receipt_with_an_early_timestamp_does_not_turn_a_duplicate_into_a_storage_loss(ranch):
+    collar = ranch.add_collar(FIRST)
+    ranch.exchange_frames(collar)
+    uplink = ranch.build_uplink(collar)
+    collar.receive_downlink(ranch.handle_event(uplink).queue_update.payload, ranch.now)
+    acknowledgement = structs.replace(ranch.build_uplink(collar), received_at=ranch.now - 1e5)
+    [claim] = ranch.handle_event(acknowledgement).claims
+    ranch.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+    assert ranch.handle_event(uplink) == NO_COMMANDS
+
+
+@pytest.mark.parametrize(
+    ("errors_s", "expected"),
+    [
+        ([800, 0, 0, 0], True),
+        ([1e7, 1e7, 0, -500, 0, 0], True),
+        ([1e7, 0, 0, 0], False),  # The clock did not follow.
+        ([1e7, 1e7, 0, 0, 500, 0, 0], False),  # A replay of a server whose clock is ahead.
+        ([1e7, 1e7, -60, -60, -60], False),
+    ],
+)
+def test_clock_needs_a_rewind_once_timestamps_match_the_node_again(ranch, errors_s, expected):
+    collar = ranch.add_collar()
+    for error_s in errors_s:
+        uplink = structs.replace(ranch.build_uplink(collar), received_at=ranch.now + error_s)
+        for _ in range(3):
+            ranch.handle_event(uplink)
+    assert ranch.reconciler.needs_clock_rewind is expected
+
+
 def test_clock_follows_a_step_that_two_uplinks_confirm(ranch):
     collar = ranch.add_collar()
     for _ in range(2):

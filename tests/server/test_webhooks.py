@@ -3,6 +3,7 @@
 import asyncio
 import random
 import re
+import time
 from importlib.resources import files
 
 import pytest
@@ -14,7 +15,7 @@ from cuesta.server.ingestion import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.server.webhooks import MAX_WEBHOOK_BYTES
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database
-from tests.support.node_harness import ScriptedCollar, start_harness
+from tests.support.node_harness import UPLINK_INTERVAL_S, ScriptedCollar, start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -49,6 +50,20 @@ async def test_any_node_delivers_whatever_ranch_the_url_names(harness, collar, s
     collar.path = "/v1/webhooks/tts" + suffix.format(ranch_id=collar.ranch_id)
     for node in harness.cluster.nodes:
         await collar.confirm_new_edit(node.url)
+
+
+async def test_delivery_resumes_after_timestamps_were_a_year_ahead(collar):
+    collar.timestamp += 365 * 86400
+    await collar.confirm_new_edit()
+
+    async def has_current_contact():
+        collar.timestamp = time.time() - UPLINK_INTERVAL_S
+        await collar.send_uplink()
+        last_contact_at = (await collar.get_status()).last_contact_at
+        return last_contact_at and last_contact_at.timestamp() <= time.time()
+
+    await wait_until("the last contact is not in the future", has_current_contact)
+    await collar.confirm_new_edit()
 
 
 async def test_no_copy_of_an_acknowledgement_succeeds_before_its_commit(harness, collar):

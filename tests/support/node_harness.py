@@ -22,6 +22,7 @@ from cuesta.simulator.world.messages import QueueResponse
 from tests.support.fences import CENTER, KEY
 
 QUEUE_KEY = "queue-key"
+UPLINK_INTERVAL_S = 60
 
 
 class Harness:
@@ -82,7 +83,7 @@ class ScriptedCollar:
         self.firmware = Collar(self.dev_eui, KEY)
         self.sent_bodies = []
         self._harness = harness
-        self._time = time.time()
+        self.timestamp = time.time()
         self._edit_count = 0
 
     def list_nodes(self):
@@ -100,11 +101,11 @@ class ScriptedCollar:
         return await self.ranch.get_collar(self.dev_eui)
 
     def build_uplink(self):
-        self._time += 60
+        self.timestamp += UPLINK_INTERVAL_S
         frame_counter = len(self.sent_bodies) + 1
         payload = self.firmware.build_report((CENTER[0] + frame_counter % 10, CENTER[1]), 90)
         [body] = encode_uplink_copies(
-            self.ranch_id, self.dev_eui, self._time, frame_counter, payload, 7, [("gateway", -90)]
+            self.ranch_id, self.dev_eui, self.timestamp, frame_counter, payload, 7, [("gateway", -90)]
         )
         self.sent_bodies.append(body)
         return body
@@ -116,7 +117,7 @@ class ScriptedCollar:
         response = await harness.post((base_url or harness.cluster.url) + self.path, self.build_uplink())
         for request in harness.queue_requests[request_count:]:
             if request.dev_eui == self.dev_eui and request.items and harness.queue_response.status == 200:
-                self.firmware.receive_downlink(request.items[0].payload, self._time)
+                self.firmware.receive_downlink(request.items[0].payload, self.timestamp)
         return response.status
 
     async def receive_version(self, version, base_url=None):
@@ -142,7 +143,9 @@ async def start_harness(directory, node_count, partitionable=False):
     async with serve_queue_api("tts", QUEUE_KEY, harness.record_queue_request) as queue_url:
         environment = {"CUESTA_NETWORK_SERVER_URL": queue_url, "CUESTA_NETWORK_SERVER_KEY": QUEUE_KEY}
         async with (
-            LocalCluster(ClusterConfig(directory, node_count, 1, environment, partitionable)) as harness.cluster,
+            LocalCluster(
+                ClusterConfig(directory, node_count, 1, environment, partitionable)
+            ) as harness.cluster,
             CuestaClient(harness.cluster.urls, harness.cluster.secrets.admin_token) as harness.client,
             ClientBuilder().build() as harness.http,
         ):

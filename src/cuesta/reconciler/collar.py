@@ -97,6 +97,9 @@ class CollarState(Struct, gc=False):
             receipts.append((ReceiptKind.STORED, report.stored))
         if not receipts:
             return []
+        if report.active and self.active and report.active.receipt.version > self.active.receipt.version:
+            # After an earlier receipt time, a duplicate of the latest uplink would count as a storage loss.
+            received_at = max(received_at, self.last_seen_at)
         gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
         return [
             ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids)

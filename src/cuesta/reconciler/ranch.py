@@ -51,6 +51,10 @@ class RanchReconciler:
         """The number of collars with fragments to receive."""
         return len(self._dispatcher.backlog.by_collar)
 
+    @property
+    def needs_clock_rewind(self) -> bool:
+        return self._clock.needs_rewind
+
     def has_collar(self, dev_eui: str) -> bool:
         return dev_eui in self._collars
 

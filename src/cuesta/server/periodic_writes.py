@@ -8,12 +8,13 @@ import asyncio
 import time
 from contextlib import suppress
 
+from cuesta.server.logs import logger
 from cuesta.server.loop_monitor import LoopMonitor
-from cuesta.server.ranches import Ranches
+from cuesta.server.ranches import Ranch, Ranches
 from cuesta.storage.contacts import write_contacts
 from cuesta.storage.database import Database
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.ranches import set_ranch_times
+from cuesta.storage.ranches import rewind_ranch_time, set_ranch_times
 from cuesta.storage.rollouts import check_rollouts
 
 WRITE_INTERVAL_S = 0.5
@@ -45,11 +46,15 @@ class PeriodicWrites:
             self._contacts_written_at = time.monotonic()
 
     async def write_clocks(self) -> None:
+        for ranch in self._ranches.list_owned():
+            if ranch.reconciler.needs_clock_rewind and not ranch.is_stale:
+                await self._rewind_clock(ranch)
         now = time.time()
         times = {
             ranch: ranch_time
             for ranch in self._ranches.list_owned()
             if ranch.has_uplinks
+            and not ranch.is_stale
             and abs((ranch_time := ranch.get_time(now)) - now - ranch.clock_offset_s) > CLOCK_TOLERANCE_S
         }
         if times:
@@ -61,6 +66,15 @@ class PeriodicWrites:
     async def write_rollout_events(self) -> None:
         with suppress(StoreUnavailableError):
             await check_rollouts(self._database, [ranch.ranch_id for ranch in self._ranches.list_owned()])
+
+    async def _rewind_clock(self, ranch: Ranch) -> None:
+        """Correct the stored times, unwritten contacts included, and then reload the ranch from them."""
+        await self.write_contacts()
+        with suppress(StoreUnavailableError):
+            now = time.time()
+            await rewind_ranch_time(self._database, ranch.ranch_id, now)
+            logger.warning("ranch_clock_rewound", ranch_id=ranch.ranch_id, lead_s=ranch.get_time(now) - now)
+            ranch.invalidate()
 
     async def _write_contact_batches(self, min_batch_size: int) -> None:
         contacts = self._ranches.unwritten_contacts
