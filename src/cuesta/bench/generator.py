@@ -14,12 +14,13 @@ from random import Random
 
 from cuesta.bench import plan
 from cuesta.bench.farmers import Farmers
-from cuesta.bench.fleet import Device, Fleet
+from cuesta.bench.fleet import MAX_DOWNLINKS_PER_MINUTE, Device, Fleet
 from cuesta.bench.http_pool import HttpPool
 from cuesta.bench.plan import LoadPlan, RanchPlan, Target
 from cuesta.bench.samples import OPERATIONS, Operation, Samples
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ClientError
+from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
@@ -41,6 +42,10 @@ class GeneratorResult:
     cpu_time_s: float = 0.0
 
 
+def _create_result(started_at: float) -> GeneratorResult:
+    return GeneratorResult({operation: Samples(started_at) for operation in OPERATIONS}, Counter())
+
+
 class Generator:
     def __init__(self, ranch_plans: list[RanchPlan], total_collar_count: int) -> None:
         gc.disable()  # A collection of the fleet's objects would be measured as the backend's latency.
@@ -50,7 +55,7 @@ class Generator:
         self._transmitters = self._fleet.iterate_transmitters()
         self._total_collar_count = total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
-        self._result = GeneratorResult({operation: Samples() for operation in OPERATIONS}, Counter())
+        self._result = _create_result(0.0)
         self._fleet_time = 0.0
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
@@ -65,17 +70,29 @@ class Generator:
         self._farmers = Farmers(CuestaClient(target.urls, target.admin_token), self._fleet, self._stream)
         await self._farmers.register_fleet()
 
-    async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
-        """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
+    async def start_transfers(self, load: LoadPlan) -> None:
+        """Fill each ranch's gateways at its own time within one minute, unmeasured.
+
+        Otherwise all gateways would send their six downlinks at the start, and again together every minute.
+        """
         self._paths = {
             ranch: b"/v1/webhooks/tts" + (f"/{ranch.ranch_id}".encode() if load.has_ranch_in_url else b"")
             for ranch in self._fleet.ranches
         }
-        for samples in self._result.samples.values():
-            samples.started_at = started_at
-        self._fleet_time = time.time()
-        initial_cpu_time_s = time.process_time()
+        self._fleet_time = time.time() - MINUTE_S
         self._expiry_task = asyncio.create_task(self._expire_requests())
+        for ranch in self._stream.sample(self._fleet.ranches, len(self._fleet.ranches)):
+            self._fleet_time += MINUTE_S / len(self._fleet.ranches)
+            pending = [device for device in ranch.devices if device.is_pending]
+            for device in pending[: MAX_DOWNLINKS_PER_MINUTE * len(ranch.gateways)]:
+                self._send_uplink(device, time.monotonic())
+                await asyncio.sleep(3 * TICK_S)
+        await self._wait_for_responses()
+
+    async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
+        """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
+        self._result = _create_result(started_at)
+        initial_cpu_time_s = time.process_time()
         async with asyncio.TaskGroup() as self._api_calls:
             for index, rate in enumerate(load.rates):
                 phase_start = started_at + index * load.phase_duration_s

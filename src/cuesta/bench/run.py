@@ -108,6 +108,7 @@ async def _measure_cluster(
     usages: list[dict[str, Usage]] = [measure_usage(cluster)]
     show_progress(f"Registering {options.collar_count:,} collars", 0)
     await pool.call_all(Generator.register_fleet, target)
+    await pool.call_all(Generator.start_transfers, load)
     started_at = time.monotonic() + START_DELAY_S
     async with asyncio.TaskGroup() as tasks:
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))

@@ -26,6 +26,13 @@ _TIMESTAMP_TOLERANCE_S = 0.001
 _decode_report = lru_cache(maxsize=256)(decode_report)
 
 
+def _read_report(uplink: Uplink) -> Report | None:
+    try:
+        return _decode_report(uplink.payload) if uplink.port == PORT else None
+    except DecodeError:
+        return None
+
+
 class Commands(Struct, frozen=True, gc=False):
     """Claims and a storage loss recur with each uplink, duplicates included, until they are resolved."""
 
@@ -90,6 +97,11 @@ class RanchReconciler:
                 dispatcher.router.release_routes(event.dev_eui)
         return None
 
+    def has_new_receipt(self, uplink: Uplink) -> bool:
+        """Return whether a known collar's `uplink` would yield a claim. This changes no state."""
+        report, collar = _read_report(uplink), self._collars[uplink.dev_eui]
+        return bool(report and collar.list_claims(uplink, report, uplink.received_at))
+
     def handle_enqueue_failure(self, dev_eui: str) -> None:
         self._dispatcher.queues.record_loss(dev_eui)
 
@@ -123,10 +135,7 @@ class RanchReconciler:
         return [gateway.build_load(now) for gateway in self._dispatcher.gateways.values()]
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, wall_time: float) -> Commands | None:
-        try:
-            report = _decode_report(uplink.payload) if uplink.port == PORT else None
-        except DecodeError:
-            report = None
+        report = _read_report(uplink)
         received_at = uplink.received_at
         queue_update = storage_loss = None
         if not self._clock.observe(received_at, wall_time):

@@ -16,6 +16,9 @@ from cuesta.server.asgi import HttpError
 WEBHOOKS_PER_ITERATION = 16  # About 2 ms of work.
 MAX_QUEUE_LENGTH = 8192  # About 1 s of work, and above what three load balancers admit.
 MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 60 ms.
+# After this wait, an uplink without a new acknowledgement is refused. A limit on length does not bound the
+# wait, because a webhook with an enqueue costs several times the mean.
+MAX_QUEUE_DELAY_S = 0.5
 
 
 class AdmissionQueue:

@@ -18,9 +18,8 @@ from cuesta.server.node import Node
 KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
 GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
-# With the default of 700, the requests in progress trigger collections and survive them, so that full
-# collections, which visit every collar, become frequent.
-GC_ALLOCATION_THRESHOLD = 20_000
+# Keeps collections of the young generations short, and makes full ones, which visit every collar, rare.
+GC_THRESHOLDS = (5000, 1, 1000)
 # libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
 # connection to an overloaded node waited about 10 s.
 LISTENER_COUNT = 64
@@ -54,7 +53,7 @@ class NodeServer(uvicorn.Server):
         # Each queued webhook holds a connection, and the usual soft limit is 1,024.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         gc.freeze()  # Later collections skip the imported modules.
-        gc.set_threshold(GC_ALLOCATION_THRESHOLD)
+        gc.set_threshold(*GC_THRESHOLDS)
         preparation = asyncio.create_task(self._node.prepare())
 
         def request_exit() -> None:

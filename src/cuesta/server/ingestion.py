@@ -39,7 +39,7 @@ class Ingestion:
         self._loop_monitor = loop_monitor
         self._metrics = metrics
 
-    async def ingest_event(self, ranch_id: str, event: NetworkEvent) -> bool:
+    async def ingest_event(self, ranch_id: str, event: NetworkEvent, is_late: bool) -> bool:
         """Return False if the ranch has no such collar. Raise HttpError if the event must be sent again."""
         started_at = time.monotonic()
         self._loop_monitor.detect_pause(started_at)
@@ -51,6 +51,9 @@ class Ingestion:
                 raise build_store_error(f"ranch {ranch_id!r} is not loaded yet")
         if not ranch.reconciler.has_collar(event.dev_eui):
             return False
+        if is_late and isinstance(event, Uplink) and not ranch.reconciler.has_new_receipt(event):
+            detail = "the node is behind, and handles only acknowledgements until it has caught up"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
         if not ranch.has_uplinks:
             ranch.has_uplinks = isinstance(event, Uplink)
         if ranch.waiting_webhook_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:

@@ -28,6 +28,7 @@ class Webhook(Struct, frozen=True, gc=False):
     body: bytes
     content_type: bytes
     query: bytes
+    is_late: bool  # It waited too long in the admission queue.
 
 
 class WebhookRouter:
@@ -54,7 +55,7 @@ class WebhookRouter:
 
     async def accept_forwarded(self, ranch_id: str, webhook: Webhook) -> Outcome:
         if self._ownership.get_owner(ranch_id) and await self._ingestion.ingest_event(
-            ranch_id, webhook.event
+            ranch_id, webhook.event, webhook.is_late
         ):
             return "handled"
         raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
@@ -63,7 +64,8 @@ class WebhookRouter:
         """Return None if there is no such ranch, or no such collar in it."""
         while owner := self._ownership.get_owner(ranch_id):
             if owner == self._ownership.own_address:
-                return "handled" if await self._ingestion.ingest_event(ranch_id, webhook.event) else None
+                is_known = await self._ingestion.ingest_event(ranch_id, webhook.event, webhook.is_late)
+                return "handled" if is_known else None
             try:
                 return await self._forward_webhook(owner, ranch_id, webhook)
             except PeerError as error:

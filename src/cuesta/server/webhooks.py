@@ -3,6 +3,7 @@
 The network server presents the webhook token, and a peer that forwards a webhook presents the node token.
 """
 
+import time
 from hmac import compare_digest
 from http import HTTPStatus
 from typing import get_args
@@ -11,7 +12,7 @@ from starlette.types import Receive, Scope, Send
 
 from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
-from cuesta.server.admission import AdmissionQueue
+from cuesta.server.admission import MAX_QUEUE_DELAY_S, AdmissionQueue
 from cuesta.server.asgi import HttpError, read_body, send_no_content, send_problem
 from cuesta.server.logs import ThrottledWarning, logger
 from cuesta.server.metrics import Metrics
@@ -55,13 +56,16 @@ class WebhookEndpoint:
         try:
             is_forwarded = self._authenticate_sender(headers.get(b"authorization", b""))
             ranch_id = self._parse_path(path)
+            is_late = False
             if slot := self._admission.request_slot(ranch_id):
+                deadline = time.monotonic() + MAX_QUEUE_DELAY_S
                 await slot
+                is_late = time.monotonic() > deadline
             content_type = headers.get(b"content-type", b"")
             outcome: Outcome = "ignored"
             if event := self._parse_webhook(body, content_type, query):
                 route_webhook = self._router.accept_forwarded if is_forwarded else self._router.route_webhook
-                outcome = await route_webhook(ranch_id, Webhook(event, body, content_type, query))
+                outcome = await route_webhook(ranch_id, Webhook(event, body, content_type, query, is_late))
         except HttpError as error:
             return self._record_refusal(error)
         except WebhookError as error:
@@ -95,4 +99,4 @@ class WebhookEndpoint:
     def _record_refusal(self, error: HttpError) -> HttpError:
         self._metrics.webhooks.labels(error.code).inc()
         self._refusal_warning.log(status=error.status.value, code=error.code, reason=str(error))
-        return error
+        return error.with_traceback(None)  # Its frames would form a reference cycle with the caller's.
