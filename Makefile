@@ -1,17 +1,22 @@
 PYTHON ?= python3
 BIN := .venv/bin
+INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints constraints.txt
 
-.PHONY: install demo lint test
+.PHONY: install demo lint test lock
 
-install: .venv/installed
+install: .venv/dev-installed
 
-.venv/installed: pyproject.toml
+.venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --disable-pip-version-check uv
-	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --editable . --group dev
+	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt uv
+	$(INSTALL) --editable .
 	touch $@
 
-demo: install
+.venv/dev-installed: .venv/installed
+	$(INSTALL) --group dev
+	touch $@
+
+demo: .venv/installed
 	$(BIN)/cuesta demo
 
 lint: install
@@ -22,3 +27,8 @@ lint: install
 
 test: lint
 	$(BIN)/pytest --numprocesses 4 --dist loadfile
+
+# Run after changing the dependencies in pyproject.toml. LOCK_FLAGS=--upgrade also raises the pinned versions.
+lock:
+	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-annotate $(LOCK_FLAGS) \
+		--custom-compile-command "make lock" --group dev --output-file constraints.txt pyproject.toml
