@@ -3,8 +3,6 @@
 from importlib.metadata import version
 from typing import Any
 
-from cuesta.server.live_view import LiveView
-from cuesta.server.settings import NodeSettings
 from fastapi import Depends, FastAPI
 from fastapi.responses import RedirectResponse
 from fastapi.security import HTTPBearer
@@ -17,6 +15,8 @@ from cuesta.server.api import collars, edits, events, exports, imports, progress
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.features import create_feature_router
 from cuesta.server.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
+from cuesta.server.live_view import LiveView
+from cuesta.server.settings import NodeSettings
 from cuesta.storage.database import Database
 
 _SCHEMA_REFERENCE = "#/components/schemas/{model}"

@@ -4,10 +4,10 @@ import asyncio
 from dataclasses import dataclass, field
 from typing import Annotated
 
-from cuesta.server.live_view import LiveView
-from cuesta.server.settings import NodeSettings
 from fastapi import Depends, Request
 
+from cuesta.server.live_view import LiveView
+from cuesta.server.settings import NodeSettings
 from cuesta.storage.database import Database
 
 # Each import is a parser process that may use a core and 1 GiB.

@@ -8,11 +8,10 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any
 
-from cuesta.server.live_view import LiveView, RanchView
-
 from cuesta.geometry.geojson import format_fence, measure_area_ha
 from cuesta.protocol.fence import Fence
 from cuesta.schema.edits import Edit, EditPreview, EditWarning, SavedEdit
+from cuesta.server.live_view import LiveView, RanchView
 from cuesta.storage import edit_records
 from cuesta.storage.progress import EditStatus
 

@@ -3,7 +3,6 @@
 import asyncio
 from typing import Annotated
 
-from cuesta.server.live_view import LiveView
 from fastapi import Query
 
 from cuesta.protocol.fence import MAX_VERSION
@@ -15,6 +14,7 @@ from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_edit, fetch_estimates
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.routing import create_router
+from cuesta.server.live_view import LiveView
 from cuesta.storage import herds, progress
 
 router = create_router("progress")

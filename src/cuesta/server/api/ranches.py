@@ -3,7 +3,6 @@
 import asyncio
 from dataclasses import asdict
 
-from cuesta.server.live_view import LiveView
 from fastapi import Response
 from msgspec import structs
 
@@ -14,6 +13,7 @@ from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.routing import RANCH_PATH, create_router
+from cuesta.server.live_view import LiveView
 from cuesta.storage import ranches
 
 router = create_router("ranches", prefix="")
