@@ -7,14 +7,18 @@ behind each constant.
 """
 
 from collections import defaultdict, deque
-from itertools import takewhile
-from math import inf
 from typing import NamedTuple
 
-from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S, NO_HINT, PollHint
+from cuesta.protocol.fragment import PollHint
 from cuesta.reconciler.gateways import Gateway
+from cuesta.reconciler.poll_hints import (
+    CONGESTED_FRAMES_PER_UPLINK,
+    choose_acknowledgement_count,
+    choose_interval_s,
+)
 from cuesta.reconciler.routing import Route
 from cuesta.reconciler.scheduler import Opportunity, Scheduler
+from cuesta.reconciler.slot_holds import SlotHolds
 
 # Priority is first in, first out by edit, which keeps a herd together. Bonuses are in seconds of waiting.
 STARTED_BONUS_S = 120.0
@@ -36,17 +40,7 @@ FULL_BACKLOG_S = 540.0
 MIN_FALLBACK_SUCCESS = 0.35  # For any gateway but the collar's best.
 INTERFERENCE_PENALTY = 0.7  # Two downlinks that overlap can destroy each other.
 
-# One of an edit's last collars that finds its gateway full has a slot held for its next uplink.
-STRAGGLER_COUNT = 60
-HOLD_LEAD_S = 35.0
-IDLE_INTERVAL_S = 300.0
-IDLE_JITTER_S = 30.0
-
-CONGESTED_FRAMES_PER_UPLINK = 1.5
-SLOW_POLL_MARGIN = 2.0
-SLOW_POLL_LOSS_EXPONENT = 4.0
-REPEAT_BACKLOG_S = 360.0  # Per frame per uplink. With more backlog, a regular report acknowledges in time.
-ACKNOWLEDGEMENT_LOSS_FACTOR = 0.4  # Accepted loss, relative to the frames that the cell loses per uplink.
+STRAGGLER_COUNT = 60  # Slots are held for this many last collars of an edit.
 
 
 class _Demand(NamedTuple):
@@ -56,16 +50,10 @@ class _Demand(NamedTuple):
     is_urgent: bool
 
 
-class _Hold(NamedTuple):
-    gateway: Gateway | None
-    expected_at: float
-    queued_at: float
-
-
 class AirtimeScheduler(Scheduler):
     def __init__(self) -> None:
         self._demands: defaultdict[str, deque[_Demand]] = defaultdict(lambda: deque(maxlen=MAX_DEMAND_COUNT))
-        self._holds: dict[str, _Hold] = {}  # By DevEUI, earliest first.
+        self._holds = SlotHolds()
 
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
@@ -74,7 +62,7 @@ class AirtimeScheduler(Scheduler):
             + MISSED_UPLINK_BONUS_S * (opportunity.frames_per_uplink - 1)
             - delivery.queued_at
         )
-        self._holds.pop(delivery.collar.record.dev_eui, None)
+        self._holds.remove_hold(delivery)
         is_admitted = any(
             _is_likely_to_arrive(opportunity, route)
             and not self._is_held(opportunity, route)
@@ -87,43 +75,26 @@ class AirtimeScheduler(Scheduler):
             self._demands[reception.gateway_id].append(demand)
             if routes and reception.gateway_id == routes[-1].gateway.gateway_id:
                 break  # The network server would not reach the others.
-        is_straggler = opportunity.version_pending_count <= STRAGGLER_COUNT or delivery.assignment.urgent
-        if is_straggler and delivery.missing_count > is_admitted and not opportunity.has_started:
-            self._holds[delivery.collar.record.dev_eui] = _Hold(
-                delivery.gateway,
-                opportunity.now + IDLE_INTERVAL_S,
-                -inf if delivery.assignment.urgent else delivery.queued_at,
-            )
+        # An admitted fragment may be lost too. If it arrives, the next poll removes the hold.
+        if delivery.missing_count > is_admitted and _is_straggler(opportunity):
+            self._holds.add_hold(delivery, opportunity.now)
         return is_admitted
 
     def choose_hint(self, opportunity: Opportunity) -> PollHint:
-        delivery, frames_per_uplink = opportunity.delivery, opportunity.frames_per_uplink
-        gateway = delivery.gateway or opportunity.routes[0].gateway
-        backlog_s = _compute_backlog_s(opportunity, gateway)
-        if delivery.missing_count > 1 and gateway.frame_gap.value >= CONGESTED_FRAMES_PER_UPLINK:
-            # Strong collars win collisions. Slowing them while there is time lets the weak ones be heard.
-            max_interval_s = backlog_s / (SLOW_POLL_MARGIN * frames_per_uplink**SLOW_POLL_LOSS_EXPONENT)
-            intervals_s = [item for item in HINT_INTERVALS_S if item and item < max_interval_s]
-            return PollHint(interval_s=max(intervals_s, default=None))
-        if delivery.missing_count == 1 and backlog_s <= REPEAT_BACKLOG_S * frames_per_uplink:
-            # A lost acknowledgement costs a whole idle interval, but each repeat adds to the congestion.
-            loss = 1 - 1 / frames_per_uplink
-            accepted_loss = ACKNOWLEDGEMENT_LOSS_FACTOR * max(gateway.frame_gap.value - 1, 0.01)
-            counts = [count for count in HINT_ACKNOWLEDGEMENT_COUNTS if loss**count <= accepted_loss]
-            return PollHint(acknowledgement_count=min(counts, default=HINT_ACKNOWLEDGEMENT_COUNTS[-1]))
-        return NO_HINT
+        gateway = opportunity.delivery.gateway or opportunity.routes[0].gateway
+        load = (
+            opportunity.frames_per_uplink,
+            gateway.frame_gap.value,
+            _compute_backlog_s(opportunity, gateway),
+        )
+        if opportunity.delivery.missing_count > 1:
+            return PollHint(interval_s=choose_interval_s(*load))
+        return PollHint(acknowledgement_count=choose_acknowledgement_count(*load))
 
     def _is_held(self, opportunity: Opportunity, route: Route) -> bool:
-        if route.free_slot_count > 1 or opportunity.delivery.assignment.urgent:
-            return False
-        is_held = False
-        due = takewhile(lambda item: item[1].expected_at < opportunity.now + HOLD_LEAD_S, self._holds.items())
-        for dev_eui, hold in list(due):
-            if hold.expected_at < opportunity.now - IDLE_JITTER_S:
-                del self._holds[dev_eui]
-            else:
-                is_held |= hold.gateway is route.gateway and hold.queued_at < opportunity.delivery.queued_at
-        return is_held
+        return route.free_slot_count <= 1 and self._holds.is_held_against(
+            opportunity.delivery, route.gateway, opportunity.now
+        )
 
     def _must_yield(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
         demands = self._demands[route.gateway.gateway_id]
@@ -146,6 +117,15 @@ class AirtimeScheduler(Scheduler):
             urgent_count / period_s * URGENT_RESERVE_S > route.free_slot_count
             or preceding_count / period_s > max_preceding_rate
         )
+
+
+def _is_straggler(opportunity: Opportunity) -> bool:
+    """Exclude a collar whose next report will probably be lost, because its slot would stay idle."""
+    return (
+        (opportunity.version_pending_count <= STRAGGLER_COUNT or opportunity.delivery.assignment.urgent)
+        and not opportunity.has_started
+        and opportunity.frames_per_uplink < CONGESTED_FRAMES_PER_UPLINK
+    )
 
 
 def _compute_backlog_s(opportunity: Opportunity, gateway: Gateway) -> float:

@@ -10,10 +10,11 @@ from math import inf, log
 from statistics import fmean
 from typing import NamedTuple
 
-from cuesta.reconciler.airtime_scheduler import IDLE_INTERVAL_S, MIN_FALLBACK_SUCCESS
+from cuesta.reconciler.airtime_scheduler import MIN_FALLBACK_SUCCESS
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.slot_holds import IDLE_INTERVAL_S
 from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
 
 _SAMPLE_SIZE = 28  # Collars per version.
