@@ -7,7 +7,7 @@ from cuesta.lorawan.events import Reception
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.records import ClaimResult, Condition, StorageLoss
 from tests.reconciler.harness import NO_COMMANDS, Ranch
-from tests.support.fences import CENTER, create_paddock
+from tests.support.fences import CENTER, KEY, create_paddock
 
 FIRST = Assignment(1, create_paddock(1))
 
@@ -27,6 +27,20 @@ def test_every_copy_of_an_acknowledgement_is_a_claim_until_it_is_resolved(ranch,
     assert ranch.handle_event(uplink).claims == [claim]
     ranch.reconciler.resolve_claim(claim, result)
     assert ranch.handle_event(uplink) == NO_COMMANDS
+
+
+def test_invalid_receipt_tag_is_a_key_mismatch_until_the_key_is_corrected(ranch):
+    collar = ranch.add_collar(FIRST)
+    ranch.exchange_frames(collar)
+    ranch.exchange_frames(collar)
+    ranch.update_record(collar, key=b"x" * 16)
+    [claim] = ranch.handle_event(ranch.build_uplink(collar)).claims
+    ranch.reconciler.resolve_claim(claim, ClaimResult.INVALID_TAG)
+    ranch.handle_event(ranch.build_uplink(collar))
+    assert ranch.reconciler.drain_contacts()[0].condition is Condition.KEY_MISMATCH
+    ranch.update_record(collar, key=KEY)
+    ranch.request_payload(collar)
+    assert ranch.reconciler.drain_contacts()[0].condition is None
 
 
 def test_second_gateway_copy_enqueues_nothing_and_updates_the_contact(ranch):

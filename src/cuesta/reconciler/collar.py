@@ -39,6 +39,7 @@ class CollarState(Struct, gc=False):
     # Verdicts that `record` does not show, so that repeating the acknowledgement costs no query.
     settled_receipts: tuple[Receipt, ...] = ()
     settled_loss_version: int = 0
+    invalid_receipt: Receipt | None = None  # Its tag does not match the registered key.
 
     def update_record(self, record: CollarRecord) -> None:
         """Replace the record. It may have been read before the latest receipt was committed."""
@@ -49,7 +50,7 @@ class CollarState(Struct, gc=False):
             )
         self.record = record
         self.last_seen_at = max(self.last_seen_at, record.last_seen_at, record.confirmed_at)
-        self.settled_receipts = ()
+        self.settled_receipts, self.invalid_receipt = (), None
 
     def apply_uplink(self, uplink: Uplink, report: Report | None) -> None:
         """Apply an uplink that is newer than all earlier ones. `report` is None if it has none."""
@@ -121,6 +122,11 @@ class CollarState(Struct, gc=False):
             )
         elif (receipt := Receipt(claim.version, claim.tag)) not in self.settled_receipts:
             self.settled_receipts = (receipt, *self.settled_receipts[: len(ReceiptKind) - 1])
+            if result is ClaimResult.INVALID_TAG and self._is_reported(receipt):
+                self.invalid_receipt = receipt
+
+    def _is_reported(self, receipt: Receipt) -> bool:
+        return receipt in (self.stored, self.active and self.active.receipt)
 
     def detect_storage_loss(self, report: Report, received_at: float) -> StorageLoss | None:
         record = self.record
@@ -139,6 +145,8 @@ class CollarState(Struct, gc=False):
         active, progress, telemetry = self.active, self.progress, self.telemetry
         transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
         reception = self.get_best_reception()
+        if self.invalid_receipt and self._is_reported(self.invalid_receipt):
+            condition = Condition.KEY_MISMATCH
         return Contact(
             dev_eui=self.record.dev_eui,
             seen_at=self.last_seen_at,
