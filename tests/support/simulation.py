@@ -1,5 +1,8 @@
 """Runs the simulator against a real cluster."""
 
+import contextlib
+import re
+import subprocess
 import sys
 from pathlib import Path
 
@@ -29,3 +32,18 @@ def assert_success(report):
     assert report.violations == []
     assert report.unconfirmed_count == 0
     assert report.assignment_count > report.unreachable_count
+
+
+@contextlib.contextmanager
+def start_cuesta(*arguments):
+    with subprocess.Popen(
+        [*CUESTA_COMMAND, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def read_until(process, pattern):
+    return next(match for line in process.stdout if (match := re.search(pattern, line)))

@@ -1,6 +1,5 @@
 """`cuesta simulate`, `check` and `demo`, as a user runs them."""
 
-import contextlib
 import json
 import re
 import signal
@@ -16,28 +15,13 @@ from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from tests.support.histories import FENCE, HistoryBuilder, build_polygon
-from tests.support.simulation import CUESTA_COMMAND, SCENARIO_DIRECTORY
+from tests.support.simulation import CUESTA_COMMAND, SCENARIO_DIRECTORY, read_until, start_cuesta
 
 SMALL_SCENARIO = SCENARIO_DIRECTORY / "small.toml"
 
 
 def run_cuesta(*arguments):
     return subprocess.run([*CUESTA_COMMAND, *arguments], capture_output=True, text=True)
-
-
-@contextlib.contextmanager
-def start_cuesta(*arguments):
-    with subprocess.Popen(
-        [*CUESTA_COMMAND, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-    ) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-def read_until(process, pattern):
-    return next(match for line in process.stdout if (match := re.search(pattern, line)))
 
 
 def is_alive(process):

@@ -1,11 +1,13 @@
 """``cuesta init``, ``cuesta login`` and ``cuesta tokens``."""
 
+import os
 from typing import Annotated
 
 import typer
 from msgspec.structs import replace
 
 from cuesta.cli.logins import get_logins_path, save_login
+from cuesta.cli.output import print_warning
 from cuesta.cli.ranch import RanchNameOption, TimeZoneOption
 from cuesta.cli.session import Columns, Session, api_command
 from cuesta.schema.ranches import RanchRequest, Token
@@ -75,3 +77,5 @@ async def revoke_token(session: Session, token_id: str) -> None:
 async def _save_session(session: Session, token: str, ranch_id: str | None) -> None:
     public_key = await session.client.get_public_key()
     save_login(replace(session.login, token=token, ranch_id=ranch_id, public_key=public_key))
+    if token != session.login.token and os.environ.keys() & {"CUESTA_URL", "CUESTA_TOKEN", "CUESTA_DATA_DIR"}:
+        print_warning("to use this login, unset CUESTA_URL, CUESTA_TOKEN and CUESTA_DATA_DIR")

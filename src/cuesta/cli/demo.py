@@ -47,8 +47,8 @@ async def _run_interactively(scenario: Scenario, speed: int) -> None:
         stdout.print(
             f"Console: {cluster.url}/console/#token={cluster.secrets.admin_token}\n"
             f"That link signs in as the administrator. Token of {ranch_id}: {ranch_token.token}\n\n"
-            "To use the command line, in another terminal:\n"
-            f"  export CUESTA_URL={cluster.url} CUESTA_TOKEN={cluster.secrets.admin_token}\n\n"
+            "To create your own ranch and log in to it, run this in another terminal:\n"
+            f"  cuesta init la-loma --time-zone Europe/Madrid --data-dir {cluster.manifest_path.parent}\n\n"
             f"Time runs at {speed}x. Collars that you register are simulated once their ranch has a "
             "paddock or a fence.\nPress Ctrl+C to stop; all data is then deleted.\n",
             soft_wrap=True,
