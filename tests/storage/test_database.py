@@ -29,6 +29,13 @@ async def test_newer_schema_is_refused(database):
         await migrate(database)
 
 
+async def test_missing_privilege_is_a_schema_error(open_database, database_url):
+    async with connect_database(database_url) as connection:
+        await connection.execute(f"REVOKE CREATE ON DATABASE {database_url.rpartition('/')[2]} FROM cuesta")
+    with pytest.raises(SchemaError, match="needs the CREATE privilege"):
+        await migrate(open_database(database_url))
+
+
 async def test_error_names_the_host_and_cause_but_not_the_password(open_database, database_url):
     url = database_url.replace(urlsplit(database_url).password, "wrong-secret")
     with pytest.raises(

@@ -12,7 +12,7 @@ from cuesta.cli.errors import CommandError
 class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     token: str
     urls: list[str] = []
-    # Replaces ``urls`` for a local cluster, whose ports change at every start.
+    # Replaces ``urls`` for a local cluster, whose ports can change at a restart.
     data_directory: str | None = None
     # None for the administrator.
     ranch_id: str | None = None

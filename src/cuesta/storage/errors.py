@@ -73,7 +73,7 @@ class OutcomeUnknownError(StoreUnavailableError):
 
 
 class SchemaError(Exception):
-    """The database's schema is newer than this release."""
+    """The database's schema is newer than this release, or the database user may not create it."""
 
 
 class BackupError(Exception):

@@ -2,6 +2,8 @@
 
 from importlib.resources import files
 
+import asyncpg
+
 from cuesta.storage.database import BULK_TIMEOUT_S, Connection, Database
 from cuesta.storage.errors import SchemaError
 
@@ -21,8 +23,11 @@ async def migrate(database: Database) -> None:
 
 async def apply_migrations(connection: Connection, migrations: list[str]) -> None:
     await connection.execute("SELECT pg_advisory_xact_lock($1)", _MIGRATION_LOCK_KEY)
-    await connection.execute("CREATE SCHEMA IF NOT EXISTS cuesta")
-    await connection.execute("CREATE TABLE IF NOT EXISTS schema_migrations (version integer PRIMARY KEY)")
+    try:
+        await connection.execute("CREATE SCHEMA IF NOT EXISTS cuesta")
+        await connection.execute("CREATE TABLE IF NOT EXISTS schema_migrations (version integer PRIMARY KEY)")
+    except asyncpg.InsufficientPrivilegeError as error:
+        raise SchemaError(f"the database user needs the CREATE privilege: {error}") from error
     schema_version = await get_schema_version(connection)
     if schema_version > len(migrations):
         raise SchemaError(
