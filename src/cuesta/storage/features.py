@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from cuesta.storage.applied_requests import claim_request
 from cuesta.storage.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches import fetch_ranch
@@ -35,11 +36,18 @@ class FeatureRecord:
 
 
 async def save_features(
-    database: Database, ranch_id: str, features: Sequence[FeatureRecord], *, replace: bool
+    database: Database,
+    ranch_id: str,
+    features: Sequence[FeatureRecord],
+    *,
+    replace: bool,
+    request_id: bytes | None = None,
 ) -> None:
     """Save all of `features` or none. Unless `replace` is true, an existing feature must be identical."""
     async with database.write() as connection:
         await fetch_ranch(connection, ranch_id)
+        if not await claim_request(connection, request_id):
+            return
         saved_ids = {
             row["feature_id"] for row in await connection.fetch(_UPSERT, ranch_id, features, replace)
         }
@@ -65,9 +73,13 @@ async def list_features(
     return [FeatureRecord(*row) for row in rows]
 
 
-async def delete_feature(database: Database, ranch_id: str, kind: str, feature_id: str) -> None:
+async def delete_feature(
+    database: Database, ranch_id: str, kind: str, feature_id: str, request_id: bytes | None = None
+) -> None:
     """Delete a feature if it exists, so that a retry succeeds too."""
     query = "DELETE FROM map_features WHERE ranch_id = $1 AND kind = $2 AND feature_id = $3"
     async with database.write() as connection:
         await fetch_ranch(connection, ranch_id)
+        if not await claim_request(connection, request_id):
+            return
         await connection.execute(query, ranch_id, kind, feature_id)

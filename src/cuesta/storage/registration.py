@@ -13,6 +13,7 @@ from asyncpg import Record
 from msgspec import Struct
 
 from cuesta.protocol.fence import NO_FENCE
+from cuesta.storage.applied_requests import claim_request
 from cuesta.storage.assignments import LockedCollar, PlanWriter, fetch_herd_plans, lock_collars
 from cuesta.storage.collars import CollarNotFoundError
 from cuesta.storage.database import TIMEOUT_S, Database
@@ -34,7 +35,9 @@ class Registration(Struct, frozen=True, gc=False):
     animal_id: str | None = None
 
 
-async def register_collars(database: Database, ranch_id: str, registrations: Sequence[Registration]) -> int:
+async def register_collars(
+    database: Database, ranch_id: str, registrations: Sequence[Registration], request_id: bytes | None = None
+) -> int:
     """Create, update or reactivate collars, all or none. Return the number created."""
     distinct_registrations = list(dict.fromkeys(registrations))
     for dev_eui, count in Counter(each.dev_eui for each in distinct_registrations).most_common(1):
@@ -42,6 +45,8 @@ async def register_collars(database: Database, ranch_id: str, registrations: Seq
             raise InvalidInputError(f"collar {dev_eui} is listed {count} times with different values")
     timeout_s = TIMEOUT_S + len(registrations) * TIMEOUT_PER_COLLAR_S
     async with write_ranch(database, ranch_id, timeout_s) as ranch:
+        if not await claim_request(ranch.connection, request_id):
+            return 0
         return await _register(ranch, distinct_registrations)
 
 
@@ -53,9 +58,12 @@ async def update_collar(
     herd_id: str | None = None,
     key: bytes | None = None,
     animal_id: str | EllipsisType | None = ...,
+    request_id: bytes | None = None,
 ) -> None:
     """Change the given values of an active collar. `animal_id=None` clears the ear tag."""
     async with write_ranch(database, ranch_id) as ranch:
+        if not await claim_request(ranch.connection, request_id):
+            return
         collar = await _lock_active_collar(ranch, dev_eui)
         await _register(ranch, [Registration(dev_eui, herd_id or collar.herd_id, key)])
         if animal_id is not ...:
@@ -64,19 +72,30 @@ async def update_collar(
             )
 
 
-async def retire_collar(database: Database, ranch_id: str, dev_eui: str) -> None:
+async def retire_collar(
+    database: Database, ranch_id: str, dev_eui: str, request_id: bytes | None = None
+) -> None:
     """Stop delivering to a collar. Its history remains, and the device keeps the fence that it has."""
     async with write_ranch(database, ranch_id) as ranch:
+        if not await claim_request(ranch.connection, request_id):
+            return
         await _retire(ranch, dev_eui)
 
 
 async def replace_collar(
-    database: Database, ranch_id: str, dev_eui: str, new_dev_eui: str, key: bytes | None = None
+    database: Database,
+    ranch_id: str,
+    dev_eui: str,
+    new_dev_eui: str,
+    key: bytes | None = None,
+    request_id: bytes | None = None,
 ) -> None:
     """Retire `dev_eui`. `new_dev_eui` takes over its herd, ear tag, fence and scheduled moves."""
     if new_dev_eui == dev_eui:
         raise InvalidInputError(f"collar {dev_eui} cannot replace itself")
     async with write_ranch(database, ranch_id) as ranch:
+        if not await claim_request(ranch.connection, request_id):
+            return
         rows = await _lock_rows(ranch, [dev_eui, new_dev_eui])
         if dev_eui in rows and rows[dev_eui]["replaced_by"] == new_dev_eui:
             return  # A retry after an unknown outcome.
@@ -92,13 +111,20 @@ async def replace_collar(
 
 
 async def transfer_collar(
-    database: Database, ranch_id: str, dev_eui: str, new_ranch_id: str, new_herd_id: str
+    database: Database,
+    ranch_id: str,
+    dev_eui: str,
+    new_ranch_id: str,
+    new_herd_id: str,
+    request_id: bytes | None = None,
 ) -> None:
     """Move a collar to another ranch. Its edits and receipts remain with the former ranch."""
     if new_ranch_id == ranch_id:
         raise InvalidInputError(f"collar {dev_eui} cannot be transferred to its own ranch {ranch_id!r}")
     async with database.write() as connection:
         ranches = {each: await lock_ranch(connection, each) for each in sorted((ranch_id, new_ranch_id))}
+        if not await claim_request(connection, request_id):
+            return
         arrived = await lock_collars(ranches[new_ranch_id], dev_euis=[dev_eui])
         if arrived and arrived[0].herd_id == new_herd_id:
             return  # A retry after an unknown outcome.

@@ -45,6 +45,8 @@ _DELETE_EVENTS = """
         AND sequence IN (SELECT sequence FROM events WHERE ranch_id = $1 AND occurred_at < $2 LIMIT $3)
 """
 
+_DELETE_APPLIED_REQUESTS = "DELETE FROM applied_requests WHERE date_part('epoch', now() - applied_at) > $1"
+
 
 @dataclass
 class PruneResult:
@@ -60,6 +62,8 @@ async def prune_history(database: Database, retention_s: float) -> PruneResult:
     for ranch_id, cutoff in await database.fetch(query, retention_s):
         result.edit_count += await _prune_edits(database, ranch_id, cutoff)
         result.event_count += await _prune_events(database, ranch_id, cutoff)
+    async with database.write(BULK_TIMEOUT_S) as connection:
+        await connection.execute(_DELETE_APPLIED_REQUESTS, retention_s)
     return result
 
 

@@ -23,7 +23,7 @@ from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import validate_input
-from cuesta.server.api.routing import UploadRoute, create_router
+from cuesta.server.api.routing import RequestId, UploadRoute, create_router
 from cuesta.storage import collars, herds, proofs, registration
 from cuesta.storage.database import Database
 
@@ -37,10 +37,11 @@ async def register_collars(
     ranch_id: RanchId,
     body: Annotated[RegistrationRequest, SkipValidation, Body(title="RegistrationRequest")],
     response: Response,
+    request_id: RequestId,
 ) -> RegistrationResult:
     """Create or update all of the collars, or none. Missing herds are created."""
     request = await asyncio.to_thread(validate_input, RegistrationRequest, body, "body")
-    result = await save_registrations(context.database, ranch_id, request.collars)
+    result = await save_registrations(context.database, ranch_id, request.collars, request_id)
     if result.created_count:
         response.status_code = 201
     return result
@@ -82,7 +83,7 @@ async def get_collar(context: Context, ranch_id: RanchId, dev_eui: DevEui) -> Co
 
 @router.patch("/collars/{dev_eui}")
 async def update_collar(
-    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarUpdate
+    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarUpdate, request_id: RequestId
 ) -> Collar:
     await registration.update_collar(
         context.database,
@@ -91,24 +92,27 @@ async def update_collar(
         herd_id=request.herd_id,
         key=_decode_key(request.key),
         animal_id=request.animal_id if "animal_id" in request.model_fields_set else ...,
+        request_id=request_id,
     )
     return await get_collar(context, ranch_id, dev_eui)
 
 
 @router.delete("/collars/{dev_eui}", status_code=204)
-async def retire_collar(context: Context, ranch_id: RanchId, dev_eui: DevEui) -> None:
+async def retire_collar(context: Context, ranch_id: RanchId, dev_eui: DevEui, request_id: RequestId) -> None:
     """Stop delivering to the collar. It keeps its fence, and its receipts remain."""
-    await registration.retire_collar(context.database, ranch_id, dev_eui)
+    await registration.retire_collar(context.database, ranch_id, dev_eui, request_id)
 
 
 @router.post("/collars/{dev_eui}/replace")
 async def replace_collar(
-    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarReplacement
+    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarReplacement, request_id: RequestId
 ) -> Collar:
     """Retire the collar. Another one takes over its herd, ear tag, fence and scheduled moves."""
     key = _decode_key(request.key)
     try:
-        await registration.replace_collar(context.database, ranch_id, dev_eui, request.dev_eui, key)
+        await registration.replace_collar(
+            context.database, ranch_id, dev_eui, request.dev_eui, key, request_id
+        )
     except collars.CollarNotFoundError:  # An earlier attempt may have retired it.
         old, new = [await get_collar(context, ranch_id, each) for each in (dev_eui, request.dev_eui)]
         if (new.herd_id, new.animal_id, new.retired_at) != (old.herd_id, old.animal_id, None):
@@ -118,12 +122,12 @@ async def replace_collar(
 
 @router.post("/collars/{dev_eui}/transfer", dependencies=ADMINISTRATOR_ONLY)
 async def transfer_collar(
-    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarTransfer
+    context: Context, ranch_id: RanchId, dev_eui: DevEui, request: CollarTransfer, request_id: RequestId
 ) -> Collar:
     """Move the collar to another ranch. Its earlier edits and receipts remain with this one."""
     try:
         await registration.transfer_collar(
-            context.database, ranch_id, dev_eui, request.ranch_id, request.herd_id
+            context.database, ranch_id, dev_eui, request.ranch_id, request.herd_id, request_id
         )
     except collars.CollarNotFoundError:  # An earlier attempt may have transferred it.
         if (await get_collar(context, request.ranch_id, dev_eui)).herd_id != request.herd_id:
@@ -143,11 +147,11 @@ async def list_collar_keys(
 
 
 async def save_registrations(
-    database: Database, ranch_id: str, entries: Iterable[CollarRegistration]
+    database: Database, ranch_id: str, entries: Iterable[CollarRegistration], request_id: bytes | None
 ) -> RegistrationResult:
     """Register ``entries``, which are consumed in a worker thread."""
     records = await asyncio.to_thread(lambda: [_convert_registration(entry) for entry in entries])
-    created_count = await registration.register_collars(database, ranch_id, records)
+    created_count = await registration.register_collars(database, ranch_id, records, request_id)
     return RegistrationResult(
         collar_count=len({each.dev_eui for each in records}), created_count=created_count
     )

@@ -10,7 +10,7 @@ from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.features import COLLECTION_PATHS, Feature, FeatureKind, FeatureRequest
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.routing import RANCH_PATH, create_router
+from cuesta.server.api.routing import RANCH_PATH, RequestId, create_router
 from cuesta.storage import features
 from cuesta.storage.features import FeatureRecord
 
@@ -33,16 +33,24 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
 
     @router.put("/{feature_id}", name=f"put_{kind}")
     async def put_feature(
-        context: Context, ranch_id: RanchId, feature_id: ResourceId, request: FeatureRequest
+        context: Context,
+        ranch_id: RanchId,
+        feature_id: ResourceId,
+        request: FeatureRequest,
+        request_id: RequestId,
     ) -> Feature:
         """Create or replace the feature. No collar's fence changes."""
         record = await asyncio.to_thread(_build_record, kind, feature_id, request)
-        await features.save_features(context.database, ranch_id, [record], replace=True)
+        await features.save_features(
+            context.database, ranch_id, [record], replace=True, request_id=request_id
+        )
         return Feature.model_validate(record)
 
     @router.delete("/{feature_id}", name=f"delete_{kind}", status_code=204)
-    async def delete_feature(context: Context, ranch_id: RanchId, feature_id: ResourceId) -> None:
-        await features.delete_feature(context.database, ranch_id, kind, feature_id)
+    async def delete_feature(
+        context: Context, ranch_id: RanchId, feature_id: ResourceId, request_id: RequestId
+    ) -> None:
+        await features.delete_feature(context.database, ranch_id, kind, feature_id, request_id)
 
     return router
 

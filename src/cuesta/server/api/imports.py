@@ -20,7 +20,7 @@ from cuesta.schema.features import FeatureRequest, ImportedFeature, ImportResult
 from cuesta.server.api.collars import save_registrations
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.problems import ProblemError, validate_input
-from cuesta.server.api.routing import FILE_BODY, UploadRoute, create_router
+from cuesta.server.api.routing import FILE_BODY, RequestId, UploadRoute, create_router
 from cuesta.storage import features
 from cuesta.storage.features import FeatureRecord
 
@@ -36,10 +36,12 @@ async def import_collars(
     context: Context,
     ranch_id: RanchId,
     request: Request,
+    request_id: RequestId,
     herd_id: Annotated[ResourceId | None, Query(description="The herd of rows that name none.")] = None,
 ) -> RegistrationResult:
     """Register the collars of a CSV file."""
-    return await save_registrations(context.database, ranch_id, _read_collars(await request.body(), herd_id))
+    entries = _read_collars(await request.body(), herd_id)
+    return await save_registrations(context.database, ranch_id, entries, request_id)
 
 
 @router.post("/imports/paddocks", openapi_extra=FILE_BODY)
@@ -47,6 +49,7 @@ async def import_paddocks(
     context: Context,
     ranch_id: RanchId,
     request: Request,
+    request_id: RequestId,
     filename: Annotated[Name, Query(description="Its extension selects the format.")],
     dry_run: bool = False,
     approve_simplification: Annotated[bool, Query(description="Accept what the dry run proposes.")] = False,
@@ -63,7 +66,9 @@ async def import_paddocks(
         records = [
             FeatureRecord(each.id, each.kind, each.name, each.geometry, each.area_ha) for each in imported
         ]
-        await features.save_features(context.database, ranch_id, records, replace=replace)
+        await features.save_features(
+            context.database, ranch_id, records, replace=replace, request_id=request_id
+        )
     return result
 
 

@@ -1,9 +1,11 @@
 """The route class of every API operation: it authorizes a request before it reads a bounded body."""
 
+import hashlib
+import json
 from collections.abc import Callable, Coroutine
 from typing import Annotated, Any
 
-from fastapi import APIRouter, Header, Request, Response
+from fastapi import APIRouter, Depends, Header, Request, Response
 from fastapi.routing import APIRoute
 from pydantic_core import from_json
 from starlette.types import Message, Receive
@@ -22,6 +24,17 @@ FILE_BODY = {
         "content": {"application/octet-stream": {"schema": {"type": "string", "format": "binary"}}},
     }
 }
+
+
+async def _compute_request_id(request: Request, key: IdempotencyKey = None) -> bytes | None:
+    """Return a hash that is equal for all attempts of one write, or None if it has no `Idempotency-Key`."""
+    if key is None:
+        return None
+    head = json.dumps([key, request.method, request.scope["path"], request.query_params.multi_items()])
+    return hashlib.sha256(head.encode() + await request.body()).digest()
+
+
+RequestId = Annotated[bytes | None, Depends(_compute_request_id)]
 
 
 class _StrictJsonRequest(Request):

@@ -153,6 +153,12 @@ CREATE TABLE idempotency_keys (
     PRIMARY KEY (ranch_id, key)
 );
 
+-- See storage/applied_requests.py.
+CREATE TABLE applied_requests (
+    request_id bytea PRIMARY KEY,
+    applied_at timestamptz NOT NULL DEFAULT now()
+);
+
 -- Edits whose completion event is outstanding. See storage/rollouts.py.
 CREATE TABLE rollouts (
     ranch_id text COLLATE "C",

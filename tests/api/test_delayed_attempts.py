@@ -1,0 +1,50 @@
+"""An attempt that a stalled node executes late does not undo a later write."""
+
+import pytest
+
+from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
+
+HEADERS = {"Idempotency-Key": "first-write"}
+
+
+async def check_delayed_attempt(server, first_write, later_write, resource_path):
+    assert (await server.send_request(*first_write, headers=HEADERS)).status < 300
+    assert (await server.send_request(*later_write)).status < 300
+    expected = (await server.send_request("GET", resource_path)).json
+    await server.send_request(*first_write, headers=HEADERS)
+    assert (await server.send_request("GET", resource_path)).json == expected
+
+
+@pytest.mark.parametrize("operation", ["register", "import", "update", "retire", "replace", "transfer"])
+async def test_delayed_collar_change_has_no_effect(server, ranch, other_ranch, operation):
+    dev_eui, spare_dev_eui = allocate_dev_euis(2)
+    root = f"/v1/ranches/{ranch.id}"
+    path = f"{root}/collars/{dev_eui}"
+
+    def build_registration(herd_id):
+        return "POST", f"{root}/collars", {"collars": [{"dev_eui": dev_eui, "herd_id": herd_id}]}
+
+    def build_transfer(source, destination):
+        body = {"ranch_id": destination.id, "herd_id": "a"}
+        return "POST", f"/v1/ranches/{source.id}/collars/{dev_eui}/transfer", body
+
+    first_writes = {
+        "register": build_registration("b"),
+        "import": ("POST", f"{root}/imports/collars?herd_id=b", f"dev_eui\n{dev_eui}\n".encode()),
+        "update": ("PATCH", path, {"herd_id": "b"}),
+        "retire": ("DELETE", path),
+        "replace": ("POST", f"{path}/replace", {"dev_eui": spare_dev_eui}),
+        "transfer": build_transfer(ranch, other_ranch),
+    }
+    later_write = build_transfer(other_ranch, ranch) if operation == "transfer" else build_registration("c")
+    await server.send_request(*build_registration("a"))
+    await check_delayed_attempt(server, first_writes[operation], later_write, path)
+
+
+@pytest.mark.parametrize(
+    ("method", "body"), [("PUT", {"name": "River", "geometry": WEST_PADDOCK}), ("DELETE", None)]
+)
+async def test_delayed_paddock_change_has_no_effect(server, ranch, method, body):
+    path = f"/v1/ranches/{ranch.id}/paddocks/river"
+    later_write = ("PUT", path, {"name": "River", "geometry": EAST_PADDOCK})
+    await check_delayed_attempt(server, (method, path, body), later_write, path)
