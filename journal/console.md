@@ -30,6 +30,7 @@ agree, and is withheld whenever the last refresh failed or the page was hidden.
 | Labels as icons, one canvas pass per update | 108 layouts became 8; main-thread CPU 0.55 to 0.64 s became 0.51 to 0.53 s | 2.1 s (profiled) | not run |
 
 CPU contention dominated these times, so only the byte and layout counts show the changes reliably.
+With 60,000 collars and a year of daily edits stored, at a load average above 30, the medians were 3.1 s and 4.1 s.
 
 ## The browser test's clock
 
