@@ -29,7 +29,8 @@ async def test_newer_schema_is_refused(database):
         await migrate(database)
 
 
-async def test_missing_privilege_is_a_schema_error(open_database, database_url):
+async def test_missing_privilege_is_a_schema_error(open_database, create_database):
+    database_url = create_database()
     async with connect_database(database_url) as connection:
         await connection.execute(f"REVOKE CREATE ON DATABASE {database_url.rpartition('/')[2]} FROM cuesta")
     with pytest.raises(SchemaError, match="needs the CREATE privilege"):
