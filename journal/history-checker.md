@@ -8,7 +8,7 @@ promised values only grow, so a running maximum decides each rule; no search ove
 are independent and each is recorded by one process, so the file is a concatenation and needs no merge.
 
 **Size.** Every webhook's status is recorded, but not its body. The checker keeps only the first success of each
-acknowledgement. The baseline's history has 2,221,645 events.
+acknowledgement. `cuesta check` took 5.3 s for the 912,074 events of a full-size dawn.
 
 **Completeness.** A history without its footer, a ranch without its final read-back and a collar without a final
 status are errors. Otherwise a recorder that stopped early would pass.

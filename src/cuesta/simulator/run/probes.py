@@ -58,6 +58,7 @@ class _ProbeRanch:
 class Probes:
     def __init__(self, scenario: Scenario) -> None:
         self.is_network_server_online = True
+        self.temporary_fault_count = 0  # Faults whose targets are still to return.
         self._scenario = scenario
         self._ranches: list[_ProbeRanch] = []
         self._ticks = itertools.count()
@@ -111,14 +112,18 @@ class Probes:
                 await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def wait_for_success(self) -> None:
-        """Wait until each kind of probe that is being sent has started and succeeded on every ranch."""
+        """Wait until new probes succeed on every ranch; only writes if the network server stays down."""
         started_at = time.monotonic()
+        deadline = started_at + _RECOVERY_TIMEOUT_S
         while True:
             logs = [ranch.writes for ranch in self._ranches]
-            logs += [ranch.deliveries for ranch in self._ranches if self.is_network_server_online]
+            if self.is_network_server_online or self.temporary_fault_count:
+                logs += [ranch.deliveries for ranch in self._ranches]
             if all(log.latest_start >= started_at for log in logs):
                 return
-            if time.monotonic() > started_at + _RECOVERY_TIMEOUT_S:
+            if self.temporary_fault_count:
+                deadline = time.monotonic() + _RECOVERY_TIMEOUT_S
+            elif time.monotonic() > deadline:
                 raise SimulationError(
                     f"the backend did not resume deliveries and writes within {_RECOVERY_TIMEOUT_S} s"
                 )

@@ -76,8 +76,10 @@ class Timeline:
         started_at = time.monotonic()
         recoveries = [await self.injector.inject_fault(fault) for _ in range(fault.count)]
         if fault.duration_s is not None:
+            self.probes.temporary_fault_count += 1
             await asyncio.sleep(fault.duration_s)
             await run_concurrently(recover() for recover in recoveries)
+            self.probes.temporary_fault_count -= 1
             await asyncio.sleep(_HANDOVER_S)
         await self.probes.wait_for_success()
         self.observer.show_message(

@@ -1,0 +1,53 @@
+# The promises under faults, end to end
+
+Tests of one component cannot show that the promises survive faults that overlap under load. These runs do:
+`python benchmarks/system_runs.py SUITE`, on one 32-core AMD EPYC virtual machine. Up to 20 runs shared it, with a
+load average of up to 100, so the gaps include the wait for a core.
+
+## `chaos`, 10 seeds
+
+No violation and no unconfirmed collar. Seconds, as the range over the seeds; 0.25 is the probes' resolution.
+
+| Fault | Delivery gap | Write gap |
+|---|---|---|
+| Kill the busiest node | 0.8 to 1.4 | 0.8 to 1.8 |
+| Pause it | 2.8 to 3.1 | 2.8 to 3.0 |
+| Partition it (one separate run) | 2.7 | 20.4 |
+| Wipe the database primary | 0.3 to 0.5 | 20.2 to 21.3 |
+| Partition the database primary | 0.3 to 0.8 | 22.3 to 25.4 |
+| Kill all three nodes for 20 s | 22.8 to 23.7 | 23.3 to 24.2 |
+| Kill the network server for 20 s | 20.1 to 20.4 | 0.3 to 0.4 |
+
+The p99 latency was 52 to 69 min, and the maximum 119 to 413 min. The write gap of a partitioned node is within
+the target of 30 s but far above that of a paused one; its cause was not examined.
+
+## 10 random schedules
+
+In the first batch, six passed, three were stopped unfinished, and schedule 3 left the store without a primary for
+good. The primary was killed, and its successor's machine was wiped before it had a synchronous standby. Patroni
+then promotes nobody, although the other two nodes hold every acknowledged commit between them. Replacing a disk
+now includes promoting the more advanced of the two, once both answer. The local cluster does that itself, and the
+deployment guide lists it as a step.
+
+With that change, the same 10 schedules passed, and schedule 3 used the new step. Two findings remain:
+
+- A paused or partitioned **machine** stopped delivery for 3.9 to 4.4 s, or for 9.2 to 9.5 s. The difference is one
+  webhook timeout of 5 s, which is what a silent load balancer costs a network server that fails over by DNS name.
+- The write gap exceeded 30 s in three double faults of the database (46, 50 and 64 s), and once for a single
+  partitioned machine (31.1 s; 25.7 s in the first batch).
+
+## Full-size dawn without the primary's machine
+
+The machine is killed at 1,700 s and stays down. One run each, with no violation.
+
+| | p50 / p99 / maximum, s | Delivery gap | Write gap |
+|---|---|---|---|
+| No fault | 787 / 3,113 / 4,824 | | |
+| Machine killed | 786 / 3,094 / 4,834 | 1.7 s | 21.1 s |
+
+## A fault in the fault injector
+
+The first partition of a machine stopped delivery for 26 s, and the nodes' takeover was the first suspect. Their
+logs showed that they had detected the partition within 2 s. The partition proxy was stalling every new connection,
+also between healthy services, while it scanned `/proc`. With one socket lookup instead, the same scenario gave
+9.0 s on the 32-core machine.
