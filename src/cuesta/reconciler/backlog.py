@@ -13,8 +13,10 @@ class Backlog:
     def add_delivery(self, delivery: Delivery) -> None:
         dev_eui = delivery.collar.record.dev_eui
         self.by_collar[dev_eui] = delivery
-        self.by_version.setdefault(delivery.assignment.version, {})[dev_eui] = delivery
-        self.update_gateway_totals(delivery, delivery.plan.transfer.fragment_count)
+        group = self.by_version.setdefault(delivery.assignment.version, {})
+        group[dev_eui] = delivery
+        # Only a version's first collar is planned now. The others are corrected at their next uplinks.
+        self.update_gateway_totals(delivery, next(iter(group.values())).plan.transfer.fragment_count)
 
     def remove_delivery(self, dev_eui: str) -> None:
         if delivery := self.by_collar.pop(dev_eui, None):
