@@ -1,0 +1,63 @@
+# Does the simulated network server predict the real ones?
+
+The server models were written from reading source code. Every rollout figure depends on them, so the same scenario had
+to run behind the real servers. The target was agreement within 15% on latency and downlinks per confirmation.
+
+## Method
+
+`cuesta simulate-udp` keeps the simulated air, collars, farmers and checker, and swaps only the server. Its webhooks pass
+through the simulator. Sending them straight to the load balancer would leave the history without the acknowledgements
+that P3 is checked against. Collars join before time 0 through extra gateways, so join accepts spend none of the
+scenario's duty cycle.
+
+Both servers were built from source and ran on loopback, on an 8-core machine that other work kept at load averages of up to 45.
+
+- The Things Stack 3.36.2. Three of the vendor's Go modules were unavailable, so the build omits the features that import
+  them: managed gateways, the vendor's gateway protocol and location inference. The Network Server is unchanged.
+- ChirpStack 4.20.2, unoptimised, with Gateway Bridge 4.1.2 and `rx2_dr = 3`. Two locked crates were unavailable, so it has
+  newer dependencies and one added line that selects a TLS provider.
+
+## Results
+
+Scenario `interop`: ranches of 200 collars on 3 gateways. Each entry is real / simulated, from one run each, on the same
+commit; rows differ in commit. Every run confirmed every collar and had no violation.
+
+| Server | Ranches | p50, s | p99, s | Downlinks per confirmation |
+|---|---|---|---|---|
+| The Things Stack | 1 | 225 / 230 | 838 / 589 | 1.56 / 1.51 |
+| The Things Stack, repeated | 1 | 253 / 227 | 796 / 746 | 1.53 / 1.53 |
+| The Things Stack | 5 | 220 / 216 | 654 / 663 | 1.51 / 1.50 |
+| The Things Stack, SF11 and above | 3 | 425 / 369 | 1,348 / 1,137 | 1.51 / 1.42 |
+| ChirpStack | 1 | 235 / 239 | 717 / 876 | 1.53 / 1.52 |
+| ChirpStack, repeated | 1 | 278 / 260 | 982 / 719 | 1.51 / 1.50 |
+| ChirpStack | 5 | 260 / 226 | 815 / 684 | 1.54 / 1.52 |
+| ChirpStack, RX1 delay 1 s | 5 | 295 / 232 | 949 / 716 | 1.47 / 1.50 |
+
+- Downlinks per confirmation agree within 7% everywhere. Late enqueues did not multiply them in the last row.
+- One ranch cannot settle p99. Eight simulated runs of the first row without the fault, differing only in the third decimal
+  of `interval_jitter`, gave 626 to 735 s.
+- **ChirpStack's p99 misses the target in every run, and its p50 in the last.** The server lacked CPU. It has 0.7 s between
+  reading the queue and RX1, and used more than 0.5 s of that for 1% of downlinks in the first run and 14% in the five-ranch
+  run. The model has no processing time. It was not fitted to an overloaded, unoptimised server; the comparison has to be
+  repeated on an idle machine before overload can be called the only cause.
+- **The SF11 run misses it too**, by 15% and 19%, and the cause was not found. It is the only run with congested gateways,
+  so simulated figures for congested cells may be optimistic by that much.
+
+## Single behaviours
+
+| Assumption from the source | Observed |
+|---|---|
+| The Things Stack: enqueue within 4.47 s for RX1, 5.47 s for RX2 | RX1 at 4.27 s; RX2 at 4.44 and 4.74 s; missed at 5.47 s |
+| ChirpStack: within 0.1 s, or 4.1 s with RX1 delay 5 | Sent at 0.10 and 4.08 s; missed at 0.16 and 4.24 s |
+| Zero values omitted; error codes for oversized items and refused transmissions | Confirmed |
+| ChirpStack emits `join` with the first uplink after a join | **Wrong**: with the join accept. The model was corrected. |
+| ChirpStack's API shows its version and regions | **Wrong** for API keys. The check reads the region file instead. |
+| A webhook field mask always keeps the device ids | **Wrong**: `end_device_ids` must be listed. |
+| PULL_ACK means that the gateway is connected | **Wrong** for The Things Stack, which can drop the uplink that follows at once. |
+
+Not modelled: after a rejoin, ChirpStack uses an RX1 delay of 1 s until its RXTimingSetupReq is answered.
+
+## Wrong guesses about activation
+
+Starting a join every 0.3 s per gateway made 154 join accepts unschedulable for 200 collars. Starting all gateways of five
+ranches at once overloaded ChirpStack, and a collar failed 16 attempts. At 5 collars a second over all gateways, 1,000 joined.
