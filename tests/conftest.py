@@ -7,6 +7,13 @@ import pytest
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from tests.support.cluster import execute_statement, run_cluster_in_thread
 
+# These take minutes, much of it waiting, so a parallel run starts them first.
+SLOW_FILES = ("test_chaos.py", "test_planted_defects.py", "test_scenarios.py", "test_replication.py")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: (item.path.name not in SLOW_FILES, item.path.parent.name != "system"))
+
 
 @pytest.fixture(scope="session")
 def postgres(tmp_path_factory):
