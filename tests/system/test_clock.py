@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from cuesta.simulator.run.clock import CellClock, CellLimiter
+from cuesta.simulator.run.clock import CellClock, CellLimiter, run_in_lockstep
 from cuesta.simulator.run.probes import SuccessLog
 from cuesta.simulator.world.event_queue import EventQueue
 
@@ -43,9 +43,26 @@ async def test_clock_is_stopped_while_it_waits_for_the_limiter(clock):
 
 async def test_paced_clock_skips_nothing(clock):
     started_at = time.monotonic()
-    clock.start_task(clock.sleep_until(2))
-    await clock.run_paced(10, should_stop=lambda: not clock.tasks)
+    clock.start_task(clock.sleep_until(0.2))
+    await clock.run_paced(should_stop=lambda: not clock.tasks)
     assert time.monotonic() - started_at >= 0.2
+
+
+async def test_lockstep_does_not_multiply_latency_and_keeps_clocks_together(clock):
+    idle_clock = CellClock(EventQueue(), handle_output=print)
+    times_s = asyncio.get_running_loop().create_future()
+
+    async def send_slow_request():
+        await asyncio.sleep(1.2)
+        times_s.set_result((clock.synchronize(), idle_clock.synchronize()))
+
+    started_at = time.monotonic()
+    clock.start_task(send_slow_request())
+    run = asyncio.create_task(run_in_lockstep([clock, idle_clock], max_speed=100))
+    busy_time_s, idle_time_s = await times_s
+    run.cancel()
+    assert busy_time_s <= time.monotonic() - started_at
+    assert idle_time_s <= 50  # One step.
 
 
 async def test_failure_of_a_task_ends_the_run(clock):

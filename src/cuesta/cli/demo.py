@@ -24,7 +24,7 @@ def run_demo(
         bool, typer.Option("--interactive", help="Keep a simulated fleet running behind the web console.")
     ] = False,
     speed: Annotated[
-        int, typer.Option(min=1, max=100, help="Simulated seconds per second, with --interactive.")
+        int, typer.Option(min=1, max=100, help="Maximum simulated seconds per second, with --interactive.")
     ] = 30,
 ) -> None:
     """Run a reduced dawn rush, with a redraw and a killed node, against a new local cluster."""
@@ -49,7 +49,7 @@ async def _run_interactively(scenario: Scenario, speed: int) -> None:
             f"That link signs in as the administrator. Token of {ranch_id}: {ranch_token.token}\n\n"
             "To create your own ranch and log in to it, run this in another terminal:\n"
             f"  cuesta init la-loma --time-zone Europe/Madrid --data-dir {cluster.manifest_path.parent}\n\n"
-            f"Time runs at {speed}x. Collars that you register are simulated once their ranch has a "
+            f"Time runs at up to {speed}x. Collars that you register are simulated once their ranch has a "
             "paddock or a fence.\nPress Ctrl+C to stop; all data is then deleted.\n",
             soft_wrap=True,
         )

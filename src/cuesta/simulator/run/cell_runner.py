@@ -78,7 +78,7 @@ class CellRunner(ConnectedCell):
     async def run_until(self, until_s: float, limiter: CellLimiter | None) -> None:
         """Run until `until_s` or until completion: in real time, or accelerated under `limiter`."""
         if limiter is None:
-            await self.clock.run_paced(1, lambda: self.cell.time_s >= until_s or self._check_completion())
+            await self.clock.run_paced(lambda: self.cell.time_s >= until_s or self._check_completion())
         else:
             await self.clock.run_accelerated(until_s, limiter, self._check_completion)
 

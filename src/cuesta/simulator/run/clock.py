@@ -9,16 +9,19 @@ import asyncio
 import heapq
 import itertools
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from math import inf
 from typing import Any
 
+from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.world.cell import RadioCell
 from cuesta.simulator.world.messages import Output
 
 # Below the shortest delay between a request to the cell and a webhook that it causes, so none is sent late.
 _MAX_SLEEP_S = 0.05
 _MAX_SKIP_S = 10.0  # Keeps a cell without webhooks from blocking the event loop.
+_LOCKSTEP_INTERVAL_S = 0.5  # Wall-clock time, well below the console's refresh interval.
 
 _Waiter = tuple[float, int, asyncio.Future[None]]  # Simulated time, tie-breaker, and the future to resolve.
 _sequence = itertools.count()
@@ -65,8 +68,8 @@ class CellClock:
         self._sleepers: list[_Waiter] = []
         self._wakeup = asyncio.Event()
         self._failure: BaseException | None = None
-        self._speed = 0.0  # Simulated seconds per wall-clock second; 0 while the clock is stopped.
-        self._wall_origin = 0.0  # The monotonic time that corresponds to simulated time 0 at this speed.
+        self._is_running = False
+        self._wall_origin = 0.0  # The monotonic time that corresponds to simulated time 0.
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = self._loop.create_task(coroutine)
@@ -82,7 +85,7 @@ class CellClock:
 
     def synchronize(self) -> float:
         """Advance the cell to the present, and return that time. Call before each input to the cell."""
-        present_s = (time.monotonic() - self._wall_origin) * self._speed
+        present_s = time.monotonic() - self._wall_origin if self._is_running else self._cell.time_s
         while self._cell.time_s < present_s:
             self._advance_cell(present_s)
         return self._cell.time_s
@@ -90,30 +93,28 @@ class CellClock:
     async def run_accelerated(
         self, until_s: float, limiter: CellLimiter, is_finished: Callable[[], bool]
     ) -> None:
-        await self.run_paced(1, self._is_idle)
+        await self.run_paced(self._is_idle)
         while self._cell.time_s < until_s and not is_finished():
             await limiter.acquire(self._cell.time_s)
             try:
                 self._advance_cell(min(until_s, self._cell.time_s + _MAX_SKIP_S))
-                await (asyncio.sleep(0) if self._is_idle() else self.run_paced(1, self._is_idle))
+                await (asyncio.sleep(0) if self._is_idle() else self.run_paced(self._is_idle))
             finally:
                 limiter.release()
 
-    async def run_paced(self, speed: float, should_stop: Callable[[], bool]) -> None:
-        self._speed = speed
-        self._wall_origin = time.monotonic() - self._cell.time_s / speed
+    async def run_paced(self, should_stop: Callable[[], bool]) -> None:
+        self._is_running = True
+        self._wall_origin = time.monotonic() - self._cell.time_s
         try:
             while self._failure is None and not should_stop():
                 present_s = self.synchronize()
                 next_s = min(self._cell.get_next_event_time(), self._get_next_wakeup_time())
-                timer = self._loop.call_later(
-                    min((next_s - present_s) / speed, _MAX_SLEEP_S), self._wakeup.set
-                )
+                timer = self._loop.call_later(min(next_s - present_s, _MAX_SLEEP_S), self._wakeup.set)
                 self._wakeup.clear()
                 await self._wakeup.wait()
                 timer.cancel()
         finally:
-            self._speed = 0.0
+            self._is_running = False
         if self._failure is not None:
             raise self._failure
 
@@ -144,3 +145,19 @@ class CellClock:
         if not task.cancelled():
             self._failure = self._failure or task.exception()
         self._wakeup.set()
+
+
+async def run_in_lockstep(clocks: list[CellClock], max_speed: float) -> None:
+    """Accelerate `clocks` equally, by at most `max_speed`, until cancelled. The list may grow meanwhile.
+
+    A slow backend lowers the speed. At a fixed speed, its latency would be multiplied by that speed, and
+    enqueues would miss their receive windows.
+    """
+    end_times_s: defaultdict[CellClock, float] = defaultdict(float)
+    while True:
+        limiter = CellLimiter(len(clocks))
+        steps = [asyncio.sleep(_LOCKSTEP_INTERVAL_S)]
+        for clock in clocks:
+            end_times_s[clock] += max_speed * _LOCKSTEP_INTERVAL_S
+            steps.append(clock.run_accelerated(end_times_s[clock], limiter, is_finished=lambda: False))
+        await run_concurrently(steps)

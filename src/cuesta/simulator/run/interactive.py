@@ -21,6 +21,7 @@ from cuesta.schema.edits import EditRequest
 from cuesta.schema.features import FeatureRequest
 from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.run.cell_runner import ConnectedCell
+from cuesta.simulator.run.clock import CellClock, run_in_lockstep
 from cuesta.simulator.run.deployment import configure_cluster
 from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.farmer import register_ranch
@@ -72,14 +73,18 @@ class InteractiveFleet:
                 await ranch_client.save_edit(EditRequest(herd_id=edit.herd_id, paddock_id=paddock.id))
 
     async def simulate_collars(self, speed: float, show_message: Callable[[str], None]) -> None:
-        """Run until cancelled, at `speed` simulated seconds per second."""
+        """Run until cancelled, at up to `speed` simulated seconds per second."""
+        ranch_clocks: defaultdict[str, list[CellClock]] = defaultdict(list)
         async with asyncio.TaskGroup() as tasks:
             layouts = build_layout(self._scenario)
             while True:
                 for layout in layouts:
                     cell = await self._create_cell(layout)
-                    tasks.create_task(cell.clock.run_paced(speed, should_stop=lambda: False))
-                    show_message(f"Simulating {len(cell.ranch_ids)} collars of {layout.ranches[0].ranch_id}")
+                    ranch_id = layout.ranches[0].ranch_id
+                    if ranch_id not in ranch_clocks:
+                        tasks.create_task(run_in_lockstep(ranch_clocks[ranch_id], speed))
+                    ranch_clocks[ranch_id].append(cell.clock)
+                    show_message(f"Simulating {len(cell.ranch_ids)} collars of {ranch_id}")
                 await asyncio.sleep(_DISCOVERY_INTERVAL_S)
                 layouts = [
                     new
