@@ -20,7 +20,7 @@ Both servers were built from source and ran on loopback, on an 8-core machine th
 ## Results
 
 Scenario `interop`: ranches of 200 collars on 3 gateways. Each entry is real / simulated, from one run each, on the same
-commit; rows differ in commit. Every run confirmed every collar and had no violation.
+commit; rows differ in commit. Every run in the table confirmed every collar and had no violation.
 
 | Server | Ranches | p50, s | p99, s | Downlinks per confirmation |
 |---|---|---|---|---|
@@ -40,6 +40,8 @@ commit; rows differ in commit. Every run confirmed every collar and had no viola
   reading the queue and RX1, and used more than 0.5 s of that for 1% of downlinks in the first run and 14% in the five-ranch
   run. The model has no processing time. It was not fitted to an overloaded, unoptimised server; the comparison has to be
   repeated on an idle machine before overload can be called the only cause.
+- A second five-ranch ChirpStack run, with Protobuf webhooks, met an even busier machine (30% of downlinks that late). It was
+  stopped unchecked after 27 minutes with 1,998 of 2,000 confirmed; its simulated counterpart finished in 20.
 - **The SF11 run misses it too**, by 15% and 19%, and the cause was not found. It is the only run with congested gateways,
   so simulated figures for congested cells may be optimistic by that much.
 
