@@ -35,3 +35,17 @@ Downlinks per confirmation were identical on every seed. The clocks differ by at
 
 Cells run in real time until the standbys have caught up and the probes succeed, not only for the fault's duration.
 Otherwise acceleration would turn two faults that are five simulated minutes apart into a double fault.
+
+## The interactive demo
+
+The demo first ran at a fixed multiple of the wall clock. Its test took 15 s alone but 180 s in a full run on two busy
+cores: at 30x, a latency of 150 ms already misses the receive window, and the uplinks keep coming. It now uses the
+accelerated clock in steps, with `--speed` as a cap. A ranch's cells advance together, because they share one ranch clock.
+
+The three tests of the demo, run at the same time on one core of a machine under other load, once each:
+
+| Test | Fixed speed | Capped acceleration |
+|---|---|---|
+| A user's collars confirm (60x) | timed out, 184 s | 65 s |
+| The README's walk-through | timed out, 199 s | 112 s |
+| Redraw in the browser | 233 s | 76 s |
