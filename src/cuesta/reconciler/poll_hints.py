@@ -3,8 +3,8 @@
 from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S
 
 CONGESTED_FRAMES_PER_UPLINK = 1.5
-_SLOW_POLL_MARGIN = 2.0
-_SLOW_POLL_LOSS_EXPONENT = 4
+_SLOW_POLL_MARGIN = 12.0
+_WEAKNESS_EXPONENT = 3
 _REPEAT_BACKLOG_S = 360.0  # Per frame per uplink. With more backlog, a regular report acknowledges in time.
 _ACCEPTED_LOSS_FACTOR = 0.4  # Relative to the frames that the cell loses per uplink.
 _MIN_ACCEPTED_LOSS = 0.004
@@ -16,7 +16,9 @@ def choose_interval_s(
     """Strong collars win collisions. Slowing them while there is time lets the weak ones be heard."""
     if cell_frames_per_uplink < CONGESTED_FRAMES_PER_UPLINK:
         return None
-    max_interval_s = backlog_s / (_SLOW_POLL_MARGIN * frames_per_uplink**_SLOW_POLL_LOSS_EXPONENT)
+    # Weakness is relative to the cell. An absolute measure would speed up all collars as congestion grows.
+    weakness = frames_per_uplink / cell_frames_per_uplink
+    max_interval_s = backlog_s / (_SLOW_POLL_MARGIN * weakness**_WEAKNESS_EXPONENT)
     return max((item for item in HINT_INTERVALS_S if item and item < max_interval_s), default=None)
 
 
