@@ -65,7 +65,7 @@ SUITES = {
     "rotation": [Case("rotation", "rotation", {})],
     "storm": [Case("storm", "storm", {}, ("baseline", "raw", "default"))],
     "storm-scale": [
-        Case(f"storm-{count}", "storm", {"fleet.collar_count": count})
+        Case(f"storm-{count}", "storm", {"fleet.collar_count": count, "max_duration_s": 10_800})
         for count in (24_000, 12_000, 6000, 3000)
     ],
     "urgent": [
@@ -115,8 +115,8 @@ def format_figures(report):
         f"worst ranch {format_minutes(report['worst_ranch_p99_s'])}, "
         f"urgent {format_minutes(report['urgent_latency_s']['p99'])}, "
         f"spread {format_minutes(report['herd_spread_s']['p50'])}, "
-        f"downlinks {report['downlinks_per_confirmation']:.2f}, "
-        f"uplinks {report['uplinks_per_confirmation']:.1f}, "
+        f"downlinks {report['downlinks_per_confirmation'] or 0:.2f}, "
+        f"uplinks {report['uplinks_per_confirmation'] or 0:.1f}, "
         f"per minute {report['confirmations_per_minute'] or 0:.0f}, "
         f"estimates {report['completion_estimates']['within_25_percent_ratio']:.2f}, "
         f"on time {report['scheduled_moves']['within_5_s_ratio']}, "
