@@ -23,6 +23,13 @@ status are errors. Otherwise a recorder that stopped early would pass.
 | 7 violations of P5 in the first run with replaced collars, each 1 or 2 collars over the limit | The lower bound on the queue counted collars that had been retired, and replacements that were registered later. | A `Retirement` event, and a registration time for each collar. |
 | A replay "changed" positions and last contacts, always forwards | The first snapshot was read before the node had written the run's last batch of contacts. | Each snapshot is repeated until two, 2 s apart, agree. That also catches a change that the replay causes late. |
 
+An independent review found that both corrections were sound, but checked less than they could:
+
+- The P5 bound never counted a replacement for a fence that it inherited, however long it had been registered.
+  It now counts one from its `RegistrationResponse`.
+- Only the last snapshot after a replay was compared, so a status that regressed and then recovered passed.
+  Every snapshot is now compared.
+
 ## Planted defects
 
 Each runs in a real backend node, and the same scenario without it passes.

@@ -207,6 +207,26 @@ def test_retired_and_future_collars_are_not_in_the_queue():
     assert list_messages(history, "P5") == []
 
 
+@pytest.mark.parametrize(("is_confirmed", "violation_count"), [(True, 1), (False, 0)])
+def test_replacement_is_in_the_queue_once_its_registration_is_confirmed(is_confirmed, violation_count):
+    history = HistoryBuilder(queue_limit=1)
+    history.save_edit("A", 1, FENCE)
+    history.add(events.Retirement, "A")
+    history.register("NEW", herd_id="A")
+    if is_confirmed:
+        history.add(events.RegistrationResponse, "NEW")
+    history.save_edit("B", 3, FENCE)
+    assert len(list_messages(history, "P5")) == violation_count
+
+
+def test_later_retirement_does_not_hide_an_admission_to_a_full_queue():
+    history = HistoryBuilder(queue_limit=1)
+    history.save_edit("A", 1, FENCE)
+    history.save_edit("B", 2, FENCE)
+    history.add(events.Retirement, "A")
+    assert_violation(history, "P5", "queue_limit was 1")
+
+
 def test_admission_to_a_full_queue_violates_p5():
     history = HistoryBuilder(queue_limit=1)
     history.save_edit("A", 1, FENCE)

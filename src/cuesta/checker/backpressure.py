@@ -82,7 +82,7 @@ def _is_pending_throughout(collar: CollarHistory, started_at: float, response: E
         if (
             edit.success
             and edit.saved
-            and collar.registered_at < edit.request.time
+            and (collar.registered_at < edit.request.time or collar.registration_confirmed_at < started_at)
             and edit.success.time < started_at
             and response.time < collar.retired_at
             and response.simulated_s - edit.request.simulated_s < _QUEUE_EXPIRY_S

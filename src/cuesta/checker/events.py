@@ -44,6 +44,12 @@ class Registration(_RanchEvent, frozen=True):
     dev_euis: list[str]
 
 
+class RegistrationResponse(_RanchEvent, frozen=True):
+    """The API confirmed a replacement collar, which is in the ranch's queue if it inherited a fence."""
+
+    dev_eui: str
+
+
 class Exclusion(_RanchEvent, frozen=True):
     """P4 does not apply to this collar, because it is silent or deaf."""
 
@@ -141,6 +147,7 @@ class Replay(_RanchEvent, frozen=True):
 Event = (
     RanchCreation
     | Registration
+    | RegistrationResponse
     | Exclusion
     | Retirement
     | EditRequest

@@ -40,6 +40,7 @@ class CollarHistory:
     reassignment_limit: int = 0
     is_excluded: bool = False
     registered_at: float = 0.0
+    registration_confirmed_at: float = inf
     retired_at: float = inf
     fence_changes: list[events.Enforcement | events.StorageLoss] = field(default_factory=list)
     acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
@@ -122,6 +123,8 @@ class RanchHistory:
                 collar.allow_reassignment()
             case events.Exclusion():
                 collar.is_excluded = True
+            case events.RegistrationResponse():
+                collar.registration_confirmed_at = event.time
             case events.Retirement():
                 collar.retired_at = event.time
 

@@ -159,6 +159,9 @@ class Farmer:
                 break
             except UnavailableError as error:
                 await self._wait_for_retry(error)
+        self._recorder.write_event(
+            events.RegistrationResponse(time.monotonic(), replacement.ranch_id, collar.dev_eui)
+        )
         self._dev_euis[self._dev_euis.index(replacement.old_dev_eui)] = collar.dev_eui
         self._rollout.record_replacement(replacement, registered.desired_version)
 

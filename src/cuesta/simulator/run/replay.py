@@ -41,15 +41,14 @@ class Replayer:
     ) -> AsyncIterator[events.Replay]:
         """Yield one result for each ranch of `webhooks`."""
         ranch_ids = sorted({webhook.ranch_id for webhook in webhooks})
-        old_snapshots = await _fetch_stable_snapshots(client, ranch_ids)
+        *_, old_snapshots = await _fetch_snapshots_until_stable(client, ranch_ids)
         shuffled = iter(create_stream(self._scenario.seed, "replay").sample(webhooks, len(webhooks)))
         await run_concurrently(
             self._send_webhooks(url, shuffled) for url in self._access.node_urls * _CONNECTIONS_PER_NODE
         )
-        new_snapshots = await _fetch_stable_snapshots(client, ranch_ids)
-        for ranch_id, before, after in zip(ranch_ids, old_snapshots, new_snapshots, strict=True):
-            pairs = [(before.get(key, {}), after.get(key, {})) for key in before | after]
-            changes = [(old, new) for old, new in pairs if old != new]
+        new_reads = await _fetch_snapshots_until_stable(client, ranch_ids)
+        for ranch_id, before, *later_snapshots in zip(ranch_ids, old_snapshots, *new_reads, strict=True):
+            changes = list_changes(before, later_snapshots)
             accepted_count, enqueued = self._accepted_counts[ranch_id], self._enqueued_dev_euis[ranch_id]
             yield events.Replay(time.monotonic(), ranch_id, accepted_count, enqueued, changes)
 
@@ -61,16 +60,29 @@ class Replayer:
                 self._accepted_counts[webhook.ranch_id] += is_success(status)
 
 
-async def _fetch_stable_snapshots(client: CuestaClient, ranch_ids: list[str]) -> list[_Snapshot]:
-    """Read the ranches until two reads agree, because nodes write contacts in delayed batches."""
-    previous: list[_Snapshot] = []
+def list_changes(
+    before: _Snapshot, later_snapshots: list[_Snapshot]
+) -> list[tuple[dict[str, Any], dict[str, Any]]]:
+    """Return one change for each resource that differs from `before` in any of `later_snapshots`."""
+    changes = {
+        key: (before.get(key, {}), after.get(key, {}))
+        for after in later_snapshots
+        for key in before | after
+        if before.get(key) != after.get(key)
+    }
+    return list(changes.values())
+
+
+async def _fetch_snapshots_until_stable(client: CuestaClient, ranch_ids: list[str]) -> list[list[_Snapshot]]:
+    """Return each distinct read of the ranches until two agree: nodes write contacts in delayed batches."""
+    reads: list[list[_Snapshot]] = []
     for _ in range(_MAX_SNAPSHOT_COUNT):
         snapshots = [await _fetch_snapshot(client.select_ranch(ranch_id)) for ranch_id in ranch_ids]
-        if snapshots == previous:
+        if reads and snapshots == reads[-1]:
             break
-        previous = snapshots
+        reads.append(snapshots)
         await asyncio.sleep(_SNAPSHOT_INTERVAL_S)
-    return previous
+    return reads
 
 
 async def _fetch_snapshot(ranch: RanchClient) -> _Snapshot:
