@@ -27,7 +27,15 @@ Only the last was built.
 The owner clamps the stored contact and confirmation times, and reloads the ranch. The reload also discards the
 gateway budgets and backoffs, which hold future times too.
 
+## One wrong timestamp
+
+The rewind alone left the second consequence open for 10 s or more. The time that the API uses is therefore the
+lower of the clocks that the two newest uplinks imply. Timestamps within 1 s count as copies of one uplink, and a
+stored contact supports nothing. In an accelerated simulation this time lags by one uplink. Delivery still follows
+the newest timestamp.
+
 ## What remains
 
+Two or more wrong timestamps are indistinguishable from an accelerated simulation.
 Until the rewind, the ranch clock is wrong, and an edit saved in that interval can still drop a move. The interval
 is three uplinks of the ranch after the last wrong timestamp, and at least 10 s.

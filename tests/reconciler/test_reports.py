@@ -118,6 +118,27 @@ def test_clock_needs_a_rewind_once_timestamps_match_the_node_again(ranch, errors
     assert ranch.reconciler.needs_clock_rewind is expected
 
 
+@pytest.mark.parametrize(
+    ("errors_s", "expected_lead_s"),
+    [([0, 800], 0), ([0, 800, 0, 0], 0), ([0, 20, 0], 0), ([0, 800, 800], 800), ([0, 200, 400, 600], 400)],
+)
+def test_corroborated_time_needs_two_uplinks_and_ignores_copies(ranch, errors_s, expected_lead_s):
+    collar = ranch.add_collar()
+    for error_s in errors_s:
+        uplink = ranch.build_uplink(collar)
+        for copy_delay_s in (0, 0.1, 0.2):
+            ranch.handle_event(structs.replace(uplink, received_at=ranch.now + error_s + copy_delay_s))
+    lead_s = ranch.reconciler.get_corroborated_time(ranch.now) - ranch.now
+    assert lead_s == pytest.approx(expected_lead_s, abs=0.5)
+
+
+def test_stored_contact_does_not_corroborate_a_time(ranch):
+    collar = ranch.add_collar()
+    ranch.update_record(collar, last_seen_at=ranch.now + 800)
+    ranch.handle_event(ranch.build_uplink(collar))
+    assert ranch.reconciler.get_corroborated_time(ranch.now) is None
+
+
 def test_clock_follows_a_step_that_two_uplinks_confirm(ranch):
     collar = ranch.add_collar()
     for _ in range(2):

@@ -4,18 +4,22 @@ import asyncio
 import random
 import re
 import time
+from datetime import UTC, datetime
 from importlib.resources import files
 
 import pytest
 import pytest_asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.ingestion import MAX_WAITING_WEBHOOKS_PER_RANCH
+from cuesta.server.periodic_writes import WRITE_INTERVAL_S
 from cuesta.server.webhooks import MAX_WEBHOOK_BYTES
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database
 from tests.support.node_harness import UPLINK_INTERVAL_S, ScriptedCollar, start_harness
+from tests.support.shapes import make_polygon, make_rectangle
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -64,6 +68,21 @@ async def test_delivery_resumes_after_timestamps_were_a_year_ahead(collar):
 
     await wait_until("the last contact is not in the future", has_current_contact)
     await collar.confirm_new_edit()
+
+
+async def test_one_timestamp_in_the_future_does_not_drop_a_kept_move(collar):
+    fields = {
+        "herd_id": "herd",
+        "geometry": make_polygon(make_rectangle(0, 0, 400, 300), origin=(-4.5, 40.2)),
+    }
+    activate_at = datetime.fromtimestamp(int(time.time()) + 600, UTC)
+    move = await collar.ranch.save_edit(EditRequest(**fields, activate_at=activate_at))
+    for error_s in (0, 800):
+        collar.timestamp = time.time() + error_s - UPLINK_INTERVAL_S
+        await collar.send_uplink()
+    await asyncio.sleep(4 * WRITE_INTERVAL_S)  # The owner stores the ranch clock.
+    await collar.ranch.save_edit(EditRequest(**fields, scheduled_moves="keep"))
+    assert [edit.id for edit in (await collar.ranch.get_herd("herd")).scheduled_edits] == [move.id]
 
 
 async def test_no_copy_of_an_acknowledgement_succeeds_before_its_commit(harness, collar):

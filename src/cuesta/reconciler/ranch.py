@@ -125,6 +125,9 @@ class RanchReconciler:
     def get_time(self, wall_time: float) -> float:
         return self._clock.get_time(wall_time)
 
+    def get_corroborated_time(self, wall_time: float) -> float | None:
+        return self._clock.get_corroborated_time(wall_time)
+
     def estimate_completion(self, version: int, wall_time: float) -> float | None:
         """Return the ranch time by which `version` should be delivered; None if no collar awaits it."""
         remaining_s = self._estimator.estimate_remaining_s(version, self.get_time(wall_time))

@@ -54,8 +54,6 @@ class Ingestion:
         if is_late and isinstance(event, Uplink) and not ranch.reconciler.has_new_receipt(event):
             detail = "the node is behind, and handles only acknowledgements until it has caught up"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
-        if not ranch.has_uplinks:
-            ranch.has_uplinks = isinstance(event, Uplink)
         if ranch.waiting_webhook_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
             detail = f"ranch {ranch_id!r} has {MAX_WAITING_WEBHOOKS_PER_RANCH} webhooks in progress"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)

@@ -53,8 +53,7 @@ class PeriodicWrites:
         times = {
             ranch: ranch_time
             for ranch in self._ranches.list_owned()
-            if ranch.has_uplinks
-            and not ranch.is_stale
+            if not ranch.is_stale
             and abs((ranch_time := ranch.get_time(now)) - now - ranch.clock_offset_s) > CLOCK_TOLERANCE_S
         }
         if times:
