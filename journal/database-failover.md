@@ -18,6 +18,21 @@ The second was a wrong guess: strict synchronous replication was expected to cov
 only who may take a free lease, and Patroni trusts a member that still holds one. The remaining exposure is a
 double fault: an old disk on the primary while its synchronous standby is unreachable.
 
+## A standby that did not resume
+
+After overlapping failovers, a rewound standby logged `has already been removed`. The wrong guess was that the
+primary had recycled that WAL. The standby was still connected to the former primary, which had been wiped and
+cloned: Patroni changes no `primary_conninfo` while it waits for a start, by default for 60 s.
+`test_standby_that_needs_old_wal_resumes_across_a_failover` exercises both causes; one run each:
+
+| Settings | Result |
+|---|---|
+| `wal_keep_size: 1GB` and `pg_ctl_timeout: 15` | Passed in 37 s |
+| Without `pg_ctl_timeout` | Passed in 79 s |
+| Without `wal_keep_size` | `has already been removed` until it was stopped after 120 s |
+
+`member_slots_ttl` was raised from its default of 30 minutes after reading Patroni's source. No test waits that long.
+
 ## Write gaps
 
 `python -m benchmarks.database_failover`, one run on a shared and overloaded 8-core machine, before

@@ -33,6 +33,11 @@ def find_postmaster(node):
     return psutil.Process(int((node.directory / "data" / "postmaster.pid").read_text().split()[0]))
 
 
+async def write_checkpoint(node):
+    async with connect_database(node.superuser_url) as connection:
+        await connection.execute("CHECKPOINT")
+
+
 async def copy_directory(source, destination):
     await asyncio.to_thread(subprocess.run, ["cp", "--archive", source, destination], check=True)
 
@@ -156,4 +161,30 @@ async def test_most_advanced_standby_replaces_a_wiped_primary_that_had_no_synchr
         await run_concurrently(map(store.recover_fault, faults))
         assert await database.find_primary() == synchronous_index
         await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+
+
+async def test_standby_that_needs_old_wal_resumes_across_a_failover(store):
+    """Like a rewound node, it is inconsistent until it gets WAL from before the position of its slot."""
+    database = store.database
+    primary_index, synchronous_index = await database.find_primary(), await database.find_replica()
+    [lagging_index] = {0, 1, 2} - {primary_index, synchronous_index}
+    async with RowWriter(database) as writer:
+        for index in (primary_index, lagging_index):  # No node has WAL from before its own base backup.
+            await write_checkpoint(database.nodes[index])
+        async with connect_database(database.nodes[primary_index].superuser_url) as connection:
+            for _ in range(12):  # Patroni's default wal_keep_size is 8 segments.
+                await connection.execute("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
+        await asyncio.sleep(4)  # Patroni advances the slots on all nodes once a second.
+        standby_fault = await store.inject_fault("kill", "database_replica", lagging_index)
+        await write_checkpoint(database.nodes[primary_index])
+        await writer.wait_for_commits()
+        await write_checkpoint(database.nodes[synchronous_index])
+        for segment in (database.nodes[lagging_index].directory / "data" / "pg_wal").glob("?" * 24):
+            segment.unlink()
+
+        primary_fault = await store.inject_fault("kill", "database_primary", primary_index)
+        await store.recover_fault(standby_fault)
+        await writer.wait_for_commits()
+        await store.recover_fault(primary_fault)
         assert not await writer.find_lost_rows()

@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no database, and refuses edits and acknowledgements."
 
+      - alert: CuestaStandbyMissing
+        expr: max(cuesta_store_streaming_standbys) < 2
+        for: 5m  # A restart or a failover takes less.
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than two database standbys are streaming. One more failure stops writes.
+
       - alert: CuestaNoWebhooks
         expr: sum(rate(cuesta_webhooks_total{outcome="handled"}[10m])) == 0 and sum(cuesta_owned_collars) > 0
         labels: {severity: critical}

@@ -1,6 +1,8 @@
 """The Prometheus metrics of one node. `alerts.yml` holds the alert rules that use them."""
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from math import nan
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
 # 0.1 s is ChirpStack's default enqueue deadline.
 _LATENCY_BUCKETS_S = (0.001, 0.005, 0.025, 0.05, 0.1, 0.25, 1.0)
@@ -15,6 +17,12 @@ class Metrics:
         self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
         self.enqueue_duration = self._add_histogram("enqueue", "From reading an uplink to its enqueue.")
         self.commit_duration = self._add_histogram("commit", "One group commit of receipts.")
+        self.streaming_standbys = Gauge(
+            "cuesta_store_streaming_standbys",
+            "Standbys that stream from the primary; NaN if the store is unreplicated or unavailable.",
+            registry=self.registry,
+        )
+        self.streaming_standbys.set(nan)
 
     def _add_counter(self, name: str, description: str) -> Counter:
         return Counter(f"cuesta_{name}", description, ["outcome"], registry=self.registry)

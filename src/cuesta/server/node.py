@@ -6,6 +6,7 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 
 import asyncio
 from contextlib import suppress
+from math import nan
 
 from cuesta.server import periodic_writes
 from cuesta.server.admission import AdmissionQueue
@@ -28,10 +29,12 @@ from cuesta.server.webhooks import WEBHOOK_PREFIX, WebhookEndpoint
 from cuesta.storage.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.nodes import list_nodes, register_node, remove_node
+from cuesta.storage.replication import count_streaming_standbys
 from cuesta.storage.schema import migrate
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
+STANDBY_POLL_INTERVAL_S = 5.0
 STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
 # Delivery has its own connections, so that API load cannot delay a receipt. Loads leave three of them free.
@@ -93,6 +96,7 @@ class Node:
         for function, interval_s in [
             (self._poll_store, POLL_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
+            (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_clocks, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
@@ -139,6 +143,12 @@ class Node:
         statuses = self.peers.get_statuses().values()
         if not self.ranches.is_store_available and statuses and not any(statuses):
             self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.
+
+    async def _poll_standbys(self) -> None:
+        standby_count = None
+        with suppress(StoreUnavailableError):
+            standby_count = await count_streaming_standbys(self._database)
+        self.metrics.streaming_standbys.set(nan if standby_count is None else standby_count)
 
     async def _renew_registration(self) -> None:
         with suppress(StoreUnavailableError):
