@@ -1,4 +1,5 @@
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
@@ -12,7 +13,7 @@ from cuesta.storage.nodes import list_nodes
 from cuesta.storage.ranches import put_ranch
 from cuesta.storage.schema import migrate
 from cuesta.storage.versions import write_ranch
-from tests.support.cluster import connect_database
+from tests.support.cluster import connect_database, execute_statement
 from tests.support.storage import FENCE_A, SPARE, RanchDriver
 
 
@@ -63,6 +64,24 @@ async def test_timeout_rolls_back_and_spares_other_transactions(database):
     )
     assert (type(error), len(rows)) == (StoreUnavailableError, 1)
     assert await list_nodes(database) == {}
+
+
+async def test_node_that_is_paused_between_parse_and_bind_loses_its_locks(database, database_url):
+    lock_statement = "SET lock_timeout = '10s'; SELECT pg_advisory_xact_lock(7)"
+
+    async def pause_in_transaction():
+        async with database.write(timeout_s=2) as connection:
+            await connection.execute(lock_statement)
+            await connection.prepare("SELECT 1")
+            with ThreadPoolExecutor() as executor:  # Blocks the event loop until the lock is released.
+                executor.submit(execute_statement, database_url, lock_statement).result()
+            released_locks.append(7)
+            await asyncio.sleep(1)
+
+    released_locks = []
+    with pytest.raises(StoreUnavailableError):
+        await pause_in_transaction()
+    assert released_locks == [7]
 
 
 async def test_idle_connections_that_the_server_closed_are_replaced(database, database_url):

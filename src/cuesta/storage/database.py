@@ -145,9 +145,10 @@ class Database:
 @asynccontextmanager
 async def _begin(primary: Primary, isolation: str, timeout_s: float | None) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
-    statement = f"BEGIN ISOLATION LEVEL {isolation}"
+    # No other timeout ends the session of a node that is paused or partitioned between Parse and Bind.
+    settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'" if timeout_s else _DISABLE_TIMEOUTS
     async with primary.acquire() as connection:
-        await connection.execute(statement if timeout_s else f"{statement}; {_DISABLE_TIMEOUTS}")
+        await connection.execute(f"BEGIN ISOLATION LEVEL {isolation}; {settings}")
         try:
             yield connection
         except RequestError as error:
