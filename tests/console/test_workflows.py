@@ -150,10 +150,12 @@ def test_transit_move_in_the_ranch_time_zone_then_cancellation(ranch, page):
     assert herd["current_edit"]["kind"] == "transit"
     assert datetime.datetime.fromisoformat(herd["scheduled_edits"][0]["activate_at"]) == dawn
     expect(page.locator(".row", has_text="River")).to_contain_text("06:00")
+    expect(page.get_by_text("May still switch")).to_be_hidden()
 
     click_button(page, "Cancel move")
     click_button(page.get_by_role("dialog"), "Cancel move")
     expect(page.get_by_text("Scheduled moves")).to_be_hidden()
+    expect(page.locator(".section", has_text="May still switch (2)").locator(".row")).to_have_count(2)
 
 
 def test_removal_is_urgent_and_undo_restores_the_fence(ranch, page):

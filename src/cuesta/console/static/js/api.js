@@ -42,11 +42,11 @@ export class ApiClient {
     return this.#requestJson("GET", path, { query });
   }
 
-  async listAll(path) {
+  async listAll(path, query) {
     const items = [];
     let cursor = null;
     do {
-      const page = await this.get(path, { limit: PAGE_SIZE, cursor });
+      const page = await this.get(path, { ...query, limit: PAGE_SIZE, cursor });
       items.push(...page.items);
       cursor = page.next_cursor;
     } while (cursor);

@@ -16,6 +16,7 @@ import { createElement, patchChildren } from "../dom.js";
 import { describeFence, formatCount, formatDateTime, formatNumber, joinDetails } from "../format.js";
 import { decideGate, isUnconfirmed, needsVisit } from "../status.js";
 import { createAnimalList } from "./animals.js";
+import { createCancelledMoveWarning } from "./cancelled-moves.js";
 import { confirmCancellation, confirmRemoval, confirmUndo } from "./herd-actions.js";
 import { createGateStatus } from "./herds.js";
 
@@ -24,8 +25,14 @@ export function createHerdView(context, herdId) {
   if (!store.findHerd(herdId)) return { element: createEmptyState("This herd does not exist.") };
   const element = createStack();
   map.fitHerd(store.findHerd(herdId));
+  const cancelledMoveWarning = createCancelledMoveWarning(context, render);
 
   function update() {
+    render();
+    if (store.poller.isCurrent) cancelledMoveWarning.refresh(store.findHerd(herdId));
+  }
+
+  function render() {
     const herd = store.findHerd(herdId);
     const gate = decideGate(herd, store.poller.isCurrent);
     const toFind = herd.collars.filter(needsVisit);
@@ -38,6 +45,7 @@ export function createHerdView(context, herdId) {
       createElement("span.visually-hidden", { role: "status" }, gate.title),
       createActions(context, herd),
       createHerdFacts(herd, store.state.ranch),
+      cancelledMoveWarning.render(herd),
       herd.scheduled_edits.length > 0 && createScheduleSection(context, herd),
       toFind.length > 0 &&
         createSection(`Animals to find (${toFind.length})`, createAnimalList(context, toFind)),
