@@ -19,7 +19,7 @@ No violation and no unconfirmed collar. Seconds, as the range over the seeds; 0.
 | Kill the network server for 20 s | 20.1 to 20.4 | 0.3 to 0.4 |
 
 The p99 latency was 52 to 69 min, and the maximum 119 to 413 min. The write gap of a partitioned node is within
-the target of 30 s but far above that of a paused one; its cause was not examined.
+the target of 30 s but far above that of a paused one; see below for its cause.
 
 ## 10 random schedules
 
@@ -51,3 +51,18 @@ The first partition of a machine stopped delivery for 26 s, and the nodes' takeo
 logs showed that they had detected the partition within 2 s. The partition proxy was stalling every new connection,
 also between healthy services, while it scanned `/proc`. With one socket lookup instead, the same scenario gave
 9.0 s on the 32-core machine.
+
+## Write gaps after a partition
+
+A trace of every probe, in a 300-collar scenario on an overloaded 8-core machine, showed these causes. The runs of
+20.4 and 31.1 s were not traced themselves.
+
+| Cause | Change |
+|---|---|
+| Only a webhook's timeout marked a silent node as failed, because nginx waited 30 s for an API request. After its 10 s timeout the client moved to a load balancer that gets no webhooks, and waited 10 s again. | nginx repeats short reads, and edits with an idempotency key, on another node after 6 s. The gap for a partitioned node fell from 11.0 and 10.8 s to 2.8 s twice. |
+| During a failover each 503 moved the client to the next load balancer, so it could return to the partitioned one. | The client skips a URL for 30 s after a timeout. It still pays the first timeout. |
+| In a run with a gap of 35.8 s, the promotion took 25 s. The asynchronous standby was 128 bytes ahead of the new primary, and needed a rewind, so the store accepted commits after 31 s. | None. A partition of the primary's machine can still miss the target of 30 s. Two other runs gave 25.5 and 28.2 s. |
+
+The first guess, a lock that the partitioned node held, was wrong for these runs but exposed another defect.
+PostgreSQL does not apply `idle_in_transaction_session_timeout` between Parse and Bind, so a node that was paused
+there kept its locks. Each transaction now sets `transaction_timeout`.

@@ -78,6 +78,15 @@ async def test_a_silent_server_is_abandoned_after_the_attempt_timeout():
     assert [attempt.status for attempt in attempts] == [None, 200]
 
 
+async def test_url_that_timed_out_is_skipped_after_a_503():
+    async with (
+        serve_responses(NO_RESPONSE, NO_RESPONSE) as (silent_url, _),
+        serve_responses(build_response(503), build_response(200)) as (url, _),
+    ):
+        attempts, _ = await send_write([silent_url, url], attempt_timeout_s=2)
+    assert [attempt.status for attempt in attempts] == [None, 503, 200]
+
+
 @pytest.mark.parametrize("status", [307, 409, 422, 429])
 async def test_a_refusal_is_raised_without_a_retry(status):
     async with serve_responses(build_response(status)) as (url, heads):

@@ -1,11 +1,16 @@
 """Routing, retries and error responses of nginx."""
 
+import asyncio
+import json
+
 import pytest
 
+from cuesta.client.transport import Request, RetryPolicy, Transport
 from cuesta.cluster.local import LocalCluster
 from tests.support.cluster import send_request
 
 WEBHOOK_PATH = "/v1/webhooks/tts/north"
+EDITS_PATH = "/v1/ranches/north/edits"
 
 
 @pytest.fixture
@@ -40,6 +45,32 @@ async def test_webhook_reaches_another_node_when_the_machine_of_its_owner_fails(
     assert await find_serving_index(cluster, cluster.urls[owner_index - 1] + WEBHOOK_PATH) != owner_index
     await cluster.recover_fault(fault)
     assert await find_serving_index(cluster, cluster.urls[owner_index] + WEBHOOK_PATH) == owner_index
+
+
+@pytest.mark.parametrize("action", ["pause", "partition"])
+async def test_api_requests_reach_another_node_without_webhook_traffic(cluster, action):
+    owner_index = await find_serving_index(cluster, cluster.url + EDITS_PATH)
+    await cluster.inject_fault(action, "backend", owner_index)
+
+    async def fetch_serving_address(url, request):
+        transport = Transport([url], "token", RetryPolicy(timeout_s=0, attempt_timeout_s=20), None)
+        try:
+            return json.loads(await transport.send_request(request))["address"]
+        finally:
+            await transport.close()
+
+    requests = [Request("GET", EDITS_PATH), Request("POST", EDITS_PATH, body=b"{}")]
+    addresses = await asyncio.gather(*map(fetch_serving_address, cluster.urls, requests))
+    assert cluster.nodes[owner_index].endpoint.address not in addresses
+
+
+async def test_edit_without_an_idempotency_key_is_not_repeated(cluster):
+    owner_index = await find_serving_index(cluster, cluster.url + EDITS_PATH)
+    fault = await cluster.inject_fault("pause", "backend", owner_index)
+    request = asyncio.create_task(find_serving_index(cluster, cluster.url + EDITS_PATH))
+    await asyncio.sleep(7)  # Above the timeout of a repeatable request.
+    await cluster.recover_fault(fault)
+    assert await request == owner_index
 
 
 async def test_outage_is_a_problem_response_and_ends_with_the_first_recovered_node(cluster):

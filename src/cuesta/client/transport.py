@@ -34,6 +34,8 @@ _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
 _CONNECT_TIMEOUT = timedelta(seconds=3)
+# Otherwise each 503 of a database failover can send the client back to a partitioned host.
+_UNRESPONSIVE_URL_BACKOFF_S = 30.0
 # Extends the attempt timeout for the transfer and the parsing of a large file.
 _MIN_UPLOAD_BYTES_PER_S = 30_000
 
@@ -124,6 +126,7 @@ class Transport:
             raise InvalidArgumentError("token contains characters other than printable ASCII")
         self._base_urls = [_normalize_base_url(url) for url in base_urls]
         self._url_index = 0
+        self._url_backoff_deadlines = [0.0] * len(base_urls)
         self._token = token
         self._retry = retry
         self._on_attempt = on_attempt
@@ -158,11 +161,20 @@ class Transport:
         url_index = self._url_index
         # Without the shield, pyreqwest loses a cancellation that races with the response.
         attempt = await asyncio.shield(self._send_once(request, self._base_urls[url_index]))
+        shortest_timeout_s = min(_CONNECT_TIMEOUT.total_seconds(), self._retry.attempt_timeout_s)
+        if attempt.status is None and attempt.finished_at - attempt.started_at >= shortest_timeout_s:
+            self._url_backoff_deadlines[url_index] = attempt.finished_at + _UNRESPONSIVE_URL_BACKOFF_S
         if attempt.is_indefinite:
-            self._url_index = (url_index + 1) % len(self._base_urls)
+            self._url_index = self._select_next_url_index(url_index)
         if self._on_attempt is not None:
             self._on_attempt(attempt)
         return attempt
+
+    def _select_next_url_index(self, failed_index: int) -> int:
+        """Skip the base URLs that recently timed out, unless that applies to all of them."""
+        url_count, now = len(self._base_urls), time.monotonic()
+        indexes = [(failed_index + offset) % url_count for offset in range(1, url_count + 1)]
+        return next((index for index in indexes if self._url_backoff_deadlines[index] <= now), indexes[0])
 
     async def _send_once(self, request: Request, base_url: str) -> Attempt:
         builder = self._client.request(request.method, base_url + request.path).bearer_auth(self._token)
