@@ -49,6 +49,8 @@ def main() -> None:
         install_bundle(next(bundle for bundle in BUNDLES if bundle.name == prefix.name), prefix)
     except Exception as error:  # rattler's exceptions have no common base class.
         sys.exit(f"{type(error).__name__}: {error}")
+    # Skip interpreter finalization, during which rattler's native threads can abort the process.
+    os._exit(0)
 
 
 if __name__ == "__main__":
