@@ -60,8 +60,11 @@ A trace of every probe, in a 300-collar scenario on an overloaded 8-core machine
 | Cause | Change |
 |---|---|
 | Only a webhook's timeout marked a silent node as failed, because nginx waited 30 s for an API request. After its 10 s timeout the client moved to a load balancer that gets no webhooks, and waited 10 s again. | nginx repeats short reads, and edits with an idempotency key, on another node after 6 s. The gap for a partitioned node fell from 11.0 and 10.8 s to 2.8 s twice. |
-| During a failover each 503 moved the client to the next load balancer, so it could return to the partitioned one. | The client skips a URL for 30 s after a timeout. It still pays the first timeout. |
+| During a failover each 503 moved the client to the next load balancer, so it could return to the partitioned one. That gave another gap of 31.1 s, although the store had recovered after 24.4 s. | The client skips a URL for 30 s after a timeout. It still pays the first timeout. |
 | In a run with a gap of 35.8 s, the promotion took 25 s. The asynchronous standby was 128 bytes ahead of the new primary, and needed a rewind, so the store accepted commits after 31 s. | None. A partition of the primary's machine can still miss the target of 30 s. Two other runs gave 25.5 and 28.2 s. |
+| Just after a partition healed, etcd stalled, the new primary restarted, and writes stopped for 10.9 s more. A returning etcd 3.4 member forces an election by default. | `pre-vote: true`. |
+
+With all changes, two partitions of the primary's machine gave 27.6 and 26.4 s.
 
 The first guess, a lock that the partitioned node held, was wrong for these runs but exposed another defect.
 PostgreSQL does not apply `idle_in_transaction_session_timeout` between Parse and Bind, so a node that was paused

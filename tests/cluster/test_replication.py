@@ -38,6 +38,11 @@ async def write_checkpoint(node):
         await connection.execute("CHECKPOINT")
 
 
+async def fetch_raft_term(store, member):
+    status = await fetch_json(store.context.http_client, f"{member.client_url}/v3/maintenance/status", {})
+    return int(status["raftTerm"])
+
+
 async def copy_directory(source, destination):
     await asyncio.to_thread(subprocess.run, ["cp", "--archive", source, destination], check=True)
 
@@ -117,9 +122,14 @@ async def test_partitioned_primary_is_replaced_and_rejoins(store):
         fault = await store.inject_fault("partition", "machine")
         await writer.wait_for_commits()
         assert await store.database.find_primary() != fault.index
+        members = store.database.etcd.members
+        initial_term = await fetch_raft_term(store, members[fault.index - 1])
         await store.recover_fault(fault)
         await store.database.wait_until_healthy()
         assert not await writer.find_lost_rows()
+    await wait_until("the etcd member has rejoined", members[fault.index].is_ready)
+    # Without pre-vote, the term rises by one for each election timeout (1 to 2 s) of the partition.
+    assert await fetch_raft_term(store, members[fault.index]) < initial_term + 5
 
 
 async def test_wiped_machine_rebuilds_its_standby_and_joins_etcd_as_a_new_member(store):
