@@ -61,7 +61,42 @@ thousands of queued connections. With 40 collars over a simulated week, a node's
 81.8, 82.8, 84.5, 87.6, 87.6, 87.6 and 87.6 MiB.
 
 `04aebda` did better near saturation: 6,621 to 7,613 webhooks per CPU second on two nodes, against 4,391 to 5,360. The
-reconciler's cost is equal in both. The difference is some of: refusals that cost CPU (`overload.md`), new collection
-thresholds, a warm-up added to the benchmark, and the host. They were not separated.
+reconciler's cost is equal in both.
 
-Not tried: an enqueue client on the event loop's own thread, and batching webhooks between nginx and the node.
+## The regression near saturation
+
+From here on, figures are from one node with 10,000 collars, on an 8-core machine with a load average of 16 to 29.
+Variants of the node ran concurrently, with phases of 8 s.
+
+| Variant, 3 runs at 2,000/s | CPU per webhook | Garbage collection, share of CPU |
+|---|---|---|
+| `04aebda` | 146 to 192 µs | 0.3% to 0.5% |
+| `04aebda` with the benchmark's warm-up | 146 to 191 µs | 0.4% to 0.6% |
+| `c7efa95` with a deadline of 1.0 s | 159 to 189 µs | 1.0% to 1.4% |
+
+Below saturation the difference is within the noise, although one earlier run had 183 to 201 µs against 204 to 216. The
+warm-up has no measurable cost, and the collection thresholds cost under 1%. They stay: under overload, the longest
+collection took about 40 ms with them, and 113 ms in one run of `04aebda`. Only the 0.5 s deadline had a large effect.
+Raising it to 1.0 s about doubled the webhooks answered per CPU second under overload (`overload.md`).
+
+An empty FastAPI handler, measured during each of three runs at 3,500/s, cost 126, 177 and 204 µs. The node cost 91 to
+116, 129 to 163 and 167 to 183 µs. That is 1.1 to 1.4 times the handler's rate, against a target of 2.
+
+## Tried without a gain
+
+| Attempt | Result |
+|---|---|
+| aiohttp as the enqueue client, alone | 211 to 239 µs per request, against pyreqwest's 90 to 108. With 8 concurrent requests, 143 to 184 against 60 to 166. |
+| aiohttp in the node, 3 runs under overload | Other threads fell from 7% to 9% of CPU to 3%, but mean goodput was 2,464, 952 and 440 a second, against 2,475, 1,154 and 282. |
+| One await per enqueue, without reading the response body | 84 to 97 µs per request, against 90 to 108 |
+| Deferring responses by a loop iteration, to write them consecutively | 200 to 247 µs per webhook against 204 to 216, in one run |
+| Caching `compute_duty_cycle_rate` | Between 0.8 µs more and 2.8 µs less in the replay: about 1% of a node's cost |
+
+The 22% attributed to the enqueue client was too high. By CPU clocks, all other threads take 6% to 9%. In a `SIGPROF`
+profile at 2,000/s, the reconciler has 32%, reading and parsing HTTP and creating the task 19%, the response 15%,
+JSON 11% and enqueues 1% (8% under overload).
+
+By `tracemalloc`, the reconciler keeps 1,370 bytes per collar on the owner and 628 on the standby, which is nearly all
+of the 2,048 allowed. No allocation site exceeds 278 bytes, so no small change reaches the target.
+
+Not tried: batching webhooks between nginx and the node.

@@ -17,8 +17,10 @@ WEBHOOKS_PER_ITERATION = 16  # About 2 ms of work.
 MAX_QUEUE_LENGTH = 8192  # About 1 s of work, and above what three load balancers admit.
 MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 60 ms.
 # After this wait, an uplink without a new acknowledgement is refused. A limit on length does not bound the
-# wait, because a webhook with an enqueue costs several times the mean.
-MAX_QUEUE_DELAY_S = 0.5
+# wait, because a webhook with an enqueue costs several times the mean. A refusal also costs CPU time,
+# so this exceeds the 0.9 s of work that three load balancers admit. With the commit timeout of 1.5 s, it must
+# not exceed their read timeout of 2.5 s.
+MAX_QUEUE_DELAY_S = 1.0
 
 
 class AdmissionQueue:
