@@ -34,7 +34,7 @@ physics, at 0.15 s a storm. It gave 88 min for greedy where the simulator gave 8
 | Hold a slot for an edit's last 20 or 60 collars | Simulator, dawn | 50.1 to 49.8 or 49.3 | Yes, 60 |
 | Exponential backoff from collars without progress | Cluster, chaos | Maximum of 222 with a p99 of 62, probably a misjudged weak collar | No: a tenth of the time without progress |
 
-Ten further settings of the final structure gave between 78.7 and 81.7 on three storm seeds, so the constants sit on a
+Nine settings of the final structure gave between 78.7 and 81.7 on three storm seeds, so the constants sit on a
 plateau.
 
 ## Wrong guesses
@@ -44,8 +44,15 @@ plateau.
   only as a tie-break on the last slot.
 - **That finishing started transfers first is always right.** A started collar returns in 30 s and an unstarted one in
   300 s, so the started one is the cheaper to refuse.
+- **That the surrogate's hint rule would transfer.** It slowed a collar by its absolute uplink loss. On the cluster,
+  storm with 5 fragments then gained only 1.02 to 1.11 times: congestion made every collar look weak, so all polled
+  faster, which added congestion. Measuring loss relative to the cell took uplinks per confirmation from 50 to 30, and
+  the gain to 1.15 to 1.23 times. The defect showed on seeds 101 to 103; the fix was tuned on 11 and 12.
 - **That downlink loss was fixed.** In storm, 7% of downlinks destroyed each other in RX2, which all gateways share.
   That is predictable from uplink times, and was the largest gain.
+
+The slowest collars of `chaos`, at about 130 min in process, each lost 5 to 12 downlinks in a row to one loss burst,
+300 s apart. The backoff then skips some of their uplinks too.
 
 ## The limits
 
