@@ -33,6 +33,7 @@ TIMEOUT_S = 5.0  # For a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # For transactions whose size is that of a ranch.
 RECONNECT_INTERVAL_S = 0.25
 
+_TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
 
 
@@ -145,9 +146,11 @@ class Database:
 @asynccontextmanager
 async def _begin(primary: Primary, isolation: str, timeout_s: float | None) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
-    # No other timeout ends the session of a node that is paused or partitioned between Parse and Bind.
-    settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'" if timeout_s else _DISABLE_TIMEOUTS
     async with primary.acquire() as connection:
+        settings = "" if timeout_s else _DISABLE_TIMEOUTS
+        if timeout_s and connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
+            # No other timeout ends the session of a node that is suspended between Parse and Bind.
+            settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'"
         await connection.execute(f"BEGIN ISOLATION LEVEL {isolation}; {settings}")
         try:
             yield connection
