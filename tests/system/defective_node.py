@@ -43,7 +43,9 @@ def deliver_fences_without_last_corner():
 
 
 def accept_forged_receipts():
+    """No fence is delivered, so no genuine acknowledgement can correct the status before it is read."""
     claims.verify_receipt_tag = lambda *_: True
+    modify_loaded_collars(lambda record: structs.replace(record, assignments=()))
 
 
 def omit_collars_from_delivery():
