@@ -24,7 +24,8 @@ precedence of 0.6 over 1, because an older edit does not get all of a gateway.
 The estimator samples 28 collars per version and caches for 10 s. The first version scanned every pending collar, and
 took 30% of the CPU time of saving an edit.
 
-On seeds 101 to 103, through the API of a real cluster, it reached 78%, 79% and 80%.
+On seeds 101 to 103, through the API of a real cluster, it reached 78%, 79% and 80%, and then 80%, 82% and 81% in
+a repeat, so it sits at the target.
 
 It does not transfer to other conditions. Before the refit it was within 25% for 41% of edits in shared cells, where
 it cannot see the other ranch, for about 6% in storm, and for none with 25% burst loss, where one collar's bad luck

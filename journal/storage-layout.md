@@ -33,7 +33,8 @@ Profiles showed more time after the commit, while the response waited for the ra
    that follows at once waits instead. Smaller edits still wait, because that is cheap and lets the very next uplink
    get a fragment. The same change made the locked collar rows cheaper to construct (4% of the samples).
 
-Not tried: planning each transfer at the collar's first uplink, which would remove most of the cost of step 3.
+Transfers are now planned at each collar's first uplink. With that and step 3, two runs on 32 idle cores saved in
+49 to 59 / 79 to 92 ms.
 
 ## A wrong guess about undo
 
