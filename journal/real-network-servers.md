@@ -31,19 +31,47 @@ commit; rows differ in commit. Every run in the table confirmed every collar and
 | ChirpStack | 1 | 235 / 239 | 717 / 876 | 1.53 / 1.52 |
 | ChirpStack, repeated | 1 | 278 / 260 | 982 / 719 | 1.51 / 1.50 |
 | ChirpStack | 5 | 260 / 226 | 815 / 684 | 1.54 / 1.52 |
+| ChirpStack, pinned to 4 cores | 3 | 229 / 240 | 681 / 815 | 1.50 / 1.51 |
 | ChirpStack, RX1 delay 1 s | 5 | 295 / 232 | 949 / 716 | 1.47 / 1.50 |
 
 - Downlinks per confirmation agree within 7% everywhere. Late enqueues did not multiply them in the last row.
 - One ranch cannot settle p99. Eight simulated runs of the first row without the fault, differing only in the third decimal
   of `interval_jitter`, gave 626 to 735 s.
-- **ChirpStack's p99 misses the target in every run, and its p50 in the last.** The server lacked CPU. It has 0.7 s between
+- **ChirpStack's p99 misses the target in every unpinned run, and its p50 in the last.** The server lacked CPU. It has 0.7 s between
   reading the queue and RX1, and used more than 0.5 s of that for 1% of downlinks in the first run and 14% in the five-ranch
-  run. The model has no processing time. It was not fitted to an overloaded, unoptimised server; the comparison has to be
-  repeated on an idle machine before overload can be called the only cause.
+  run. The model has no processing time. It was not fitted to an overloaded, unoptimised server.
+- In the pinned run none of 1,810 downlinks was that late (median 0.04 s, maximum 0.40 s), although the machine's load average
+  was 5 to 37. Its p50 agrees within 5%. **Its p99 still misses the target**, by 16%, with the real server the faster one.
 - A second five-ranch ChirpStack run, with Protobuf webhooks, met an even busier machine (30% of downlinks that late). It was
   stopped unchecked after 27 minutes with 1,998 of 2,000 confirmed; its simulated counterpart finished in 20.
-- **The SF11 run misses it too**, by 15% and 19%, and the cause was not found. It is the only run with congested gateways,
-  so simulated figures for congested cells may be optimistic by that much.
+- **The SF11 run misses it too**, by 15% and 19%. The next section gives the probable cause.
+
+## The SF11 run: pending MAC commands
+
+At that commit, activation ended after one unanswered uplink. A rerun that logged every frame showed a DevStatusReq still
+pending for 331 of the 593 collars that were sent a downlink. Of 1,670 downlinks, 68 carried that command and no fragment.
+The command is 1 byte and fits beside a fragment, so size is not the cause. In the model, a pending command makes the server
+read the queue after 200 ms, and a later enqueue misses that downlink.
+
+| Three ranches, real / simulated | Duration, s | Downlinks with a MAC command | p50, s | Confirmed by 600 s |
+|---|---|---|---|---|
+| Original run | 2,004 | Not logged | 425 / 369 | 731 / 821 |
+| Same commit, frames logged | 900 | 465 of 1,670 | 400 / 369 | 778 / 821 |
+| Same commit, DevStatusReq disabled | 780 | 0 of 1,589 | 376 / 369 | 816 / 821 |
+| Later commit: paced activation that ends after two unanswered uplinks | 600 | 0 of 1,379 | 378 / 368 | 812 / 831 |
+
+`max_duration_s` ended the three reruns in mid-rollout, so they report P4 violations and **p99 at SF11 was not measured again**.
+
+| Simulated only, original commit | p50, s | p99, s | Downlinks per confirmation |
+|---|---|---|---|
+| Four runs, `interval_jitter` 0.100 to 0.103 | 365 to 376 | 1,067 to 1,230 | 1.42 to 1.45 |
+| `mac_command_probability = 0.05` | 367 | 1,098 | 1.43 |
+| `queue_api_delay_s = 0.25` | 367 | 1,225 | 1.41 |
+| Both | 393 | 1,354 | 1.52 |
+| `tx_ack_loss_probability = 0.2` | 363 | 1,226 | 1.41 |
+
+Only the combination exceeds the noise; its values were chosen once, not measured. The last row was a wrong guess: the
+original run had sent events for only 1,385 of its 1,807 downlinks.
 
 ## Single behaviours
 
