@@ -69,3 +69,9 @@ With all changes, two partitions of the primary's machine gave 27.6 and 26.4 s.
 The first guess, a lock that the partitioned node held, was wrong for these runs but exposed another defect.
 PostgreSQL does not apply `idle_in_transaction_session_timeout` between Parse and Bind, so a node that was paused
 there kept its locks. Each transaction now sets `transaction_timeout`.
+
+## Repeated after the last fixes
+
+With API failover from silent nodes, a transaction timeout and etcd pre-vote, `chaos` on 10 seeds and the 10 random
+schedules passed again. The write gap of a partitioned node fell from 20.4 to 2.8 s, and that of a partitioned machine
+was 29.1 s.
