@@ -40,17 +40,16 @@ class DeviceQueues:
             return item.success_probability
         return None
 
-    def is_waiting(self, dev_eui: str, fragment_key: FragmentKey) -> bool:
-        """Return whether the fragment is expected to leave with the current uplink, without an enqueue."""
-        item = self._items.get(dev_eui)
-        return bool(
-            self._has_sent_events and item and item.fragment_key == fragment_key and item.may_be_queued
-        )
-
     def offer(self, uplink: Uplink, fragment_key: FragmentKey, success_probability: float) -> bool:
         """Record that the fragment should leave with `uplink`, and return whether it must be enqueued."""
         item = self._items.get(uplink.dev_eui)
-        must_wait = bool(item and not item.has_waited and self.is_waiting(uplink.dev_eui, fragment_key))
+        must_wait = (
+            self._has_sent_events
+            and item is not None
+            and item.fragment_key == fragment_key
+            and item.may_be_queued
+            and not item.has_waited
+        )
         self._items[uplink.dev_eui] = _Item(
             uplink.queue_address,
             fragment_key,
