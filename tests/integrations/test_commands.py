@@ -146,6 +146,16 @@ async def test_repeated_import_does_not_undo_a_herd_change(tts, ranch):
     assert (await client.get_collar("CC00000000000001")).herd_id == "cows"
 
 
+async def test_repeated_import_does_not_reactivate_a_retired_collar(tts, ranch):
+    client, options = ranch
+    tts.add_device("CC00000000000002", {"herd": "heifers"})
+    await run_command("tts", tts, "import", *options)
+    await client.retire_collar("CC00000000000002")
+    result = await run_command("tts", tts, "import", *options)
+    assert result == (0, {"registered_count": 0, "skipped_count": 1})
+    assert (await client.get_collar("CC00000000000002")).retired_at is not None
+
+
 @pytest.mark.parametrize("attributes", [{}, {"herd": "a/b"}])
 async def test_invalid_device_imports_nothing(tts, ranch, attributes):
     client, options = ranch

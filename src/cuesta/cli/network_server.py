@@ -115,8 +115,8 @@ async def import_devices(
             parse_access(dialect, server_url, server_key), application_id
         ) as application:
             devices = await application.list_devices()
-    # Registering a known collar again could return it to an outdated herd, and so to that herd's fence.
-    known_dev_euis = {collar.dev_eui async for collar in ranch.list_collars()}
+    # Registering a known collar again would undo its retirement or its change of herd.
+    known_dev_euis = {collar.dev_eui async for collar in ranch.list_collars(include_retired=True)}
     registrations = [
         _build_registration(device, herd)
         for device in devices

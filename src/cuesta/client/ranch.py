@@ -100,6 +100,7 @@ class RanchClient:
         search: str | None = None,
         unconfirmed: bool = False,
         unreachable: bool = False,
+        include_retired: bool = False,
     ) -> AsyncIterator[Collar]:
         return (self._root / "collars").iterate(
             Page[Collar],
@@ -107,6 +108,7 @@ class RanchClient:
             search=search,
             unconfirmed=unconfirmed,
             unreachable=unreachable,
+            include_retired=include_retired,
             limit=MAX_PAGE_SIZE,
         )
 

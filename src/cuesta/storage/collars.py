@@ -80,23 +80,24 @@ async def list_collars(
     statuses: Sequence[CollarStatus] | None = None,
     is_unreachable: bool | None = None,
     search: str | None = None,
+    include_retired: bool = False,
     after: str | None = None,
     limit: int,
 ) -> list[Collar]:
-    """Return active collars in DevEUI order. `search` is a part of an ear tag or a DevEUI, in any case."""
+    """Return collars in DevEUI order. `search` is a part of an ear tag or a DevEUI, in any case."""
     async with database.read() as connection:
         await fetch_ranch(connection, ranch_id)
         rows = await connection.fetch(
             f"""
             SELECT {COLLAR_COLUMNS} FROM collar_states
-            WHERE ranch_id = $1 AND dev_eui > $2 AND retired_at IS NULL
+            WHERE ranch_id = $1 AND dev_eui > $2 AND (retired_at IS NULL OR $8)
                 AND (herd_id = $3 OR $3 IS NULL)
                 AND (status = ANY ($4) OR $4 IS NULL)
                 AND (is_unreachable = $5 OR $5 IS NULL)
                 AND (strpos(lower(animal_id), lower($6)) > 0 OR strpos(dev_eui, upper($6)) > 0 OR $6 IS NULL)
             ORDER BY dev_eui LIMIT $7
             """,
-            *(ranch_id, after or "", herd_id, statuses, is_unreachable, search, limit),
+            *(ranch_id, after or "", herd_id, statuses, is_unreachable, search, limit, include_retired),
         )
     return [Collar(*row) for row in rows]
 

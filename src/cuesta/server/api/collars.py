@@ -55,10 +55,11 @@ async def list_collars(
     search: Annotated[Name | None, Query(description="Part of an ear tag or a DevEUI, in any case.")] = None,
     unconfirmed: Annotated[bool, Query(description="Only collars with an unconfirmed assignment.")] = False,
     unreachable: Annotated[bool, Query(description="Only silent and deaf collars, even if synced.")] = False,
+    include_retired: Annotated[bool, Query(description="Also list retired collars.")] = False,
     cursor: Cursor = None,
     limit: Limit = DEFAULT_PAGE_SIZE,
 ) -> Page[Collar]:
-    """List the collars that are not retired, in DevEUI order."""
+    """List collars in DevEUI order."""
     records = await collars.list_collars(
         context.database,
         ranch_id,
@@ -66,6 +67,7 @@ async def list_collars(
         statuses=("pending", "stored", "unreachable") if unconfirmed else None,
         is_unreachable=unreachable or None,
         search=search,
+        include_retired=include_retired,
         after=cursor,
         limit=limit + 1,
     )
