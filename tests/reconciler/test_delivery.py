@@ -53,6 +53,13 @@ def test_scheduled_moves_are_delivered_in_order_without_displacing_an_earlier_on
     assert (ranch.run_transfer(collar), collar.flash.active, collar.flash.stored) == (2, *moves)
 
 
+def test_timestamp_in_the_future_does_not_skip_the_fence_before_a_move():
+    ranch = Ranch()
+    collar = ranch.add_collar(FIRST, Assignment(2, create_paddock(2), int(START) + 600))
+    commands = ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=800), wall_time=START)
+    assert decode_fragment(commands.queue_update.payload).transfer.version == FIRST.version
+
+
 def test_collar_that_missed_several_moves_gets_only_the_newest_due_one():
     moves = [Assignment(version, create_paddock(version), int(START) - 10 + version) for version in (1, 2)]
     ranch = Ranch()

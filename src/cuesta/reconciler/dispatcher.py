@@ -30,6 +30,7 @@ class Dispatcher:
         self.queues = DeviceQueues()
         self.router = Router(settings, self.gateways)
         self.loss_model = UplinkLossModel()
+        self.wall_time = 0.0  # The node's clock at the ranch's latest new uplink.
         self._settings = settings
         self._scheduler = _SCHEDULERS[settings.scheduler]()
 
@@ -49,7 +50,8 @@ class Dispatcher:
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
         dev_eui = collar.record.dev_eui
-        target = collar.select_target(now)
+        # A move that is due displaces the assignments before it, so a timestamp alone must not make it due.
+        target = collar.select_target(min(now, self.wall_time))
         delivery = self.backlog.by_collar.get(dev_eui)
         if target and delivery and target.version == delivery.assignment.version:
             return None

@@ -144,6 +144,7 @@ class RanchReconciler:
         if not self._clock.observe(received_at, wall_time):
             received_at = self.get_time(wall_time)
         elif not collar.merge_copy(uplink) and received_at > collar.last_seen_at + _TIMESTAMP_TOLERANCE_S:
+            self._dispatcher.wall_time = wall_time
             queue_update = self._apply_new_uplink(collar, uplink, report)
         if report is None:
             return None
