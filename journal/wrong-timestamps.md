@@ -34,8 +34,26 @@ lower of the clocks that the two newest uplinks imply. Timestamps within 1 s cou
 stored contact supports nothing. In an accelerated simulation this time lags by one uplink. Delivery still follows
 the newest timestamp.
 
-## What remains
+## Several wrong timestamps
 
-Two or more wrong timestamps are indistinguishable from an accelerated simulation.
-Until the rewind, the ranch clock is wrong, and an edit saved in that interval can still drop a move. The interval
-is three uplinks of the ranch after the last wrong timestamp, and at least 10 s.
+Timestamps alone cannot distinguish a wrong server from an accelerated simulation. Three timestamps 800 s ahead
+still made an edit drop a kept move. The same clock gave a newly registered collar, or one that lost its storage,
+the move without the current fence. Only the last option was built.
+
+| A move is past if | Assessment |
+|---|---|
+| The database's clock says so | In an accelerated simulation no move would end, and `keep` would reissue it over every later edit. |
+| A collar of the ranch has confirmed a move at or after that time | One collar with a wrong clock would end the moves of every herd, with no rewind. A silent herd's move would never end. |
+| The ranch clock says so, and so does the database's clock or such a confirmation | Chosen: the view `plan_times`. It reads receipts only for moves between the two clocks, normally none. |
+
+An edit still treats a move as past once one of its own collars has confirmed it, because the stored ranch clock lags.
+
+A second wrong guess was that delivery could follow the newest timestamp. It sends only the newest assignment that
+is due, so one timestamp 800 s ahead made it skip the fence before a move. A collar that stores the move ignores
+that fence afterwards. Delivery now skips an assignment only if the node's clock agrees.
+
+## Cost
+
+Where the ranch clock is legitimately ahead, a move stays pending until its first confirmation, and a collar that
+missed several moves receives each of them in turn. While the clock is wrong, a new move whose time seems to have
+passed is refused with 422.

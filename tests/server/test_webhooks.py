@@ -70,14 +70,14 @@ async def test_delivery_resumes_after_timestamps_were_a_year_ahead(collar):
     await collar.confirm_new_edit()
 
 
-async def test_one_timestamp_in_the_future_does_not_drop_a_kept_move(collar):
+async def test_timestamps_in_the_future_do_not_drop_a_kept_move(collar):
     fields = {
         "herd_id": "herd",
         "geometry": make_polygon(make_rectangle(0, 0, 400, 300), origin=(-4.5, 40.2)),
     }
     activate_at = datetime.fromtimestamp(int(time.time()) + 600, UTC)
     move = await collar.ranch.save_edit(EditRequest(**fields, activate_at=activate_at))
-    for error_s in (0, 800):
+    for error_s in (0, 800, 810, 820):
         collar.timestamp = time.time() + error_s - UPLINK_INTERVAL_S
         await collar.send_uplink()
     await asyncio.sleep(4 * WRITE_INTERVAL_S)  # The owner stores the ranch clock.

@@ -1,9 +1,12 @@
 import random
+import time
 
 import pytest
 
+from cuesta.protocol.records import StorageLoss
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.storage.admission import Target
+from cuesta.storage.claims import record_storage_loss
 from cuesta.storage.edit_records import EditDraft
 from cuesta.storage.edits import save_edits
 from cuesta.storage.errors import (
@@ -25,6 +28,7 @@ from tests.support.storage import (
     FENCE_C,
     FENCE_D,
     HOUR,
+    SPARE,
     START,
     build_fence,
 )
@@ -106,6 +110,43 @@ async def test_confirmed_activation_ends_the_move_although_the_ranch_clock_lags(
     with pytest.raises(ConflictError, match="not a pending scheduled move"):
         await cancel_edit(database, ranch.id, FARMER, move.edit_id)
     await ranch.save("cows", FENCE_C)
+    assert await ranch.list_pending(COW_2) == [(3, FENCE_C)]
+
+
+@pytest.fixture
+async def prematurely_due_move(ranch):
+    """Version 2, which is due in an hour. The ranch clock is two hours ahead."""
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(*COWS)
+    move = await ranch.save("cows", FENCE_B, activate_at=int(time.time()) + HOUR)
+    await ranch.acknowledge(COW_1, kind=ReceiptKind.STORED)
+    await ranch.set_time(move.activate_at + HOUR)
+    return move
+
+
+async def test_ranch_clock_alone_does_not_end_a_move(database, ranch, prematurely_due_move):
+    with pytest.raises(ScheduledMoveError):
+        await ranch.save("cows", FENCE_C)
+    await ranch.save("cows", FENCE_C, scheduled_moves="keep")
+    assert await ranch.list_pending(COW_1) == [(3, FENCE_C), (4, FENCE_B)]
+    herd = await get_herd(database, ranch.id, "cows")
+    assert [each.edit for each in herd.scheduled_edits] == [prematurely_due_move]
+
+    await cancel_edit(database, ranch.id, FARMER, prematurely_due_move.edit_id)
+    assert await ranch.list_pending(COW_1) == [(5, FENCE_C)]
+
+
+async def test_ranch_clock_alone_does_not_expire_the_current_fence(database, ranch, prematurely_due_move):
+    await ranch.register(cows=[SPARE])
+    assert await ranch.list_pending(SPARE) == [(3, FENCE_A), (4, FENCE_B)]
+    await record_storage_loss(database, ranch.id, StorageLoss(COW_1, 1, START + 60))
+    assert await ranch.list_pending(COW_1) == [(5, FENCE_A), (6, FENCE_B)]
+
+
+async def test_confirmed_activation_corroborates_the_ranch_clock(database, ranch, prematurely_due_move):
+    await ranch.acknowledge(COW_1)
+    assert (await get_herd(database, ranch.id, "cows")).current_edit.edit == prematurely_due_move
+    await ranch.save([COW_2], FENCE_C)
     assert await ranch.list_pending(COW_2) == [(3, FENCE_C)]
 
 

@@ -33,15 +33,15 @@ class LockedTarget:
     def plans(self) -> set[Plan]:
         return {collar.plan for collar in self.collars} | ({self.herd.plan} if self.herd else set())
 
-    def get_time(self, ranch_time: float) -> float:
-        """Return `ranch_time`, which can lag, or a later time that a confirmed activation proves."""
+    def get_time(self, plan_time: float) -> float:
+        """Return `plan_time`, which can lag, or a later time that a confirmed activation proves."""
         activation_times = (
             step.activate_at
             for plan, confirmed_version in {(each.plan, each.confirmed_version) for each in self.collars}
             for step in plan
             if step.version == confirmed_version
         )
-        return max([ranch_time, *activation_times])
+        return max([plan_time, *activation_times])
 
     def list_later_edit_ids(self, time: float) -> list[str]:
         return list_edit_ids(get_later_steps(plan, time) for plan in self.plans)

@@ -39,7 +39,7 @@ async def _apply_drafts(
     edits: list[Edit] = []
     for draft in drafts:
         locked = await lock_target(ranch, replace(target, expected_version=None) if edits else target)
-        now = locked.get_time(ranch.now)
+        now = locked.get_time(ranch.plan_time)
         kept_edit_ids = select_kept_moves(locked, max(draft.activate_at or 0, now), target.scheduled_moves)
         if draft.fence.rings and not edits:
             await check_queue(ranch, locked, draft.urgent)

@@ -8,7 +8,7 @@ from cuesta.storage.edit_records import parse_edit
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.plans import get_current_step, get_later_steps, list_edit_ids
 from cuesta.storage.progress import EditStatus, fetch_edit_statuses
-from cuesta.storage.ranches import fetch_ranch
+from cuesta.storage.ranches import RanchNotFoundError
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,7 +38,9 @@ async def _select_herds(
     database: Database, ranch_id: str, condition: str, herd_id: str, limit: int
 ) -> list[Herd]:
     async with database.read() as connection:
-        now = (await fetch_ranch(connection, ranch_id)).now
+        now = await connection.fetchval("SELECT plan_time FROM plan_times WHERE ranch_id = $1", ranch_id)
+        if now is None:
+            raise RanchNotFoundError(ranch_id)
         rows = await connection.fetch(
             f"""
             SELECT herd_id, edit_version, counts.*, {PLAN_COLUMN} FROM herds h, LATERAL (

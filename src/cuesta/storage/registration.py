@@ -166,10 +166,10 @@ async def _register(ranch: LockedRanch, registrations: Sequence[Registration]) -
 async def _adopt_plan(
     ranch: LockedRanch, collars: Sequence[LockedCollar], plan: Plan, edit_version: int
 ) -> None:
-    plan = drop_expired_steps(plan, ranch.now)
+    plan = drop_expired_steps(plan, ranch.plan_time)
     fenced = (
         []
-        if get_current_step(plan, ranch.now)
+        if get_current_step(plan, ranch.plan_time)
         else [each.dev_eui for each in collars if _may_have_fence(each)]
     )
     others = list({each.dev_eui for each in collars}.difference(fenced))

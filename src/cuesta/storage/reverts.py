@@ -64,7 +64,7 @@ class _Reversal:
         )
         collars = await lock_collars(ranch, dev_euis=dev_euis)
         herd = (await fetch_herd_plans(ranch, [edit.herd_id]))[edit.herd_id] if edit.herd_id else None
-        now = LockedTarget(herd, collars).get_time(ranch.now)
+        now = LockedTarget(herd, collars).get_time(ranch.plan_time)
 
         def has_edit(plan: Plan) -> bool:
             return any(step.edit_id == edit_id for step in drop_expired_steps(plan, now))

@@ -33,6 +33,7 @@ class LockedRanch:
     revision: int
     queue_limit: int
     now: float
+    plan_time: float  # Scheduled moves up to this time are in the past. See the view `plan_times`.
 
 
 @asynccontextmanager
@@ -48,16 +49,18 @@ async def lock_ranch(connection: Connection, ranch_id: str) -> LockedRanch:
     """Serialize with the ranch's other changes, raise its revision, and notify the nodes at commit."""
     row = await connection.fetchrow(
         """
-        UPDATE ranches r SET revision = revision + 1 FROM ranch_times t
+        UPDATE ranches r SET revision = revision + 1 FROM plan_times t
         WHERE r.ranch_id = $1 AND t.ranch_id = $1
-        RETURNING revision, queue_limit, now, pg_notify($2, $1)
+        RETURNING revision, queue_limit, now, plan_time, pg_notify($2, $1)
         """,
         ranch_id,
         CHANGE_CHANNEL,
     )
     if row is None:
         raise RanchNotFoundError(ranch_id)
-    return LockedRanch(connection, ranch_id, row["revision"], row["queue_limit"], row["now"])
+    return LockedRanch(
+        connection, ranch_id, row["revision"], row["queue_limit"], row["now"], row["plan_time"]
+    )
 
 
 async def allocate_version(ranch: LockedRanch) -> int:

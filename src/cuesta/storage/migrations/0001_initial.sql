@@ -115,6 +115,7 @@ CREATE TABLE edits (
     UNIQUE (ranch_id, version)
 );
 CREATE INDEX edits_by_herd ON edits (ranch_id, herd_id, version);
+CREATE INDEX edits_by_activation ON edits (ranch_id, activate_at) WHERE activate_at IS NOT NULL;
 
 -- An edit has its own version, and one more each time that it is reissued.
 CREATE TABLE versions (
@@ -144,6 +145,27 @@ CREATE TABLE receipts (
     gateway_ids text[] NOT NULL,
     PRIMARY KEY (dev_eui, version, kind)
 );
+
+-- The plan time decides which scheduled moves are in the past. Wrong timestamps can advance the ranch clock,
+-- so its lead over the database's clock counts only up to the latest activation that a collar has confirmed.
+CREATE VIEW plan_times AS
+SELECT ranch_id, now, coalesce(
+    (
+        SELECT activate_at FROM edits e
+        WHERE e.ranch_id = t.ranch_id AND activate_at > floor(database_time)::bigint
+            AND activate_at <= floor(now)::bigint AND EXISTS (
+                SELECT FROM versions v, LATERAL (
+                    SELECT dev_eui FROM assignments WHERE ranch_id = v.ranch_id AND version = v.version OFFSET 0
+                ) a, LATERAL (
+                    SELECT kind FROM receipts WHERE dev_eui = a.dev_eui AND version = v.version OFFSET 0
+                ) r
+                WHERE v.edit_id = e.edit_id AND r.kind = 'confirmed' OFFSET 0
+            )
+        ORDER BY activate_at DESC LIMIT 1
+    ),
+    least(now, database_time)
+) AS plan_time
+FROM ranch_times t, date_part('epoch', statement_timestamp()) AS database_time;
 
 CREATE TABLE idempotency_keys (
     ranch_id text COLLATE "C" REFERENCES ranches,
