@@ -36,10 +36,11 @@ groups:
         annotations:
           summary: No uplink has arrived for 10 minutes. Check the network server and its webhook.
 
+      # A forwarded webhook is counted again by the node that receives it.
       - alert: CuestaWebhooksRefused
         expr: >
           sum by (outcome) (rate(cuesta_webhooks_total{outcome!~"handled|forwarded|ignored|unknown_collar"}[5m]))
-          > 0.01 * scalar(sum(rate(cuesta_webhooks_total[5m])))
+          > 0.01 * scalar(sum(rate(cuesta_webhooks_total{outcome!="forwarded"}[5m])))
         for: 5m
         labels: {severity: warning}
         annotations:
