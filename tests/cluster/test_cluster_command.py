@@ -32,7 +32,6 @@ def assert_refused(command, expected_message):
 @contextlib.asynccontextmanager
 async def start_cluster(data_directory):
     manifest_path = data_directory / "cluster.json"
-    manifest_path.unlink(missing_ok=True)  # SIGKILL leaves it behind.
     process = await asyncio.create_subprocess_exec(*build_command(data_directory), start_new_session=True)
 
     async def read_manifest():
@@ -71,6 +70,7 @@ async def test_data_survives_sigkill_and_no_process_does(tmp_path):
             return not any(map(is_alive, descendants))
 
         await wait_until("all processes have exited", have_exited)
+        assert not (data_directory / "cluster.json").exists()
 
     async with start_cluster(data_directory) as (process, client):
         assert (await client.select_ranch("north").get_ranch()).name == "North"

@@ -32,7 +32,13 @@ class Command:
 class ProcessTree:
     """A running command with all of its descendants."""
 
-    def __init__(self, command: Command, output: IO[bytes], stdin: int = subprocess.DEVNULL) -> None:
+    def __init__(
+        self,
+        command: Command,
+        output: IO[bytes],
+        stdin: int = subprocess.DEVNULL,
+        manifest_path: Path | None = None,
+    ) -> None:
         inherited = {
             name: value
             for name, value in os.environ.items()
@@ -42,7 +48,7 @@ class ProcessTree:
         # Not an asyncio subprocess: its transport would SIGKILL the reaper when the event loop closes.
         with remote_socket:
             self._reaper = subprocess.Popen(
-                [sys.executable, "-P", reaper.__file__, _encode_request(command)],
+                [sys.executable, "-P", reaper.__file__, _encode_request(command, manifest_path)],
                 cwd=command.service_directory,
                 env={**inherited, **command.environment},
                 stdin=stdin,
@@ -84,12 +90,19 @@ class ProcessTree:
         await self.wait_for_exit()
 
 
-def _encode_request(command: Command) -> str:
+def _encode_request(command: Command, manifest_path: Path | None) -> str:
     identity: dict[str, object] = {}
     if command.service_directory and (account := get_service_account()):
         identity = {"user": account.pw_uid, "group": account.pw_gid, "extra_groups": []}
     arguments = [str(argument) for argument in command.arguments]
-    return json.dumps({"arguments": arguments, "identity": identity, "supervisor_pid": os.getpid()})
+    return json.dumps(
+        {
+            "arguments": arguments,
+            "identity": identity,
+            "supervisor_pid": os.getpid(),
+            "manifest_path": str(manifest_path.absolute()) if manifest_path else None,
+        }
+    )
 
 
 async def run_command(description: str, command: Command) -> None:

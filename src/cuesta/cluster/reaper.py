@@ -3,6 +3,7 @@
 The reaper is a child subreaper (prctl(2)), so a process that daemonizes, as the postmaster does under
 Patroni, remains its descendant. It has its own session and is never paused, so it can still clean up
 after the supervisor's process group receives SIGKILL. SIGTERM makes it kill the process tree at once.
+If the supervisor has died, the reaper also removes the manifest that announces its cluster.
 
 The only argument is a JSON object. The command's pid is written to stdout, and its output to stderr.
 """
@@ -14,6 +15,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 
@@ -87,6 +89,8 @@ def main() -> int:
         return _wait_for_exit(child.pid, request["supervisor_pid"])
     finally:
         _kill_descendants()
+        if request["manifest_path"] and os.getppid() != request["supervisor_pid"]:
+            Path(request["manifest_path"]).unlink(missing_ok=True)
 
 
 if __name__ == "__main__":

@@ -25,6 +25,7 @@ from cuesta.cluster.tasks import wait_until
 RESTART_DELAY_S = 1.0  # Bounds the rate of a crash loop; equal to RestartSec in the systemd units.
 STOP_TIMEOUT_S = 15.0  # Every service is crash-safe, so SIGKILL after this only costs recovery time.
 LOG_TAIL_BYTES = 2000
+MANIFEST_NAME = "cluster.json"
 
 logger = structlog.get_logger()
 
@@ -111,10 +112,10 @@ class Service(ABC):
                 os.kill(self.pid, signal_number)
 
     async def _spawn_process(self) -> ProcessTree:
-        command = await self.prepare_command()
         self.log_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        command = await self.prepare_command()
         with self.log_path.open("ab") as log:
-            self._tree = ProcessTree(command, log)
+            self._tree = ProcessTree(command, log, manifest_path=self.directory.parent / MANIFEST_NAME)
         await self._tree.wait_until_started()
         self.on_spawn()
         return self._tree
