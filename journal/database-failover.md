@@ -15,8 +15,8 @@ No single fault may lose an acknowledged commit, and writes must resume within 3
 | Removing and adding an emptied etcd member | It came back under its old id, without its votes. |
 
 The second was a wrong guess: strict synchronous replication was expected to cover an old disk. It governs
-only who may take a free lease, and Patroni trusts a member that still holds one. The remaining exposure is a
-double fault: an old disk on the primary while its synchronous standby is unreachable.
+only who may take a free lease, and Patroni trusts a member that still holds one. The setting does not help while the
+synchronous standby is unreachable; [a check before each start](old-disks.md) does.
 
 ## A standby that did not resume
 

@@ -26,8 +26,8 @@ the target of 30 s but far above that of a paused one; see below for its cause.
 In the first batch, six passed, three were stopped unfinished, and schedule 3 left the store without a primary for
 good. The primary was killed, and its successor's machine was wiped before it had a synchronous standby. Patroni
 then promotes nobody, although the other two nodes hold every acknowledged commit between them. Replacing a disk
-now includes promoting the more advanced of the two, once both answer. The local cluster does that itself, and the
-deployment guide lists it as a step.
+now includes promoting the more advanced of the two, once both answer. At first only the local cluster did that
+itself; [a check before each start](old-disks.md) has since automated it everywhere.
 
 With that change, the same 10 schedules passed, and schedule 3 used the new step. Two findings remain:
 

@@ -17,6 +17,7 @@ although PostgreSQL refuses to run as root.
 | One subreaper process per service | Chosen. Orphans remain its descendants, so one tree walk serves clean-up, kill and pause. |
 
 Signalling only Patroni's descendants makes the postmaster test in `tests/cluster/test_replication.py` fail.
+The reapers are also all that runs after SIGKILL of the command, so they remove `cluster.json`.
 
 ## Dropping root below a private directory
 
@@ -25,6 +26,10 @@ CAP_DAC_OVERRIDE would undo the privilege drop. Instead the child enters its dir
 and names it through `/proc`. That worked at once for PostgreSQL. Patroni failed with `PermissionError`,
 because it calls `realpath` before it writes `postgresql.conf`; a two-line `sitecustomize` stops that.
 Production hosts need none of this.
+
+That path contains Patroni's pid, and `postmaster.opts` and `postgresql.conf` store it. After a restart,
+single-user crash recovery failed with `could not access the server configuration file`. The launch script now
+updates the pid in both files. `/proc/self` is no alternative, because Patroni closes its children's descriptors.
 
 ## A wrong guess
 

@@ -10,10 +10,11 @@ import pytest
 from cuesta.cluster.credentials import TlsIdentity
 from cuesta.cluster.deployment import write_deployment
 from cuesta.cluster.errors import ClusterError
-from cuesta.cluster.files import write_service_files
+from cuesta.cluster.files import read_state, write_service_files
 from cuesta.cluster.ports import PortAllocator
 from cuesta.cluster.process import Command, run_command
 from cuesta.cluster.programs import link_programs
+from cuesta.cluster.rejoin import RejoinConfig
 
 HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
@@ -46,6 +47,20 @@ def test_each_secret_is_only_in_private_files_of_the_services_that_use_it(tmp_pa
         paths = [path for path, content in files.items() if secret in content]
         assert {path.parent.name for path in paths} == set(expected_services[name])
         assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+
+
+def test_database_unit_checks_its_disk_against_the_other_hosts_before_patroni_starts(tmp_path):
+    host_directory = write_deployment(HOSTS, tmp_path, 443)[1]
+    unit = (host_directory / "etc/systemd/system/cuesta-database.service").read_text()
+    assert "ExecStart=/opt/cuesta/bin/cuesta deploy start-database /etc/cuesta/database/rejoin.json " in unit
+    config = read_state(host_directory / "etc/cuesta/database/rejoin.json", RejoinConfig)
+    patroni_config = (host_directory / "etc/cuesta/database/patroni.yml").read_text()
+    assert f'name: "{config.name}"' in patroni_config
+    assert f"data_dir: {config.data_directory}\n" in patroni_config
+    assert {name: peer.api_address for name, peer in config.peers.items()} == {
+        "database-0": "127.0.1.1:8008",
+        "database-2": "127.0.1.3:8008",
+    }
 
 
 async def test_linked_nginx_accepts_the_tls_configuration(tmp_path):

@@ -1,32 +1,17 @@
 """No fault of the replicated store loses an acknowledged row."""
 
 import asyncio
+import contextlib
 import ssl
-import subprocess
 
 import psutil
 import pytest
-import pytest_asyncio
 
-from cuesta.cluster.local import ClusterConfig, LocalCluster
-from cuesta.cluster.probes import fetch_json
+from cuesta.cluster.probes import fetch_json, query_condition
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from tests.support.cluster import RowWriter, connect_database
+from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
-
-
-@pytest_asyncio.fixture(scope="module", loop_scope="module")
-async def shared_store(tmp_path_factory):
-    config = ClusterConfig(tmp_path_factory.mktemp("store"), node_count=0, partitionable=True)
-    async with LocalCluster(config) as cluster:
-        yield cluster
-
-
-@pytest_asyncio.fixture(loop_scope="module")
-async def store(shared_store):
-    await shared_store.database.wait_until_healthy()
-    return shared_store
 
 
 def find_postmaster(node):
@@ -41,10 +26,6 @@ async def write_checkpoint(node):
 async def fetch_raft_term(store, member):
     status = await fetch_json(store.context.http_client, f"{member.client_url}/v3/maintenance/status", {})
     return int(status["raftTerm"])
-
-
-async def copy_directory(source, destination):
-    await asyncio.to_thread(subprocess.run, ["cp", "--archive", source, destination], check=True)
 
 
 async def test_etcd_and_patroni_refuse_clients_without_the_certificate(store):
@@ -73,23 +54,25 @@ async def test_faults_reach_the_postmaster_although_patroni_is_not_its_parent(st
     await store.recover_fault(kill)
 
 
-async def test_primary_that_restarts_without_standbys_acknowledges_nothing(store):
+async def test_postmaster_that_restarts_without_standbys_acknowledges_nothing(store):
     primary_index = await store.database.find_primary()
+    primary = store.database.nodes[primary_index]
 
     async def is_commit_blocked_or_acknowledged():
-        async with connect_database(store.database.nodes[primary_index].superuser_url) as connection:
-            is_blocked = await connection.fetchval(
-                "SELECT true FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-            )
+        is_blocked = await query_condition(
+            primary.superuser_url, "SELECT true FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+        )
         return is_blocked or len(writer.acknowledged_at) > row_count
 
     async with RowWriter(store.database) as writer:
         standby_indexes = {0, 1, 2} - {primary_index}
         faults = [await store.inject_fault("kill", "database_replica", index) for index in standby_indexes]
         await asyncio.sleep(3)  # Patroni records the loss of the standbys.
-        primary_fault = await store.inject_fault("kill", "database_primary", primary_index)
+        postmaster = find_postmaster(primary)
+        for process in [postmaster, *postmaster.children()]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
         row_count = len(writer.acknowledged_at)
-        await store.recover_fault(primary_fault)
         await wait_until("a commit is attempted", is_commit_blocked_or_acknowledged)
         await asyncio.sleep(3)  # Patroni rewrites synchronous_standby_names once a second.
         acknowledged_count = len(writer.acknowledged_at) - row_count
@@ -102,19 +85,17 @@ async def test_primary_that_restarts_without_standbys_acknowledges_nothing(store
 
 async def test_primary_that_returns_with_an_old_disk_does_not_resume_as_primary(store, tmp_path):
     async with RowWriter(store.database) as writer:
-        pause = await store.inject_fault("pause", "database_primary")
-        node = store.database.nodes[pause.index]
-        await copy_directory(node.directory, tmp_path / "snapshot")
-        await store.recover_fault(pause)
+        index = await store.database.find_primary()
+        node = store.database.nodes[index]
+        await take_disk_image(node, tmp_path / "image")
         await writer.wait_for_commits()
         await store.database.wait_until_healthy()
 
-        wipe = await store.inject_fault("wipe", "database_primary", pause.index)
-        (tmp_path / "snapshot").rename(node.directory)
-        await store.recover_fault(wipe)
+        await restore_disk_image(node, tmp_path / "image")
+        await node.start()
         await writer.wait_for_commits()
         assert not await writer.find_lost_rows()
-        assert await store.database.find_primary() != wipe.index
+        assert await store.database.find_primary() != index
 
 
 async def test_partitioned_primary_is_replaced_and_rejoins(store):
@@ -155,8 +136,7 @@ async def test_wiped_machine_rebuilds_its_standby_and_joins_etcd_as_a_new_member
 
 async def test_most_advanced_standby_replaces_a_wiped_primary_that_had_no_synchronous_standby(store):
     database = store.database
-    primary_index, synchronous_index = await database.find_primary(), await database.find_replica()
-    [lagging_index] = {0, 1, 2} - {primary_index, synchronous_index}
+    primary_index, synchronous_index, lagging_index = await find_roles(database)
 
     async def has_no_synchronous_standby():
         async with connect_database(database.nodes[primary_index].superuser_url) as connection:
@@ -177,8 +157,7 @@ async def test_most_advanced_standby_replaces_a_wiped_primary_that_had_no_synchr
 async def test_standby_that_needs_old_wal_resumes_across_a_failover(store):
     """Like a rewound node, it is inconsistent until it gets WAL from before the position of its slot."""
     database = store.database
-    primary_index, synchronous_index = await database.find_primary(), await database.find_replica()
-    [lagging_index] = {0, 1, 2} - {primary_index, synchronous_index}
+    primary_index, synchronous_index, lagging_index = await find_roles(database)
     async with RowWriter(database) as writer:
         for index in (primary_index, lagging_index):  # No node has WAL from before its own base backup.
             await write_checkpoint(database.nodes[index])

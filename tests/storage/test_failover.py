@@ -57,7 +57,7 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
     writer, retrier, editor, reader, loader, claimant = [await open_ranch() for _ in range(6)]
     submission = Submission("farmer", "key")
     primary_index = await store.database.find_primary()
-    # A running Patroni would record that no standby is synchronous, which rules out the failover.
+    # A running Patroni would record that no standby is synchronous.
     store.database.nodes[primary_index].pause()
     resume_without_patroni(store.database.nodes[primary_index])
     faults = [
@@ -85,7 +85,7 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         OutcomeUnknownError,
     ]
 
-    await store.inject_fault("kill", "database_primary", primary_index)
+    faults.append(await store.inject_fault("wipe", "database_primary", primary_index))
     await asyncio.gather(*map(store.recover_fault, faults))
     assert (
         await retry_until_available(lambda: loader.list_pending(COW_1)) == []

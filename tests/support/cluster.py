@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import subprocess
 import time
 
 import asyncpg
@@ -41,6 +42,26 @@ def execute_statement(url, statement):
 
     with start_blocking_portal() as portal:
         portal.call(execute)
+
+
+async def find_roles(database):
+    """Return the indexes of the primary, the synchronous standby and the asynchronous standby."""
+    indexes = [await database.find_primary(), await database.find_replica()]
+    return [*indexes, *{0, 1, 2}.difference(indexes)]
+
+
+async def take_disk_image(service, image_directory):
+    """Copy the directory of a running service as of one instant."""
+    service.pause()
+    command = ["cp", "--archive", service.directory, image_directory]
+    await asyncio.to_thread(subprocess.run, command, check=True)
+    service.resume()
+
+
+async def restore_disk_image(service, image_directory):
+    """Kill the service, and replace its directory."""
+    await service.wipe()
+    image_directory.rename(service.directory)
 
 
 class RowWriter:

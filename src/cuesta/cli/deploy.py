@@ -1,6 +1,8 @@
 """``cuesta deploy``: the configuration and programs of production hosts."""
 
 import asyncio
+import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +12,9 @@ from cuesta.cli.errors import CommandError
 from cuesta.cli.output import stderr, stdout
 from cuesta.cluster.deployment import BIN_DIRECTORY, write_deployment
 from cuesta.cluster.errors import ClusterError
+from cuesta.cluster.files import read_state
 from cuesta.cluster.programs import link_programs
+from cuesta.cluster.rejoin import RejoinConfig, wait_until_safe_to_start
 
 app = typer.Typer()
 
@@ -46,3 +50,19 @@ def install_programs(
     except ClusterError as error:
         raise CommandError(str(error)) from None
     stdout.print(f"The programs are linked into {bin_directory}.", soft_wrap=True)
+
+
+@app.command("start-database")
+def start_database(
+    config_path: Annotated[Path, typer.Argument(dir_okay=False, help="The host's rendered rejoin.json.")],
+    command: Annotated[list[str], typer.Argument(help="The path of Patroni, and its arguments.")],
+) -> None:
+    """Run Patroni as soon as an old or empty disk cannot be promoted. The systemd unit calls this."""
+    try:
+        asyncio.run(wait_until_safe_to_start(read_state(config_path, RejoinConfig), sys.stderr))
+    except ClusterError as error:
+        raise CommandError(str(error)) from None
+    try:
+        os.execv(command[0], command)
+    except OSError as error:
+        raise CommandError(f"cannot execute {command[0]}: {error.strerror}") from None

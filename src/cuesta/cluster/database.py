@@ -3,8 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 
-import structlog
-
 from cuesta.cluster.configuration import format_database_url
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.errors import ClusterError
@@ -17,9 +15,6 @@ from cuesta.cluster.service import Service
 from cuesta.cluster.tasks import run_concurrently, wait_until
 
 REPLICATED_NODE_COUNT = 3  # The smallest etcd cluster that survives the loss of a member.
-ELECTION_TIMEOUT_S = 5.0  # An eligible standby takes a free leader lease within about 2 s.
-
-logger = structlog.get_logger()
 
 
 class Database:
@@ -52,9 +47,6 @@ class Database:
         """Wait until the store has its full redundancy."""
         await wait_until("PostgreSQL is ready", self.nodes[0].is_ready)
 
-    async def resolve_stalled_elections(self, emptied_index: int) -> None:
-        """Until cancelled, provide a primary from which the emptied node can copy the data."""
-
 
 class ReplicatedDatabase(Database):
     nodes: Sequence[PatroniNode]
@@ -64,6 +56,8 @@ class ReplicatedDatabase(Database):
         addresses = [member.endpoint.address for member in self.etcd.members]
         names = [f"database-{index}" for index in range(REPLICATED_NODE_COUNT)]
         super().__init__(context, [PatroniNode(name, context, addresses) for name in names])
+        for node in self.nodes:
+            node.peers = [peer for peer in self.nodes if peer is not node]
 
     def list_services(self, machine_index: int) -> list[Service]:
         return [*super().list_services(machine_index), *self.etcd.members[machine_index : machine_index + 1]]
@@ -89,23 +83,6 @@ class ReplicatedDatabase(Database):
             return len({await self._find_role(role) for role in roles}) == len(roles)
 
         await wait_until("the database has a primary and two streaming standbys", has_distinct_roles)
-
-    async def resolve_stalled_elections(self, emptied_index: int) -> None:
-        """Patroni promotes nobody if the emptied node was a primary without a synchronous standby.
-
-        Every acknowledged commit is on two disks, so the more advanced of the other two nodes has them all.
-        """
-        survivors = [node for index, node in enumerate(self.nodes) if index != emptied_index]
-        previous_positions = None
-        while True:
-            results = await asyncio.gather(*(node.fetch_leaderless_position() for node in survivors))
-            positions = [position for position in results if position]
-            if len(positions) == len(survivors) and positions == previous_positions:
-                candidate = survivors[positions.index(max(positions))]
-                logger.warning("promoting_most_advanced_standby", node=candidate.name, positions=positions)
-                await candidate.request_promotion()
-            previous_positions = positions
-            await asyncio.sleep(ELECTION_TIMEOUT_S)
 
     async def _find_role(self, role: Role) -> int:
         """Poll each node independently, so that a paused node does not delay the result."""

@@ -9,12 +9,16 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from cuesta.cluster.configuration import POSTGRESQL_PARAMETERS, format_database_url, render_template
 from cuesta.cluster.credentials import Secrets, TlsIdentity, load_credentials
 from cuesta.cluster.database import REPLICATED_NODE_COUNT
 from cuesta.cluster.errors import ClusterError
 from cuesta.cluster.files import load_state, write_private_file
 from cuesta.cluster.ports import Endpoint
+from cuesta.cluster.rejoin import RejoinConfig
+from cuesta.cluster.wal_position import Peer
 
 BIN_DIRECTORY = Path("/opt/cuesta/bin")
 CONFIG_ROOT = "/etc/cuesta"
@@ -114,11 +118,33 @@ class Deployment:
         )
         files = {
             "patroni.yml": config,
+            "rejoin.json": msgspec.json.encode(self._build_rejoin_config(index)).decode(),
             "bootstrap.sql": render_template("bootstrap.sql", secrets=self.secrets),
             **self.identity.to_files(),
         }
-        command = f"patroni {CONFIG_ROOT}/database/patroni.yml"
+        command = (
+            f"cuesta deploy start-database {CONFIG_ROOT}/database/rejoin.json "
+            f"{BIN_DIRECTORY}/patroni {CONFIG_ROOT}/database/patroni.yml"
+        )
         return Unit("database", "PostgreSQL server under Patroni", command, files, ["OOMScoreAdjust=-900"])
+
+    def _build_rejoin_config(self, index: int) -> RejoinConfig:
+        peers = {
+            f"database-{peer_index}": Peer(
+                self._get_endpoint(peer_index, "patroni").address,
+                format_database_url([address], "postgres", self.secrets.superuser_password),
+            )
+            for peer_index, address in enumerate(self._list_addresses("postgres"))
+            if peer_index != index
+        }
+        return RejoinConfig(
+            name=f"database-{index}",
+            data_directory=f"{STATE_ROOT}/database/data",
+            pg_waldump=f"{BIN_DIRECTORY}/pg_waldump",
+            etcd_addresses=self._list_addresses("etcd_client"),
+            peers=peers,
+            identity=self.identity,
+        )
 
     def _build_backend_unit(self, index: int) -> Unit:
         database_addresses = self._list_addresses("postgres")

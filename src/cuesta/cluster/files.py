@@ -55,6 +55,10 @@ def load_state(path: Path, state_type: type[State], create: Callable[[], State])
     """Read a JSON state file, after writing the result of `create` to it if it does not exist."""
     if not path.exists():
         write_private_file(path, msgspec.json.format(msgspec.json.encode(create())).decode())
+    return read_state(path, state_type)
+
+
+def read_state(path: Path, state_type: type[State]) -> State:
     try:
         return msgspec.json.decode(path.read_bytes(), type=state_type)
     except msgspec.DecodeError as error:

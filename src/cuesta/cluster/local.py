@@ -8,7 +8,6 @@ Services are grouped into at most three machines, as in production. Machine i ho
 database node i, etcd member i, and each backend node whose index is i modulo the machine count.
 """
 
-import asyncio
 import contextlib
 import json
 import sys
@@ -25,7 +24,7 @@ from cuesta.cluster.errors import ClusterError
 from cuesta.cluster.faults import Fault, FaultAction, FaultTarget, apply_fault, revert_fault
 from cuesta.cluster.files import write_private_file
 from cuesta.cluster.load_balancer import LoadBalancer, Upstreams
-from cuesta.cluster.service import Service
+from cuesta.cluster.service import MANIFEST_NAME, Service
 from cuesta.cluster.tasks import run_concurrently
 
 MAX_NODE_COUNT = 16  # The connection pools of all nodes have to fit PostgreSQL's max_connections.
@@ -67,7 +66,7 @@ class LocalCluster:
 
     def __init__(self, config: ClusterConfig) -> None:
         self.config = config
-        self.manifest_path = config.data_directory / "cluster.json"
+        self.manifest_path = config.data_directory / MANIFEST_NAME
         self._cleanup = contextlib.AsyncExitStack()
 
     async def __aenter__(self) -> Self:
@@ -155,13 +154,11 @@ class LocalCluster:
         return fault
 
     async def recover_fault(self, fault: Fault) -> None:
-        """Resume or reconnect the fault's services, or restart them and wait until they are ready."""
-        with contextlib.ExitStack() as cleanup:
-            if fault.action == "wipe" and fault.target != "backend":
-                cleanup.callback(
-                    asyncio.create_task(self.database.resolve_stalled_elections(fault.index)).cancel
-                )
-            await revert_fault(fault, self.context.network)
+        """Resume or reconnect the fault's services, or restart them and wait until they are ready.
+
+        A former primary can wait for its standbys, so recover overlapping faults concurrently.
+        """
+        await revert_fault(fault, self.context.network)
 
     def _create_services(self) -> None:
         config = self.config

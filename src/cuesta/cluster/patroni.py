@@ -3,22 +3,27 @@
 from collections.abc import Sequence
 from typing import Literal
 
-from cuesta.cluster.configuration import POSTGRESQL_PARAMETERS, render_template
+from cuesta.cluster.configuration import POSTGRESQL_PARAMETERS, format_database_url, render_template
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.files import write_service_files
 from cuesta.cluster.ports import LOOPBACK_HOST
 from cuesta.cluster.postgres import DatabaseNode
-from cuesta.cluster.probes import fetch_body, fetch_json
+from cuesta.cluster.probes import fetch_json
 from cuesta.cluster.process import Command
 from cuesta.cluster.programs import find_program
+from cuesta.cluster.rejoin import RejoinConfig, wait_until_safe_to_start
+from cuesta.cluster.wal_position import Peer
 
 # Patroni and its subprocesses need absolute paths, but the service account may be unable to traverse the
 # ancestors of the service directory. The shell opens the directory as descriptor 9 and execs Patroni ($1),
-# so /proc/PID/fd/9 names that directory for as long as Patroni runs.
-DIRECTORY_PLACEHOLDER = "SERVICE_DIRECTORY"
-LAUNCH_SCRIPT = f"""
+# so /proc/PID/fd/9 names that directory for as long as Patroni runs. Crash recovery reads two files in which
+# an earlier run has stored that path, so the shell updates their PID too.
+DIRECTORY_PLACEHOLDER = "/proc/0/fd/9"
+LAUNCH_SCRIPT = """
 umask 077 && exec 9< . && directory=/proc/$$/fd/9 &&
-sed "s|{DIRECTORY_PLACEHOLDER}|$directory|g" patroni.yml.in > patroni.yml &&
+for file in patroni.yml data/postmaster.opts data/postgresql.conf; do
+    [ ! -e $file ] || sed -i "s|/proc/[0-9]*/fd/9|$directory|g" $file || exit
+done &&
 cd / && PYTHONPATH=$directory exec "$1" "$directory/patroni.yml"
 """
 # Patroni must not resolve that link back into the inaccessible path. The directory contains no other link.
@@ -37,10 +42,13 @@ class PatroniNode(DatabaseNode):
         super().__init__(name, context)
         self._etcd_addresses = etcd_addresses
         self.api_endpoint = context.network.create_endpoint(self, "api")
+        self.peers: Sequence[PatroniNode] = ()
 
     async def prepare_command(self) -> Command:
+        with self.log_path.open("a") as log:
+            await wait_until_safe_to_start(await self._build_rejoin_config(), log)
         files = {
-            "patroni.yml.in": await self.render_config(),
+            "patroni.yml": await self.render_config(),
             "bootstrap.sql": render_template("bootstrap.sql", secrets=self._context.secrets),
             "sitecustomize.py": SITE_CUSTOMIZATION,
             **self._context.identity.to_files(),
@@ -48,6 +56,23 @@ class PatroniNode(DatabaseNode):
         write_service_files(self.directory, files)
         program = await find_program("patroni")
         return Command(["/bin/sh", "-c", LAUNCH_SCRIPT, "sh", program], ISOLATED_ENVIRONMENT, self.directory)
+
+    async def _build_rejoin_config(self) -> RejoinConfig:
+        password = self._context.secrets.superuser_password
+        peers = {
+            peer.name: Peer(
+                peer.api_endpoint.address, format_database_url([peer.endpoint.address], "postgres", password)
+            )
+            for peer in self.peers
+        }
+        return RejoinConfig(
+            name=self.name,
+            data_directory=str(self.directory / "data"),
+            pg_waldump=str(await find_program("pg_waldump")),
+            etcd_addresses=list(self._etcd_addresses),
+            peers=peers,
+            identity=self._context.identity,
+        )
 
     async def render_config(self) -> str:
         return render_template(
@@ -69,16 +94,3 @@ class PatroniNode(DatabaseNode):
         url = f"https://{self.api_endpoint.listen_address}/{role}"
         status = await fetch_json(self._context.http_client, url)
         return bool(status) and (role == "primary" or status.get("replication_state") == "streaming")
-
-    async def fetch_leaderless_position(self) -> tuple[int, int] | None:
-        """Return the timeline and WAL position of a standby that has no leader and no WAL to replay."""
-        status = await fetch_json(self._context.http_client, f"https://{self.api_endpoint.address}/patroni")
-        wal = status.get("xlog", {})
-        if not (status.get("cluster_unlocked") and status.get("timeline") and wal.get("replayed_location")):
-            return None
-        is_replayed = wal["replayed_location"] >= wal["received_location"]
-        return (status["timeline"], wal["replayed_location"]) if is_replayed else None
-
-    async def request_promotion(self) -> None:
-        url = f"https://{self.api_endpoint.address}/failover"
-        await fetch_body(self._context.http_client, url, {"candidate": self.name})

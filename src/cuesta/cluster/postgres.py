@@ -3,12 +3,10 @@
 import shutil
 import signal
 
-import asyncpg
-
 from cuesta.cluster.configuration import POSTGRESQL_PARAMETERS, format_database_url, render_template
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.files import sync_directory, write_service_files
-from cuesta.cluster.probes import PROBE_TIMEOUT_S
+from cuesta.cluster.probes import query_condition
 from cuesta.cluster.process import Command, run_command
 from cuesta.cluster.programs import find_program
 from cuesta.cluster.service import Service
@@ -37,12 +35,7 @@ class DatabaseNode(Service):
         """Connects to this server only, also during a partition."""
 
     async def is_ready(self) -> bool:
-        try:
-            connection = await asyncpg.connect(self.superuser_url, timeout=PROBE_TIMEOUT_S, ssl=False)
-            await connection.close(timeout=PROBE_TIMEOUT_S)
-        except (OSError, asyncpg.PostgresError):
-            return False
-        return True
+        return await query_condition(self.superuser_url, "SELECT true")
 
 
 class StandalonePostgres(DatabaseNode):

@@ -1,10 +1,11 @@
-"""HTTP requests with which the supervisor observes its services. Failure is an expected result."""
+"""Requests with which the supervisor observes its services. Failure is an expected result."""
 
 import asyncio
 import json
 from datetime import timedelta
 from typing import Any
 
+import asyncpg
 from pyreqwest.client import Client, ClientBuilder
 from pyreqwest.exceptions import PyreqwestError
 from pyreqwest.request import RequestBuilder
@@ -44,3 +45,16 @@ async def _send_request(request: RequestBuilder) -> bytes | None:
 async def fetch_json(client: Client, url: str, request_body: object = None) -> dict[str, Any]:
     """Like `fetch_body`, but return the decoded object, which is empty after a failure."""
     return dict(json.loads(await fetch_body(client, url, request_body) or "{}"))
+
+
+async def query_condition(database_url: str, query: str) -> bool:
+    """Return whether `query` succeeds on a new connection, and its first value is true."""
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            connection = await asyncpg.connect(database_url, ssl=False)
+            try:
+                return bool(await connection.fetchval(query))
+            finally:
+                connection.terminate()
+    except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+        return False

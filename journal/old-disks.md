@@ -1,0 +1,60 @@
+# A database node that returns with an old disk
+
+## Problem
+
+Patroni promotes whichever node etcd's sync key names, and never asks whether that node's disk is current.
+`primary_start_timeout: 0` helped only while the synchronous standby answered. Two tests in
+`tests/cluster/test_rejoin.py` lost acknowledged rows:
+
+- The primary returned with an old disk while its synchronous standby was down.
+- The synchronous standby returned with an old disk while the primary was down. This case had been overlooked.
+
+Also, a primary that lost its disk without a synchronous standby left nobody eligible. Only the local fault
+injector resolved that, by assuming that a position unchanged for 5 s was final.
+
+## Options
+
+Only the last was built. The others were rejected after reading Patroni 4.1's source.
+
+| Option | Verdict |
+|---|---|
+| Compare with the leader's LSN in etcd | It is written once a second, so it misses the latest commits. |
+| A `pre_promote` script | Patroni overwrites the sync key first, so a refusal leaves only the refused node eligible. |
+| Override Patroni's election methods | Depends on its private code. |
+| A separate election daemon | One more service, which races with Patroni's start. |
+| A check before each start of Patroni | Chosen. A restarted node gives up its eligibility, and a former leader selects its successor. |
+
+## Why it is safe
+
+Each acknowledged commit is on the leader and on a standby: the one that the sync key names, or either if it names
+none. A synchronous standby that has not restarted has them all. Otherwise, with at most one old or empty disk, the
+longest WAL among those nodes has them all. The decision is one etcd transaction, and every start of a standby
+rewrites the sync key, so a position that was read before a restart is never used.
+
+The leader's position is read with `pg_waldump` while it is stopped. Patroni's single-user crash recovery appends
+checkpoints on the same timeline, after which a slightly old disk could appear to be the most advanced.
+A standby's position counts once its startup process waits for more WAL.
+
+## Cost and limits
+
+- If the synchronous standby restarts while the primary is down, writes now wait for the primary, with any disk.
+  Two tests had relied on promotions that are now refused. One now crashes only the postmaster, and the other brings
+  the primary back with an empty disk.
+- A standby that cannot become consistent reports no position, and blocks the comparison until it is emptied.
+- The check trusts etcd, and runs only when Patroni starts. It covers neither an etcd member that votes with an old
+  disk, nor a machine that is rolled back together with its memory.
+- By reasoning, one window remains. If the successor crashes between writing the sync key and its promotion, the
+  former leader runs crash recovery, and then wins if its disk lacks less WAL than that recovery appends.
+
+## Measurements
+
+The `ExecStart` commands of a rendered deployment, with other paths and ports, on three loopback addresses and three
+cores; one run. None of 3,768 acknowledged rows was lost.
+
+| Fault | From the last start to 20 new commits |
+|---|---|
+| Old disk on the primary; the former synchronous standby returns 25 s later | 6.5 s, and no commit before |
+| Empty disk on a primary without a synchronous standby | 7.9 s |
+| The primary is killed and restarts at once | 1.5 s |
+| All database nodes and etcd members are killed | 7.6 s |
+| An inconsistent standby blocks the comparison, and is emptied | 5.3 s |

@@ -1,0 +1,75 @@
+"""A database node that restarts with an old or empty disk is not promoted, whichever nodes are down."""
+
+import asyncio
+
+import pytest
+
+from cuesta.cluster.programs import find_program
+from cuesta.cluster.tasks import run_concurrently
+from cuesta.cluster.wal_position import read_last_record_position
+from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+OBSERVATION_TIME_S = 8  # Long enough for Patroni to promote a restarted leader.
+
+
+async def test_primary_with_an_old_disk_waits_for_its_synchronous_standby(store, tmp_path):
+    primary_index, synchronous_index, lagging_index = await find_roles(store.database)
+    async with RowWriter(store.database) as writer:
+        lagging_fault = await store.inject_fault("kill", "database_replica", lagging_index)
+        await take_disk_image(store.database.nodes[primary_index], tmp_path / "image")
+        await writer.wait_for_commits()
+        await store.inject_fault("pause", "database_primary", primary_index)
+        synchronous_fault = await store.inject_fault("kill", "database_replica", synchronous_index)
+        await restore_disk_image(store.database.nodes[primary_index], tmp_path / "image")
+        row_count = len(writer.acknowledged_at)
+
+        async with asyncio.TaskGroup() as group:
+            group.create_task(store.database.nodes[primary_index].start())
+            await store.recover_fault(lagging_fault)
+            await asyncio.sleep(OBSERVATION_TIME_S)
+            acknowledged_count = len(writer.acknowledged_at) - row_count
+            await store.recover_fault(synchronous_fault)
+        await writer.wait_for_commits()
+        assert not await writer.find_lost_rows()
+        assert acknowledged_count == 0
+
+
+async def test_synchronous_standby_with_an_old_disk_waits_for_the_primary(store, tmp_path):
+    primary_index, synchronous_index, lagging_index = await find_roles(store.database)
+    primary, standby = store.database.nodes[primary_index], store.database.nodes[synchronous_index]
+    async with RowWriter(store.database) as writer:
+        lagging_fault = await store.inject_fault("kill", "database_replica", lagging_index)
+        await take_disk_image(standby, tmp_path / "image")
+        await writer.wait_for_commits()
+        assert await store.database.find_replica() == synchronous_index
+        await primary.kill()
+        await restore_disk_image(standby, tmp_path / "image")
+        await run_concurrently([standby.start(), asyncio.sleep(25)])  # The leader lease expires after 20 s.
+
+        await primary.start()
+        await writer.wait_for_commits()  # These two nodes suffice.
+        await store.recover_fault(lagging_fault)
+        assert not await writer.find_lost_rows()
+
+
+async def test_last_wal_record_is_found_although_it_spans_segments(store):
+    node = store.database.nodes[await store.database.find_primary()]
+    async with connect_database(node.superuser_url) as connection:
+        start_lsn = await connection.fetchval("SELECT pg_current_wal_insert_lsn()")
+        await connection.execute("SELECT pg_logical_emit_message(false, 'test', repeat('x', 17 << 20), true)")
+        fault = await store.inject_fault("kill", "database_primary", store.database.nodes.index(node))
+    position = read_last_record_position(await find_program("pg_waldump"), node.directory / "data")
+    await store.recover_fault(fault)
+    assert start_lsn <= position.lsn < start_lsn + (18 << 20)
+
+
+async def test_crash_recovery_succeeds_under_a_new_patroni_process(store):
+    fault = await store.inject_fault("kill", "database_primary")
+    log_path = store.database.nodes[fault.index].log_path
+    log_offset = log_path.stat().st_size
+    await store.recover_fault(fault)
+    log = log_path.read_bytes()[log_offset:]
+    assert b"doing crash recovery in a single user mode" in log
+    assert b"Crash recovery finished with code" not in log
