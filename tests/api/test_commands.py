@@ -164,3 +164,9 @@ async def test_bad_input_exits_with_2_and_names_the_cause(run_as_farmer):
     ]:
         assert expected_text in await run_as_farmer(command_line, 2)
     assert await run_as_farmer("edits list --json") == []
+
+
+@pytest.mark.parametrize("arguments", [[], ["serve"], ["collars"], ["collars", "list"]])
+def test_help_shows_no_value_for_a_flag(arguments):
+    output = subprocess.check_output([sys.executable, "-m", "cuesta", *arguments, "--help"], text=True)
+    assert "--help" in output and "<bool>" not in output

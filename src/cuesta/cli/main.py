@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Annotated, NamedTuple
 
 import typer
+from typer.core import TyperCommand, TyperGroup, TyperOption
 
 from cuesta.cli.errors import EXIT_BAD_INPUT, CommandError
 
@@ -87,13 +88,26 @@ def build_app(invoked_name: str | None) -> typer.Typer:
 def main() -> None:
     invoked_name = sys.argv[1] if len(sys.argv) > 1 else None
     try:
-        build_app(invoked_name)(prog_name="cuesta")
+        command = typer.main.get_group(build_app(invoked_name))
+        _hide_flag_types(command)
+        command(prog_name="cuesta")
     except CommandError as error:
         _exit_with_error(str(error), error.exit_code)
     except OSError as error:
         if error.filename is None:
             raise
         _exit_with_error(f"{error.filename}: {error.strerror}", EXIT_BAD_INPUT)
+
+
+def _hide_flag_types(command: TyperCommand | TyperGroup) -> None:
+    """Typer's help shows ``<bool>`` after a flag, although a flag accepts no value."""
+    for parameter in command.get_params(typer.Context(command)):
+        if isinstance(parameter, TyperOption) and parameter.is_flag:
+            parameter.metavar = ""
+    if isinstance(command, TyperGroup):
+        for subcommand in command.commands.values():
+            assert isinstance(subcommand, TyperCommand | TyperGroup)
+            _hide_flag_types(subcommand)
 
 
 def _import_command(target: str) -> Callable[..., object]:
