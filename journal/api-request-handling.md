@@ -30,6 +30,31 @@ The thread gained less than expected, and together with the member check it rais
 to 1.68 s. Parsing and garbage collection hold the interpreter lock in any thread. Only a separate process would remove
 the rest; it was not built, because registering a whole cooperative in one request is a set-up step.
 
+## Large ranches
+
+On a whole node, the guess that parsing dominates was wrong. The longest stall came after the commit, when the ranch's
+owner loaded the new collars. Registration, incremental loads and collar listings now work in batches of 1,000 rows.
+A complete load is still applied at once, because a webhook must not find its collar missing.
+
+The table gives the slowest `/healthz` response in milliseconds, polled every 2 ms from another process. Old and new code
+alternated on three cores of a shared machine, whose load rose during the last run.
+
+| Request, on one ranch | Before | After | Change |
+|---|---|---|---|
+| Import 5,000 collars, CSV | 48, 43, 46 | 33, 34, 112 | Batches |
+| Import 60,000 collars, CSV | 565, 487, 357 | 70, 63, 67 | Batches |
+| Register 60,000 collars, JSON | 331, 525, 355 | 86, 79, 160 | Batches; caching only keys cuts parsing from 64 to 48 ms |
+| Export the status of 60,000 collars | 53, 59, 51 | 30, 39, 34 | A cursor |
+| List 10,000 collars | 32, 40, 33 | 35, 35, 58 | The same cursor, with no gain |
+| List 10,000 keys | 89, 92, 100 | 17, 7, 13 | Batches and a thread |
+| Export 2,000 paddocks, GeoJSON | 105, 120, 67 | 30, 30, 78 | msgspec; `json.dumps` holds the interpreter lock longer |
+| Import 2,000 paddocks | 29, 37, 24 | 41, 19, 37 | None |
+| Import them again | 84, 63, 65 | 95, 26, 33 | None |
+| List 2,000 paddocks | 45, 71, 47 | 42, 41, 35 | None |
+
+The target of 30 ms is missed. Fetching a load's rows, parsing a JSON body and serializing a response are each still
+one step. Batches also cost time: the 60,000-row CSV import took 5.4 to 6.9 s instead of 3.4 to 4.3 s.
+
 ## The estimate and idempotency
 
 The same key and body must give the same response, but the completion estimate changes every second. Storing the first

@@ -1,6 +1,7 @@
 import pytest
 
 from cuesta.protocol.fence import NO_FENCE
+from cuesta.storage.batches import BATCH_SIZE
 from cuesta.storage.collars import find_ranch_ids, list_collars
 from cuesta.storage.contacts import write_contacts
 from cuesta.storage.errors import (
@@ -61,10 +62,25 @@ async def test_refused_registration_registers_nothing(database, ranch):
     south = await RanchDriver(database, "south").create()
     with pytest.raises(ConflictError, match=f"{COW_1} belongs to another ranch"):
         await south.register(cows=[SPARE, COW_1])
-    with pytest.raises(InvalidInputError, match=f"{SPARE} is listed 2 times"):
+    with pytest.raises(InvalidInputError, match=f"{SPARE} is listed twice"):
         await south.register(cows=[SPARE], bulls=[SPARE])
     assert await find_ranch_ids(database, [SPARE, COW_1]) == {COW_1: ranch.id}
     assert await list_herds(database, south.id, limit=9) == []
+
+
+async def test_registration_of_several_batches_is_atomic_and_takes_one_version(database, ranch):
+    dev_euis = [f"AA{index:014X}" for index in range(2 * BATCH_SIZE + 1)]
+    await RanchDriver(database, "south").create(cows=["F" * 16])
+    await ranch.save("cows", FENCE_A)
+    with pytest.raises(ConflictError):
+        await ranch.register(cows=[*dev_euis, "F" * 16])
+    assert await find_ranch_ids(database, dev_euis) == {}
+
+    revision = (await ranch.load_changes()).revision
+    assert await ranch.register(cows=dev_euis[::-1]) == len(dev_euis)
+    collars = await list_collars(database, ranch.id, after="A", limit=3 * BATCH_SIZE)
+    assert [(each.dev_eui, each.desired_version) for each in collars] == [(each, 2) for each in dev_euis]
+    assert sorted(each.dev_eui for each in (await ranch.load_changes(revision)).collars) == dev_euis
 
 
 async def test_collar_gets_the_fence_and_moves_of_its_new_herd(database, ranch):

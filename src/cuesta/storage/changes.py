@@ -13,6 +13,7 @@ from asyncpg import Record
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import KNOWN_FENCE_COUNT, CollarRecord
 from cuesta.storage.assignments import fetch_assignments
+from cuesta.storage.batches import iterate_batches
 from cuesta.storage.collars import resolve_key
 from cuesta.storage.database import Database
 from cuesta.storage.ranches import RanchNotFoundError
@@ -61,13 +62,19 @@ async def load_ranch(
         rows = await connection.fetch(
             _SELECT_COLLARS, ranch_id, 0 if ranch["is_complete"] else since_revision
         )
-        selected = [(row, *_select_versions(row)) for row in rows if row["retired_at"] is None]
+        selected = [
+            (row, *_select_versions(row))
+            async for batch in iterate_batches(rows)
+            for row in batch
+            if row["retired_at"] is None
+        ]
         version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
         keys = {(ranch_id, version) for versions in version_lists for version in versions}
         assignments = {each.version: each for each in (await fetch_assignments(connection, keys)).values()}
 
-    collars = _build_records(selected, assignments, fleet_key)
-    removed = {*ranch["departed"], *(row["dev_eui"] for row in rows)} - {each.dev_eui for each in collars}
+    collars = await _build_records(selected, assignments, fleet_key)
+    removed = {*ranch["departed"], *(row["dev_eui"] for row in rows if row["retired_at"] is not None)}
+    removed.difference_update(each.dev_eui for each in collars)
     return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed), ranch["now"])
 
 
@@ -77,7 +84,7 @@ def _select_versions(row: Record) -> tuple[_Versions, _Versions]:
     return pending, tuple(row["held_versions"]) if pending else ()
 
 
-def _build_records(
+async def _build_records(
     selected: list[tuple[Record, _Versions, _Versions]],
     assignments: Mapping[int, Assignment],
     fleet_key: bytes,
@@ -105,5 +112,6 @@ def _build_records(
             assignments=get_assignments(pending),
             held_fences=get_held_fences(held),
         )
-        for row, pending, held in selected
+        async for batch in iterate_batches(selected)
+        for row, pending, held in batch
     ]

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from cuesta.protocol.fence import Point
 from cuesta.protocol.tags import derive_collar_key
+from cuesta.storage.batches import BATCH_SIZE
 from cuesta.storage.database import Database
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.ranches import fetch_ranch
@@ -87,7 +88,7 @@ async def list_collars(
     """Return collars in DevEUI order. `search` is a part of an ear tag or a DevEUI, in any case."""
     async with database.read() as connection:
         await fetch_ranch(connection, ranch_id)
-        rows = await connection.fetch(
+        rows = connection.cursor(
             f"""
             SELECT {COLLAR_COLUMNS} FROM collar_states
             WHERE ranch_id = $1 AND dev_eui > $2 AND (retired_at IS NULL OR $8)
@@ -98,8 +99,9 @@ async def list_collars(
             ORDER BY dev_eui LIMIT $7
             """,
             *(ranch_id, after or "", herd_id, statuses, is_unreachable, search, limit, include_retired),
+            prefetch=BATCH_SIZE,
         )
-    return [Collar(*row) for row in rows]
+        return [Collar(*row) async for row in rows]
 
 
 async def list_positions(

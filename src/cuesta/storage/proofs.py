@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import asyncpg
 
 from cuesta.protocol.fence import Fence, Ring
+from cuesta.storage.batches import iterate_batches
 from cuesta.storage.collars import CollarNotFoundError, resolve_key
 from cuesta.storage.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
@@ -99,7 +100,11 @@ async def list_collar_keys(
     async with database.read() as connection:
         await fetch_ranch(connection, ranch_id)
         rows = await connection.fetch(query, ranch_id, after, limit)
-    return {dev_eui: resolve_key(key, fleet_key, dev_eui) for dev_eui, key in rows}
+    return {
+        dev_eui: resolve_key(key, fleet_key, dev_eui)
+        async for batch in iterate_batches(rows)
+        for dev_eui, key in batch
+    }
 
 
 async def _load_edits(

@@ -5,8 +5,9 @@ collar's earlier fence is removed, because it would stimulate the animal for lea
 The queue limit does not apply. A DevEUI belongs to one ranch, even when retired, until it is transferred.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
+from operator import attrgetter
 from types import EllipsisType
 
 from asyncpg import Record
@@ -15,6 +16,7 @@ from msgspec import Struct
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.storage.applied_requests import claim_request
 from cuesta.storage.assignments import LockedCollar, PlanWriter, fetch_herd_plans, lock_collars
+from cuesta.storage.batches import iterate_batches
 from cuesta.storage.collars import CollarNotFoundError
 from cuesta.storage.database import TIMEOUT_S, Database
 from cuesta.storage.edit_records import EditDraft, insert_edit
@@ -23,7 +25,7 @@ from cuesta.storage.plans import Plan, PlanChange, drop_expired_steps, get_curre
 from cuesta.storage.versions import LockedRanch, lock_ranch, write_ranch
 
 SYSTEM_AUTHOR = "cuesta"
-TIMEOUT_PER_COLLAR_S = 0.001  # About 20 times the cost of registering one.
+TIMEOUT_PER_COLLAR_S = 0.001  # About 10 times the cost of registering one.
 
 
 class Registration(Struct, frozen=True, gc=False):
@@ -39,15 +41,16 @@ async def register_collars(
     database: Database, ranch_id: str, registrations: Sequence[Registration], request_id: bytes | None = None
 ) -> int:
     """Create, update or reactivate collars, all or none. Return the number created."""
-    distinct_registrations = list(dict.fromkeys(registrations))
-    for dev_eui, count in Counter(each.dev_eui for each in distinct_registrations).most_common(1):
-        if count > 1:
-            raise InvalidInputError(f"collar {dev_eui} is listed {count} times with different values")
+    by_dev_eui: dict[str, Registration] = {}
+    async for batch in iterate_batches(registrations):
+        for each in batch:
+            if by_dev_eui.setdefault(each.dev_eui, each) != each:
+                raise InvalidInputError(f"collar {each.dev_eui} is listed twice with different values")
     timeout_s = TIMEOUT_S + len(registrations) * TIMEOUT_PER_COLLAR_S
     async with write_ranch(database, ranch_id, timeout_s) as ranch:
         if not await claim_request(ranch.connection, request_id):
             return 0
-        return await _register(ranch, distinct_registrations)
+        return await _register(ranch, list(by_dev_eui.values()))
 
 
 async def update_collar(
@@ -150,17 +153,20 @@ async def transfer_collar(
 
 
 async def _register(ranch: LockedRanch, registrations: Sequence[Registration]) -> int:
-    rows = await _lock_rows(ranch, [each.dev_eui for each in registrations])
-    active_herd_ids = {dev_eui: row["herd_id"] for dev_eui, row in rows.items() if row["retired_at"] is None}
-    await _upsert(ranch, registrations)
-
-    joining = [each.dev_eui for each in registrations if active_herd_ids.get(each.dev_eui) != each.herd_id]
+    created_count = 0
     collars_by_herd: defaultdict[str, list[LockedCollar]] = defaultdict(list)
-    for collar in await lock_collars(ranch, dev_euis=joining):
-        collars_by_herd[collar.herd_id].append(collar)
+    # Every transaction locks collars in DevEUI order.
+    async for batch in iterate_batches(sorted(registrations, key=attrgetter("dev_eui"))):
+        rows = await _lock_rows(ranch, [each.dev_eui for each in batch])
+        active_herd_ids = {key: row["herd_id"] for key, row in rows.items() if row["retired_at"] is None}
+        await _upsert(ranch, batch)
+        created_count += len(batch) - len(rows)
+        joining = [each.dev_eui for each in batch if active_herd_ids.get(each.dev_eui) != each.herd_id]
+        for collar in await lock_collars(ranch, dev_euis=joining):
+            collars_by_herd[collar.herd_id].append(collar)
     for herd_id, herd in (await fetch_herd_plans(ranch, collars_by_herd)).items():
         await _adopt_plan(ranch, collars_by_herd[herd_id], herd.plan, herd.edit_version)
-    return len(registrations) - len(rows)
+    return created_count
 
 
 async def _adopt_plan(

@@ -2,12 +2,12 @@
 
 import csv
 import io
-import json
 import re
 from collections.abc import Iterable, Sequence
 from typing import Any
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
 
+import msgspec
 import shapely
 
 from cuesta.geometry.geojson import format_geometry, measure_area_ha
@@ -29,7 +29,7 @@ def export_geojson(paddocks: Iterable[tuple[str, Fence]]) -> bytes:
         }
         for name, fence in paddocks
     ]
-    return json.dumps({"type": "FeatureCollection", "features": features}).encode()
+    return msgspec.json.encode({"type": "FeatureCollection", "features": features})
 
 
 def export_kml(paddocks: Iterable[tuple[str, Fence]]) -> bytes:

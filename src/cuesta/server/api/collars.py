@@ -144,7 +144,9 @@ async def list_collar_keys(
     """List the secret keys, of retired collars too. Whoever holds a key can forge that collar's receipts."""
     fleet_key = context.settings.fleet_key
     keys = await proofs.list_collar_keys(context.database, ranch_id, fleet_key, cursor or "", limit + 1)
-    items = [CollarKey(dev_eui=dev_eui, key=key.hex()) for dev_eui, key in keys.items()]
+    items = await asyncio.to_thread(
+        lambda: [CollarKey(dev_eui=dev_eui, key=key.hex()) for dev_eui, key in keys.items()]
+    )
     return build_page(items, limit, lambda item: item.dev_eui)
 
 

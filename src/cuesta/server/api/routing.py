@@ -44,7 +44,7 @@ class _StrictJsonRequest(Request):
         if sum(map(body.count, b",[{")) > MAX_JSON_DELIMITER_COUNT:
             raise ProblemError(413, "too_large", f"the body has more than {MAX_JSON_DELIMITER_COUNT} values")
         try:
-            return from_json(body)
+            return from_json(body, cache_strings="keys")
         except ValueError as error:
             raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
 
