@@ -10,7 +10,7 @@
 import asyncio
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.records import CollarRecord, Contact
@@ -19,6 +19,7 @@ from cuesta.server.logs import logger
 from cuesta.server.ownership import Ownership
 from cuesta.server.settings import NodeSettings
 from cuesta.server.tasks import BackgroundTasks
+from cuesta.storage.batches import iterate_batches
 from cuesta.storage.changes import RanchChanges, list_revisions, load_ranch
 from cuesta.storage.database import Database
 from cuesta.storage.errors import NotFoundError, StoreUnavailableError
@@ -189,6 +190,10 @@ class Ranches:
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.is_stale else ranch.revision or 0
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
+        if not changes.is_complete:  # A complete load is atomic, or a webhook could find its collar missing.
+            async for collars in iterate_batches(changes.collars):
+                self._apply_changes(ranch, replace(changes, collars=collars, removed_dev_euis=[]))
+            changes = replace(changes, collars=[])
         self._apply_changes(ranch, changes)
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count
