@@ -24,23 +24,3 @@ no effect in normal use. After a restore a counter is at the ceiling, and a ranc
 unused ones accumulate: 45 herds take 3 minutes. No allowance for a burst is possible, because a second restore a
 moment later could not know whether it was used. From about 25 days after installation, a restore also takes versions
 above 2**20, which costs one header byte per fragment.
-
-## Collars that hold a lost version
-
-At first such a collar was only flagged, on the guess that the lost fence is the safer one to keep. But it showed
-`synced` at a fence that it did not enforce, and it ignored any assignment that was pending in the backup, for ever.
-These options were also compared by reasoning.
-
-| Option | Failure |
-|---|---|
-| Only withhold `synced` | The collar never converges. |
-| Reissue every plan in the restore | It needs more versions than the ceiling allows, and a downlink for every unaffected collar. |
-| Reissue on the report, with a version per collar, as after a storage loss | At one version every 4 s, 5,000 collars take 5.6 hours, and compete with the ranch's edits throughout. |
-| Reissue on the report, and share an edit's new version among its collars | Chosen. |
-
-The report cannot be verified. It counts only if its version is above the collar's current one and at most the
-restore's version floor, which is 0 without a restore. A forged report thus causes at most one reissue per restore.
-While no version is available, the collar shows as `pending` and each uplink repeats the attempt.
-
-The price is that a herd moved after the backup gets its earlier fence until the edit is saved again. The
-`version_lost` event records which collars that affects.

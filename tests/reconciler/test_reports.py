@@ -26,8 +26,7 @@ def test_every_copy_of_an_acknowledgement_is_a_claim_until_it_is_resolved(ranch,
     [claim] = ranch.handle_event(uplink).claims
     assert ranch.handle_event(uplink).claims == [claim]
     ranch.reconciler.resolve_claim(claim, result)
-    expected_claims = [claim] if result is ClaimResult.REISSUE_DEFERRED else []
-    assert ranch.handle_event(uplink) == structs.replace(NO_COMMANDS, claims=expected_claims)
+    assert ranch.handle_event(uplink) == NO_COMMANDS
 
 
 def test_invalid_receipt_tag_is_a_key_mismatch_until_the_key_is_corrected(ranch):

@@ -3,13 +3,10 @@ import stat
 import zipfile
 
 import pytest
-from msgspec import structs
 
 from cuesta.cli.backup import back_up_database, prune_database, restore_database
 from cuesta.cli.errors import CommandError
-from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
-from cuesta.protocol.tags import ReceiptKind
 from cuesta.storage.backup import restore_backup, write_backup
 from cuesta.storage.contacts import write_contacts
 from cuesta.storage.errors import (
@@ -20,16 +17,11 @@ from cuesta.storage.progress import list_edits
 from cuesta.storage.registration import (
     update_collar,
 )
-from cuesta.storage.versions import VERSION_INTERVAL_S
 from tests.support.storage import (
     COW_1,
-    COW_2,
-    COW_3,
-    COWS,
     FENCE_A,
     FENCE_B,
     FENCE_C,
-    HOUR,
     SPARE,
     START,
     RanchDriver,
@@ -80,7 +72,9 @@ async def test_no_version_is_reused_however_often_a_backup_is_restored(
         issued_versions += new_versions
 
 
-async def test_restore_over_existing_data_makes_nodes_reload(database, ranch, backup_path):
+async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(database, ranch, backup_path):
+    await ranch.save("cows", FENCE_B)
+    lost_claim = await ranch.build_claim(COW_1)
     revision = (await ranch.load_changes()).revision
     with pytest.raises(BackupError, match="--replace"):
         await restore_backup(database, backup_path, replace=False)
@@ -89,68 +83,10 @@ async def test_restore_over_existing_data_makes_nodes_reload(database, ranch, ba
     changes = await ranch.load_changes(revision)
     assert changes.is_complete
     assert not (await ranch.load_changes(changes.revision)).is_complete
-
-
-async def shift_version_ceiling(database, version_count):
-    async with database.write() as connection:
-        query = "UPDATE installation SET created_at = created_at - $1 * interval '1 s'"
-        await connection.execute(query, version_count * VERSION_INTERVAL_S)
-
-
-@pytest.fixture
-async def lost_claims(database, ranch, backup_path):
-    """The claims of COWS for an edit that a restore has discarded."""
-    await ranch.save("cows", FENCE_B)
-    claims = [await ranch.build_claim(dev_eui) for dev_eui in COWS]
-    await restore_backup(database, backup_path, replace=True)
-    await shift_version_ceiling(database, 100)
-    await write_contacts(database, [build_contact(COW_1, START, reported_version=claims[0].version)])
-    return claims
-
-
-@pytest.mark.parametrize("kind", ReceiptKind)
-async def test_collar_with_a_lost_version_gets_the_restored_fence_once(ranch, lost_claims, kind):
-    claim = structs.replace(lost_claims[0], kind=kind)
-    results = await asyncio.gather(*(ranch.record(claim) for _ in range(3)))
-    assert results == [[ClaimResult.UNKNOWN_VERSION]] * 3
-    collar = await ranch.get_collar(COW_1)
-    assert (collar.status, collar.flags) == ("pending", ["unknown_version"])
-    assert collar.desired_version > claim.version
-    assert await ranch.list_pending(COW_1) == [(collar.desired_version, FENCE_A)]
-
-    await ranch.acknowledge(COW_1)
-    await ranch.record(claim)
-    collar = await ranch.get_collar(COW_1)
-    assert (collar.status, collar.flags) == ("synced", [])
-    assert await ranch.list_events() == [("version_lost", COW_1, None)]
-
-
-async def test_collars_with_a_lost_version_share_one_new_version(ranch, lost_claims):
-    for claim in lost_claims:
-        await ranch.record(claim)
-    [version] = {(await ranch.get_collar(dev_eui)).desired_version for dev_eui in COWS}
-    assert version > claim.version
-
-
-async def test_lost_version_is_replaced_before_a_move_but_not_before_a_new_fence(ranch, lost_claims):
-    move = await ranch.save([COW_1, COW_2], FENCE_C, activate_at=START + HOUR)
-    edit = await ranch.save([COW_3], FENCE_C)
-    await ranch.record(*lost_claims)
-    for dev_eui in (COW_1, COW_2):
-        assert await ranch.list_pending(dev_eui) == [(move.version + 2, FENCE_A), (move.version + 3, FENCE_C)]
-    assert await ranch.list_pending(COW_3) == [(edit.version, FENCE_C)]
-
-
-async def test_collar_is_not_synced_while_its_reissue_waits_for_a_version(database, ranch, lost_claims):
-    await shift_version_ceiling(database, -200)
-    assert await ranch.record(lost_claims[0]) == [ClaimResult.REISSUE_DEFERRED]
-    assert (await ranch.get_collar(COW_1)).status == "pending"
-
-
-async def test_version_that_no_restore_can_have_lost_changes_nothing(database, ranch, lost_claims):
-    await ranch.record(structs.replace(lost_claims[0], version=MAX_VERSION))
-    await write_contacts(database, [build_contact(COW_1, START + 1, reported_version=MAX_VERSION)])
-    assert (await ranch.get_collar(COW_1)).status == "synced"
+    assert await ranch.record(lost_claim) == [ClaimResult.UNKNOWN_VERSION]
+    await write_contacts(database, [build_contact(COW_1, START, reported_version=lost_claim.version)])
+    assert (await ranch.get_collar(COW_1)).flags == ["unknown_version"]
+    assert await ranch.list_pending(COW_1) == []
 
 
 async def test_damaged_backup_changes_nothing(database, ranch, backup_path):

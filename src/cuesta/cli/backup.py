@@ -53,7 +53,9 @@ def restore_database(
 
     manifest = _run_operation(database_url, "Restoring", restore)
     print(f"Restored {_describe_contents(manifest)} from {manifest.taken_at:%Y-%m-%d %H:%M:%S %Z}.")
-    print("Collars that received a later fence return to the backup's: save the lost edits again.")
+    print(
+        "Collars that received a later fence keep it, and are flagged unknown_version until their next edit."
+    )
     print("Tokens that were revoked after the backup are valid again: revoke them again.")
 
 

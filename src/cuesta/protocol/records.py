@@ -46,7 +46,6 @@ class ClaimResult(Enum):
     RECORDED = "recorded"  # Durable, by this claim or an earlier one.
     INVALID_TAG = "invalid_tag"
     UNKNOWN_VERSION = "unknown_version"  # Never assigned to this collar: forged, or lost in a restore.
-    REISSUE_DEFERRED = "reissue_deferred"  # Lost in a restore, and no new version is available: claim again.
 
 
 class StorageLoss(Struct, frozen=True, gc=False):

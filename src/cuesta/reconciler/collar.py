@@ -109,8 +109,6 @@ class CollarState(Struct, gc=False):
         ]
 
     def settle_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
-        if result is ClaimResult.REISSUE_DEFERRED:
-            return
         record = self.record
         is_recorded = result is ClaimResult.RECORDED
         if is_recorded and claim.kind is ReceiptKind.STORED and claim.version >= record.stored_version:

@@ -66,7 +66,7 @@ class Identity(ResponseModel):
 
 class Event(ResponseModel):
     sequence: int = Field(description="Increases within a ranch. Pass it as `after` to resume.")
-    type: Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside", "version_lost"]
+    type: Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]
     occurred_at: datetime
     dev_eui: str | None
     edit_id: str | None

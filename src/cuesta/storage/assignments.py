@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.storage.database import Connection
-from cuesta.storage.plans import Plan, PlanChange, Step, drop_expired_steps, list_edit_ids
+from cuesta.storage.plans import Plan, PlanChange, Step, list_edit_ids
 from cuesta.storage.versions import LockedRanch, allocate_version
 
 PLAN_COLUMN = "previous_version || live_versions AS plan_versions"
@@ -23,11 +23,6 @@ class LockedCollar(Struct, frozen=True, gc=False):
     desired_version: int
     confirmed_version: int
     is_queued: bool
-
-    def get_remaining_plan(self, now: float) -> Plan:
-        """Return the plan without the steps that the time or a confirmed activation has ended."""
-        plan = tuple(step for step in self.plan if step.version >= self.confirmed_version)
-        return drop_expired_steps(plan, now)
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,13 +83,10 @@ async def lock_collars(
 
 
 async def insert_version(ranch: LockedRanch, version: int, edit_id: str) -> None:
-    """Bind `version` to an edit, idempotently, and start or restart the edit's rollout."""
+    """Bind `version` to an edit, and start or restart the edit's rollout."""
     await ranch.connection.execute(
         """
-        WITH inserted AS (
-            INSERT INTO versions SELECT $1, $2, $3, $4
-            WHERE NOT EXISTS (SELECT FROM versions WHERE ranch_id = $1 AND version = $2 AND edit_id = $3)
-        )
+        WITH inserted AS (INSERT INTO versions VALUES ($1, $2, $3, $4))
         INSERT INTO rollouts (ranch_id, edit_id, due_at)
         SELECT $1, $3, greatest(activate_at, $4) + $5 FROM edits WHERE edit_id = $3
         ON CONFLICT (edit_id) DO UPDATE SET due_at = coalesce(rollouts.due_at, excluded.due_at)

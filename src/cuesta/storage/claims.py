@@ -8,8 +8,7 @@ from cuesta.protocol.tags import verify_receipt_tag
 from cuesta.storage.assignments import PlanWriter, fetch_assignments, lock_collars
 from cuesta.storage.collars import resolve_key
 from cuesta.storage.database import Connection, Database
-from cuesta.storage.lost_versions import replace_lost_versions
-from cuesta.storage.plans import PlanChange
+from cuesta.storage.plans import PlanChange, drop_expired_steps
 from cuesta.storage.versions import write_ranch
 
 _INSERT_RECEIPTS = f"""
@@ -58,14 +57,6 @@ async def record_claims(
             [claim.dev_eui for claim in valid],
         )
         await connection.execute(_INSERT_RECEIPTS, valid)
-    unknown = [
-        claim for claim, result in zip(claims, results, strict=True) if result is ClaimResult.UNKNOWN_VERSION
-    ]
-    if unknown and (deferred := await replace_lost_versions(database, unknown)):
-        return [
-            ClaimResult.REISSUE_DEFERRED if claim in deferred else result
-            for claim, result in zip(claims, results, strict=True)
-        ]
     return results
 
 
@@ -113,7 +104,8 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
         if stored_version is None:
             return
         [collar] = await lock_collars(ranch, dev_euis=[loss.dev_eui])
-        plan = collar.get_remaining_plan(ranch.plan_time)
+        plan = tuple(step for step in collar.plan if step.version >= collar.confirmed_version)
+        plan = drop_expired_steps(plan, ranch.plan_time)
         if plan[0].version <= max(collar.confirmed_version, stored_version):
             change = PlanChange(reissued=plan)
             writer = await PlanWriter.create(ranch, [change])

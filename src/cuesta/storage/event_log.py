@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 from cuesta.storage.database import Connection, Database
 from cuesta.storage.ranches import fetch_ranch
 
-EventType = Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside", "version_lost"]
+EventType = Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]
 
 
 class NewEvent(NamedTuple):

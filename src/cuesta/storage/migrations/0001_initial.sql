@@ -200,7 +200,7 @@ CREATE TABLE events (
     ranch_id text COLLATE "C",
     sequence bigint,  -- Rises in commit order within a ranch.
     type text NOT NULL
-        CHECK (type IN ('edit_complete', 'edit_superseded', 'collar_overdue', 'animal_outside', 'version_lost')),
+        CHECK (type IN ('edit_complete', 'edit_superseded', 'collar_overdue', 'animal_outside')),
     occurred_at float8 NOT NULL,
     dev_eui text COLLATE "C",
     edit_id text COLLATE "C",
@@ -215,19 +215,14 @@ SELECT collars.dev_eui, ranch_id, herd_id, animal_id, key IS NOT NULL AS has_own
     coalesce(fragment_count, 0) AS fragment_count, is_unreachable,
     CASE
         WHEN desired_version = 0 THEN 'unassigned'
-        WHEN desired_version = confirmed_version AND (
-            -- The collar enforces a version that a restore lost, and its plan is not reissued yet.
-            reported_version > desired_version AND reported_version <= (SELECT version_floor FROM installation)
-        ) IS NOT TRUE THEN 'synced'
+        WHEN desired_version = confirmed_version THEN 'synced'
         WHEN stored_version > confirmed_version AND stored_version = ANY (live_versions) THEN 'stored'
         WHEN is_unreachable THEN 'unreachable'
         ELSE 'pending'
     END AS status,
     array_remove(ARRAY[
         CASE WHEN seen_at IS NULL THEN 'never_heard' WHEN is_silent THEN 'silent' END,
-        CASE WHEN reported_version > confirmed_version AND NOT EXISTS (
-            SELECT FROM assignments a WHERE a.dev_eui = collars.dev_eui AND version = reported_version OFFSET 0
-        ) THEN 'unknown_version' END,
+        CASE WHEN reported_version > desired_version THEN 'unknown_version' END,
         condition,
         CASE WHEN lost_version = confirmed_version THEN 'storage_lost' END
     ], NULL) AS flags
