@@ -7,6 +7,7 @@ import pytest
 
 from cuesta.client.transport import Request, RetryPolicy, Transport
 from cuesta.cluster.local import LocalCluster
+from cuesta.server.http_protocol import WEBHOOK_HEAD
 from tests.support.cluster import send_request
 
 WEBHOOK_PATH = "/v1/webhooks/tts/north"
@@ -36,6 +37,17 @@ async def test_every_load_balancer_routes_a_ranch_to_the_same_node(cluster):
         assert len(indexes) == 1
         owners |= indexes
     assert len(owners) > 1
+
+
+async def test_a_webhook_reaches_the_node_in_the_form_of_its_fast_path(cluster):
+    headers = {
+        "content-type": "application/json",
+        "x-downlink-apikey": "key",
+        "authorization": "Bearer token",
+    }
+    for path in (WEBHOOK_PATH, "/v1/webhooks/chirpstack/north?event=up"):
+        _, _, body = await send_request(cluster.url + path, "POST", b"{}", headers)
+        assert WEBHOOK_HEAD.fullmatch(body["head"].encode())
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "partition"])

@@ -13,6 +13,7 @@ import pytest_asyncio
 from cuesta.cluster.tasks import wait_until
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
+from cuesta.server.http_protocol import WEBHOOK_HEAD
 from cuesta.server.ingestion import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.server.periodic_writes import WRITE_INTERVAL_S
 from cuesta.server.webhooks import MAX_WEBHOOK_BYTES
@@ -208,8 +209,10 @@ async def test_split_pipelined_and_chunked_requests_share_a_connection_and_keep_
     body = collar.build_uplink()  # Its response waits for a commit.
     token = harness.cluster.secrets.webhook_token
     head = f"POST {collar.path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n".encode()
+    head += b"Content-Type: application/json\r\n"
     webhook = head + b"Content-Length: %d\r\n\r\n%s" % (len(body), body)
     malformed = head + b"Content-Length: 1\r\n\r\n{"
+    assert WEBHOOK_HEAD.match(webhook)
     writes_and_statuses = [
         ([webhook, malformed], [204, 400]),
         ([webhook + malformed], [204, 400]),

@@ -1,5 +1,6 @@
-"""A mock backend node for the tests of routing and supervision. It answers with its address and pid.
+"""A mock backend node for the tests of routing and supervision.
 
+It answers with its address, its pid and the head of the request.
 The path /relay makes it send a byte to CUESTA_NETWORK_SERVER_URL first.
 """
 
@@ -24,7 +25,10 @@ class EchoHandler(BaseHTTPRequestHandler):
             with socket.create_connection((url.hostname, url.port)) as connection:
                 connection.sendall(b"x")
                 connection.recv(1)
-        body = json.dumps({"address": os.environ["CUESTA_NODE_ADDRESS"], "pid": os.getpid()}).encode()
+        head = "\r\n".join([self.requestline, *map(": ".join, self.headers.items()), "", ""])
+        body = json.dumps(
+            {"address": os.environ["CUESTA_NODE_ADDRESS"], "pid": os.getpid(), "head": head}
+        ).encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()

@@ -1,66 +1,75 @@
-"""Admits a few webhooks in each iteration of the event loop, and queues the others.
+"""Queues webhooks, and hands them on in batches, one batch per iteration of the event loop.
 
-Without a limit, one iteration handles every waiting webhook. An edit or a receipt needs an iteration for each
-of its database round trips, so under overload they would time out while idle reports succeed.
+A batch is whatever arrived during the previous iteration, so it grows with the load, and the cost per webhook
+falls (journal/webhook-cost.md). Its limit protects edits and receipts, which need an iteration for each of
+their database round trips.
 
 The queue is FIFO with a limit per ranch. Round-robin would give the largest ranch the whole backlog, and its
 timeouts would make the load balancer mark the node as failed (journal/overload.md).
 """
 
 import asyncio
-from collections import Counter, deque
+import time
+from collections import deque
+from collections.abc import Callable
 from http import HTTPStatus
+
+from msgspec import Struct
 
 from cuesta.server.asgi import HttpError
 
-WEBHOOKS_PER_ITERATION = 16  # About 2 ms of work.
-MAX_QUEUE_LENGTH = 8192  # About 1 s of work, and above what three load balancers admit.
-MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 60 ms.
-# After this wait, an uplink without a new acknowledgement is refused. A limit on length does not bound the
-# wait, because a webhook with an enqueue costs several times the mean. A refusal also costs CPU time,
-# so this exceeds the 0.9 s of work that three load balancers admit. With the commit timeout of 1.5 s, it must
-# not exceed their read timeout of 2.5 s.
-MAX_QUEUE_DELAY_S = 1.0
+MAX_BATCH_SIZE = 64  # About 3 ms of work.
+MAX_QUEUE_LENGTH = 8192  # Above what three load balancers admit.
+MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 30 ms.
+# After this wait, an uplink without a new acknowledgement is refused. A refusal also costs CPU time, so this
+# exceeds the work that three load balancers admit. With the commit timeout of 1.5 s, it must stay below their
+# read timeout of 2.5 s.
+MAX_QUEUE_DELAY_S = 0.9
+
+
+class Webhook(Struct, gc=False):
+    """An authenticated request. `respond` takes the error to answer with, or None for 204."""
+
+    ranch_id: str  # From the URL; may be empty.
+    query: bytes
+    content_type: bytes
+    body: bytes
+    is_forwarded: bool
+    respond: Callable[[HttpError | None], None]
+    queued_at: float = 0.0
+    is_late: bool = False
 
 
 class AdmissionQueue:
-    def __init__(self) -> None:
-        self._free_slot_count = WEBHOOKS_PER_ITERATION
-        self._waiters: deque[tuple[str, asyncio.Future[None]]] = deque()
-        self._counts_by_ranch: Counter[str] = Counter()
+    def __init__(self, handle_batch: Callable[[list[Webhook]], None]) -> None:
+        self._handle_batch = handle_batch
+        self._webhooks: deque[Webhook] = deque()
+        self._counts_by_ranch: dict[str, int] = {}
 
     @property
     def length(self) -> int:
-        return len(self._waiters)
+        return len(self._webhooks)
 
-    def request_slot(self, ranch_id: str) -> asyncio.Future[None] | None:
-        """Return None if the caller may proceed, or else a future to await. Raise HttpError if full.
-
-        An empty `ranch_id` stands for any number of ranches, so only the total limit applies to it.
-        """
-        if self._free_slot_count:
-            self._take_slot()
-            return None
-        ranch_count = self._counts_by_ranch[ranch_id]
-        if len(self._waiters) >= MAX_QUEUE_LENGTH or (ranch_id and ranch_count >= MAX_QUEUED_PER_RANCH):
-            detail = f"{len(self._waiters)} webhooks are queued, {ranch_count} of them for this URL"
+    def add_webhook(self, webhook: Webhook) -> None:
+        """Raise HttpError if the queue is full. An empty ranch id stands for any number of ranches."""
+        ranch_id = webhook.ranch_id
+        ranch_count = self._counts_by_ranch.get(ranch_id, 0)
+        if len(self._webhooks) >= MAX_QUEUE_LENGTH or (ranch_count >= MAX_QUEUED_PER_RANCH and ranch_id):
+            detail = f"{len(self._webhooks)} webhooks are queued, {ranch_count} of them for this URL"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
-        waiter: asyncio.Future[None] = asyncio.Future()
-        self._waiters.append((ranch_id, waiter))
+        webhook.queued_at = time.monotonic()
+        self._webhooks.append(webhook)
         self._counts_by_ranch[ranch_id] = ranch_count + 1
-        return waiter
+        if len(self._webhooks) == 1:
+            asyncio.get_running_loop().call_soon(self._run_batch)
 
-    def _take_slot(self) -> None:
-        if self._free_slot_count == WEBHOOKS_PER_ITERATION:
-            asyncio.get_running_loop().call_soon(self._admit_waiters)
-        self._free_slot_count -= 1
-
-    def _admit_waiters(self) -> None:
-        self._free_slot_count = WEBHOOKS_PER_ITERATION
-        while self._waiters and self._free_slot_count:
-            ranch_id, waiter = self._waiters.popleft()
-            if remaining_count := self._counts_by_ranch.pop(ranch_id) - 1:
-                self._counts_by_ranch[ranch_id] = remaining_count
-            if not waiter.cancelled():
-                waiter.set_result(None)
-                self._take_slot()
+    def _run_batch(self) -> None:
+        batch = [self._webhooks.popleft() for _ in range(min(len(self._webhooks), MAX_BATCH_SIZE))]
+        if self._webhooks:
+            asyncio.get_running_loop().call_soon(self._run_batch)
+        late_before = time.monotonic() - MAX_QUEUE_DELAY_S
+        for webhook in batch:
+            webhook.is_late = webhook.queued_at < late_before
+            if remaining_count := self._counts_by_ranch.pop(webhook.ranch_id) - 1:
+                self._counts_by_ranch[webhook.ranch_id] = remaining_count
+        self._handle_batch(batch)

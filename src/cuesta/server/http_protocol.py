@@ -1,49 +1,24 @@
 """uvicorn's HTTP protocol, with a fast path for the usual webhook (journal/webhook-cost.md).
 
-The fast path takes a request only if the connection is idle and one read holds exactly one complete
-keep-alive webhook. It skips the ASGI scope, events and messages. uvicorn handles all other input, including
-split, pipelined and malformed webhooks, and both paths call the same `WebhookEndpoint`.
+The fast path takes a request only if the connection is idle and one read holds exactly one webhook, in the
+form that the load balancer gives it. It needs no parser, task or ASGI message. uvicorn handles all other
+input, and both paths call the same `WebhookEndpoint`.
 """
 
+import re
 from typing import Any
 
-import httptools
 from uvicorn.protocols.http.httptools_impl import STATUS_LINE, HttpToolsProtocol
 
-from cuesta.server.asgi import encode_problem
-from cuesta.server.webhooks import MAX_WEBHOOK_BYTES, WEBHOOK_PREFIX, WebhookEndpoint
+from cuesta.server.asgi import HttpError, encode_problem
+from cuesta.server.webhooks import WEBHOOK_PREFIX, WebhookEndpoint
 
-_REQUEST_PREFIX = f"POST {WEBHOOK_PREFIX}".encode()
+# The headers that nginx.conf.j2 sets, in its order. Five digits are below MAX_WEBHOOK_BYTES.
+WEBHOOK_HEAD = re.compile(
+    rb"POST (%s[\w./-]++)(?:\?([\w=]++))? HTTP/1\.1\r\nHost: node\r\nAuthorization: (Bearer [!-~]+)\r\n"
+    rb"Content-Type: ([!-~]+)\r\nContent-Length: (\d{1,5})\r\n\r\n" % WEBHOOK_PREFIX.encode()
+)
 _NO_CONTENT = b"HTTP/1.1 204 No Content\r\n\r\n"
-
-
-class _Request:
-    """Receives the callbacks of the parser."""
-
-    __slots__ = ("headers", "url")
-
-    def __init__(self) -> None:
-        self.headers: dict[bytes, bytes] = {}
-
-    def on_url(self, url: bytes) -> None:
-        self.url = url
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        self.headers[name.lower()] = value
-
-
-def _parse_single_webhook(data: bytes) -> tuple[_Request, bytes] | None:
-    if not data.startswith(_REQUEST_PREFIX) or len(data) > MAX_WEBHOOK_BYTES:
-        return None
-    request, body = _Request(), data.partition(b"\r\n\r\n")[2]
-    parser = httptools.HttpRequestParser(request)
-    try:
-        parser.feed_data(data[: -len(body)])
-    except (httptools.HttpParserError, httptools.HttpParserUpgrade):
-        return None
-    is_complete = request.headers.get(b"content-length") == b"%d" % len(body)
-    is_persistent = parser.should_keep_alive() and parser.get_http_version() == "1.1"
-    return (request, body) if is_complete and is_persistent else None
 
 
 class NodeProtocol(HttpToolsProtocol):
@@ -59,10 +34,15 @@ class NodeProtocol(HttpToolsProtocol):
         if self._deferred_data is not None:
             self._deferred_data += data
             self.flow.pause_reading()
-        elif self._is_idle() and (webhook := _parse_single_webhook(data)):
+        elif (
+            (head := WEBHOOK_HEAD.match(data)) and head.end() + int(head[5]) == len(data) and self._is_idle()
+        ):
             self._deferred_data = b""
             self._has_recent_webhook = True
-            self._task = self.loop.create_task(self._answer_webhook(*webhook))
+            path, query, credentials, content_type, _ = head.groups(b"")
+            self._endpoint.submit_webhook(
+                path.decode(), query, credentials, content_type, data[head.end() :], self._send_response
+            )
         else:
             super().data_received(data)
 
@@ -98,9 +78,7 @@ class NodeProtocol(HttpToolsProtocol):
         timer = self.loop.call_later(self.timeout_keep_alive, self.timeout_keep_alive_handler)
         self.timeout_keep_alive_task = timer
 
-    async def _answer_webhook(self, request: _Request, body: bytes) -> None:
-        path, _, query = request.url.partition(b"?")
-        error = await self._endpoint.handle_webhook(path.decode("latin-1"), query, request.headers, body)
+    def _send_response(self, error: HttpError | None) -> None:
         if self.transport.is_closing():
             return
         if error is None:
@@ -116,4 +94,4 @@ class NodeProtocol(HttpToolsProtocol):
             self.transport.close()
         elif deferred_data:
             self.flow.resume_reading()
-            self.data_received(deferred_data)
+            super().data_received(deferred_data)

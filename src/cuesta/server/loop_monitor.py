@@ -3,7 +3,6 @@
 import time
 from collections.abc import Callable
 
-from cuesta.server.admission import AdmissionQueue
 from cuesta.server.logs import logger
 from cuesta.server.peers import HEARTBEAT_TIMEOUT_S
 
@@ -16,10 +15,10 @@ _SAMPLE_WEIGHT = 0.1
 class LoopMonitor:
     """Calls `on_pause` after a stall so long that the peers may have taken over this node's ranches."""
 
-    def __init__(self, admission: AdmissionQueue, on_pause: Callable[[], None]) -> None:
+    def __init__(self, get_queue_length: Callable[[], int], on_pause: Callable[[], None]) -> None:
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
-        self._admission = admission
+        self._get_queue_length = get_queue_length
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
 
@@ -32,7 +31,7 @@ class LoopMonitor:
         self.detect_pause(now)
         lag_s = max(0.0, now - self._ticked_at - TICK_INTERVAL_S)
         self.mean_lag_s += _SAMPLE_WEIGHT * (lag_s - self.mean_lag_s)
-        self.mean_queue_length += _SAMPLE_WEIGHT * (self._admission.length - self.mean_queue_length)
+        self.mean_queue_length += _SAMPLE_WEIGHT * (self._get_queue_length() - self.mean_queue_length)
         self._ticked_at = now
 
     def detect_pause(self, now: float) -> None:

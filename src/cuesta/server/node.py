@@ -9,7 +9,6 @@ from contextlib import suppress
 from math import nan
 
 from cuesta.server import periodic_writes
-from cuesta.server.admission import AdmissionQueue
 from cuesta.server.directory import Directory
 from cuesta.server.downlinks import Downlinks
 from cuesta.server.gauges import StateCollector
@@ -58,14 +57,13 @@ class Node:
         self.peers = peers = Peers(settings.node_token, tasks, self.get_status, self._update_ring)
         self.directory = Directory(database, ranches, peers, tasks)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status)
-        admission = AdmissionQueue()
-        self._loop_monitor = LoopMonitor(admission, ranches.invalidate_all)
+        self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
         self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor)
         receipts = Receipts(database, settings.fleet_key, tasks, metrics)
         ingestion = Ingestion(ranches, receipts, self._downlinks, self._loop_monitor, metrics)
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
-        self.webhook_endpoint = WebhookEndpoint(settings, router, admission, metrics)
+        self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, tasks, metrics)
         metrics.registry.register(StateCollector(ranches, peers, self._loop_monitor))
 
     def get_status(self) -> NodeStatus:

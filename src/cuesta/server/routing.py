@@ -4,31 +4,18 @@ The ranch in a webhook's URL only saves a lookup: a collar that is not in that r
 A forwarded webhook is handled by the node that receives it, so nodes that disagree cannot form a loop.
 """
 
+from collections.abc import Awaitable
 from http import HTTPStatus
-from typing import Literal
-
-from msgspec import Struct
 
 from cuesta.lorawan.events import NetworkEvent
+from cuesta.server.admission import Webhook
 from cuesta.server.asgi import HttpError
 from cuesta.server.directory import NOT_REGISTERED, Directory
-from cuesta.server.ingestion import Ingestion, build_store_error
+from cuesta.server.ingestion import Ingestion, Outcome, build_store_error
 from cuesta.server.ownership import Ownership
 from cuesta.server.peers import PeerError, Peers
 
 FORWARD_TIMEOUT_S = 2.0
-
-Outcome = Literal["handled", "forwarded", "unknown_collar", "ignored"]
-
-
-class Webhook(Struct, frozen=True, gc=False):
-    """A parsed webhook, with the parts of the request that forwarding repeats."""
-
-    event: NetworkEvent
-    body: bytes
-    content_type: bytes
-    query: bytes
-    is_late: bool  # It waited too long in the admission queue.
 
 
 class WebhookRouter:
@@ -41,31 +28,37 @@ class WebhookRouter:
         self._directory = directory
         self._peers = peers
 
-    async def route_webhook(self, ranch_id: str, webhook: Webhook) -> Outcome:
-        dev_eui = webhook.event.dev_eui
-        ranch_id = self._directory.get_cached(dev_eui) or ranch_id
-        if outcome := await self._send_to_owner(ranch_id, webhook):
+    def route_webhook(self, webhook: Webhook, event: NetworkEvent) -> Outcome | Awaitable[Outcome]:
+        """Return an awaitable only if the webhook causes I/O."""
+        if self._ownership.is_owned(webhook.ranch_id) and (
+            outcome := self._ingestion.ingest_if_current(webhook.ranch_id, event, webhook.is_late)
+        ):
             return outcome
-        found_ranch_id = await self._directory.look_up(dev_eui)
+        return (self._accept_forwarded if webhook.is_forwarded else self._find_ranch_and_send)(webhook, event)
+
+    async def _find_ranch_and_send(self, webhook: Webhook, event: NetworkEvent) -> Outcome:
+        ranch_id = self._directory.get_cached(event.dev_eui) or webhook.ranch_id
+        if outcome := await self._send_to_owner(ranch_id, webhook, event):
+            return outcome
+        found_ranch_id = await self._directory.look_up(event.dev_eui)
         if found_ranch_id == NOT_REGISTERED:
             return "unknown_collar"
-        if found_ranch_id and (outcome := await self._send_to_owner(found_ranch_id, webhook)):
+        if found_ranch_id and (outcome := await self._send_to_owner(found_ranch_id, webhook, event)):
             return outcome
-        raise build_store_error(f"collar {dev_eui} is not loaded")
+        raise build_store_error(f"collar {event.dev_eui} is not loaded")
 
-    async def accept_forwarded(self, ranch_id: str, webhook: Webhook) -> Outcome:
-        if self._ownership.get_owner(ranch_id) and await self._ingestion.ingest_event(
-            ranch_id, webhook.event, webhook.is_late
+    async def _accept_forwarded(self, webhook: Webhook, event: NetworkEvent) -> Outcome:
+        if self._ownership.get_owner(webhook.ranch_id) and (
+            outcome := await self._ingestion.ingest_event(webhook.ranch_id, event, webhook.is_late)
         ):
-            return "handled"
+            return outcome
         raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
 
-    async def _send_to_owner(self, ranch_id: str, webhook: Webhook) -> Outcome | None:
+    async def _send_to_owner(self, ranch_id: str, webhook: Webhook, event: NetworkEvent) -> Outcome | None:
         """Return None if there is no such ranch, or no such collar in it."""
         while owner := self._ownership.get_owner(ranch_id):
             if owner == self._ownership.own_address:
-                is_known = await self._ingestion.ingest_event(ranch_id, webhook.event, webhook.is_late)
-                return "handled" if is_known else None
+                return await self._ingestion.ingest_event(ranch_id, event, webhook.is_late)
             try:
                 return await self._forward_webhook(owner, ranch_id, webhook)
             except PeerError as error:
