@@ -6,12 +6,19 @@ A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the netwo
 from msgspec import Struct
 
 
-class Reception(Struct, frozen=True, gc=False):
+class Reception(Struct, gc=False):
     """One gateway's copy of an uplink."""
 
     gateway_id: str
     rssi_dbm: float
     snr_db: float
+    signal_dbm: float = 0.0  # Derived. RSSI measures signal plus noise; this omits the noise, to within 1 dB.
+
+    def __post_init__(self) -> None:
+        snr_db = self.snr_db
+        self.signal_dbm = self.rssi_dbm
+        if snr_db < 10:
+            self.signal_dbm += snr_db if snr_db <= -5 else (snr_db - 10) / 3
 
 
 class Uplink(Struct, frozen=True, gc=False, tag=True):

@@ -5,7 +5,6 @@ of corners from a fence that the collar holds; a reference to that fence is a de
 """
 
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
 from itertools import islice, pairwise
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError, zigzag_encode
@@ -27,9 +26,6 @@ _CORNER_INDEX_BITS = 5
 _RICE_PARAMETER_BITS = 5
 _FINGERPRINT_BITS = 32
 
-# A herd's collars share one encoding. A million collars are about 9,000 herds.
-_CACHE_SIZE = 4096
-
 
 def write_point(writer: BitWriter, point: Point) -> None:
     writer.write(point[0] + HALF_TURN, _LONGITUDE_BITS)
@@ -44,7 +40,6 @@ def read_point(reader: BitReader) -> Point:
     return longitude, latitude
 
 
-@lru_cache(_CACHE_SIZE)
 def encode_raw(fence: Fence, activate_at: int | None) -> bytes:
     writer = _write_preamble(fence, activate_at, is_delta=False)
     for corner in fence.corners:
@@ -52,7 +47,6 @@ def encode_raw(fence: Fence, activate_at: int | None) -> bytes:
     return writer.to_bytes()
 
 
-@lru_cache(_CACHE_SIZE)
 def encode_compact(fence: Fence, activate_at: int | None) -> bytes:
     writer = _write_preamble(fence, activate_at, is_delta=False)
     if corners := fence.corners:
@@ -64,7 +58,6 @@ def encode_compact(fence: Fence, activate_at: int | None) -> bytes:
     return writer.to_bytes()
 
 
-@lru_cache(_CACHE_SIZE)
 def encode_delta(fence: Fence, activate_at: int | None, base: Fence) -> bytes:
     """Encode `fence` relative to `base`, which must have corners."""
     operations = _compute_delta_operations(fence.corners, base.corners)

@@ -4,7 +4,7 @@ A body is split evenly, so the collar and a header's `Transfer` determine every 
 transfer on any node. A delta depends on the base that a node chose, so it is never split.
 """
 
-from collections.abc import Iterable
+from functools import lru_cache
 from typing import NamedTuple
 
 from cuesta.protocol.bits import SHORT_VERSION_BITS, BitReader, BitWriter, DecodeError
@@ -52,15 +52,8 @@ class TransferPlan(NamedTuple):
     assignment: Assignment
     transfer: Transfer
     encoded: bytes
-
-    @property
-    def data_bytes(self) -> int:
-        """The body bytes in each fragment; the last one may have fewer."""
-        return -(-(len(self.encoded) + TAG_BYTES) // self.transfer.fragment_count)
-
-    @property
-    def payload_bytes(self) -> int:
-        return _get_header_bytes(self.transfer.version) + self.data_bytes
+    data_bytes: int  # Of the body in each fragment; the last one may have fewer.
+    payload_bytes: int  # The same with the header.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
         body = self.encoded + compute_checksum(key, dev_eui, self.assignment)
@@ -69,24 +62,28 @@ class TransferPlan(NamedTuple):
         return encode_fragment(Fragment(self.transfer, fragment_index, hint, data))
 
 
+@lru_cache(4096)  # A herd's collars share one plan. A million collars are about 9,000 herds.
 def plan_transfer(
     assignment: Assignment,
     *,
     is_raw: bool = False,
-    held_fences: Iterable[Fence] = (),
+    held_fences: tuple[Fence, ...] = (),
     max_payload_bytes: int = MAX_FRAGMENT_BYTES,
 ) -> TransferPlan:
     """Choose the shortest encoding: a one-fragment delta on one of `held_fences`, or the full fence."""
     fence, activate_at = assignment.fence, assignment.activate_at
-    capacity = max_payload_bytes - _get_header_bytes(assignment.version)
+    header_bytes = 4 if assignment.version < 1 << SHORT_VERSION_BITS else 5
+    capacity = max_payload_bytes - header_bytes
     if is_raw:
         encoded = encode_raw(fence, activate_at)
     else:
         deltas = (encode_delta(fence, activate_at, base) for base in held_fences if base.rings)
         short_deltas = (delta for delta in deltas if len(delta) + TAG_BYTES <= capacity)
         encoded = min([encode_compact(fence, activate_at), *short_deltas], key=len)
-    fragment_count = -(-(len(encoded) + TAG_BYTES) // capacity)
-    return TransferPlan(assignment, Transfer(assignment.version, is_raw, fragment_count), encoded)
+    body_bytes = len(encoded) + TAG_BYTES
+    transfer = Transfer(assignment.version, is_raw, fragment_count=-(-body_bytes // capacity))
+    data_bytes = -(-body_bytes // transfer.fragment_count)
+    return TransferPlan(assignment, transfer, encoded, data_bytes, header_bytes + data_bytes)
 
 
 def write_transfer(writer: BitWriter, transfer: Transfer) -> None:
@@ -120,7 +117,3 @@ def decode_fragment(payload: bytes) -> Fragment:
     if not data:
         raise DecodeError("fragment has no data")
     return Fragment(transfer, fragment_index, hint, data)
-
-
-def _get_header_bytes(version: int) -> int:
-    return 4 if version < 1 << SHORT_VERSION_BITS else 5

@@ -7,7 +7,6 @@ behind each constant.
 """
 
 from collections import defaultdict, deque
-from typing import NamedTuple
 
 from cuesta.protocol.fragment import PollHint
 from cuesta.reconciler.gateways import Gateway
@@ -19,6 +18,7 @@ from cuesta.reconciler.poll_hints import (
 from cuesta.reconciler.routing import Route
 from cuesta.reconciler.scheduler import Opportunity, Scheduler
 from cuesta.reconciler.slot_holds import SlotHolds
+from cuesta.reconciler.windows import compute_downlink_rate
 
 # Priority is first in, first out by edit, which keeps a herd together. Bonuses are in seconds of waiting.
 STARTED_BONUS_S = 120.0
@@ -43,11 +43,8 @@ INTERFERENCE_PENALTY = 0.7  # Two downlinks that overlap can destroy each other.
 STRAGGLER_COUNT = 60  # Slots are held for this many last collars of an edit.
 
 
-class _Demand(NamedTuple):
-    time: float
-    priority: float
-    success_probability: float
-    is_urgent: bool
+# An uplink's time, priority, chance of a successful downlink, and whether its edit is urgent.
+_Demand = tuple[float, float, float, bool]
 
 
 class AirtimeScheduler(Scheduler):
@@ -63,16 +60,16 @@ class AirtimeScheduler(Scheduler):
             - delivery.queued_at
         )
         self._holds.remove_hold(delivery)
-        is_admitted = any(
-            _is_likely_to_arrive(opportunity, route)
-            and not self._is_held(opportunity, route)
-            and not self._must_yield(opportunity, route, priority)
-            for route in routes
-        )
+        is_admitted = False
+        for route in routes:
+            if self._may_use_route(opportunity, route, priority):
+                is_admitted = True
+                break
+        now, rx1, is_urgent = opportunity.now, opportunity.windows[0], delivery.assignment.urgent
         for reception in opportunity.candidates:
-            success_probability = opportunity.rx1.predict_success(reception)
-            demand = _Demand(opportunity.now, priority, success_probability, delivery.assignment.urgent)
-            self._demands[reception.gateway_id].append(demand)
+            self._demands[reception.gateway_id].append(
+                (now, priority, rx1.predict_success(reception), is_urgent)
+            )
             if routes and reception.gateway_id == routes[-1].gateway.gateway_id:
                 break  # The network server would not reach the others.
         # An admitted fragment may be lost too. If it arrives, the next poll removes the hold.
@@ -91,16 +88,20 @@ class AirtimeScheduler(Scheduler):
             return PollHint(interval_s=choose_interval_s(*load))
         return PollHint(acknowledgement_count=choose_acknowledgement_count(*load))
 
-    def _is_held(self, opportunity: Opportunity, route: Route) -> bool:
-        return route.free_slot_count <= 1 and self._holds.is_held_against(
+    def _may_use_route(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
+        if not _is_likely_to_arrive(opportunity, route):
+            return False
+        is_held = route.free_slot_count <= 1 and self._holds.is_held_against(
             opportunity.delivery, route.gateway, opportunity.now
         )
+        return not is_held and not self._must_yield(opportunity, route, priority)
 
     def _must_yield(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
         demands = self._demands[route.gateway.gateway_id]
         period_s = DEMAND_PERIOD_S
         if len(demands) == MAX_DEMAND_COUNT:
-            period_s = min(max(opportunity.now - demands[0].time, 1.0), period_s)
+            oldest_time = demands[0][0]
+            period_s = min(max(opportunity.now - oldest_time, 1.0), period_s)
         is_urgent = opportunity.delivery.assignment.urgent
         since = opportunity.now - period_s
         urgent_count = preceding_count = 0.0
@@ -132,7 +133,9 @@ def _compute_backlog_s(opportunity: Opportunity, gateway: Gateway) -> float:
     """Return the time that the gateway's waiting fragments take. An urgent edit waits for none of them."""
     if opportunity.delivery.assignment.urgent:
         return 0.0
-    return gateway.pending_fragment_count / opportunity.downlink_rate
+    payload_bytes = opportunity.delivery.plan.payload_bytes
+    downlink_rate = compute_downlink_rate(opportunity.settings, opportunity.windows, payload_bytes)
+    return gateway.pending_fragment_count / downlink_rate
 
 
 def _is_likely_to_arrive(opportunity: Opportunity, route: Route) -> bool:

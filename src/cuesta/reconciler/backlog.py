@@ -27,11 +27,12 @@ class Backlog:
             _add_to_gateway(delivery, -1)
 
     def update_gateway_totals(self, delivery: Delivery, missing_count: int) -> None:
-        _add_to_gateway(delivery, -1)
-        reception = delivery.collar.get_best_reception()
-        delivery.gateway = self._gateways[reception.gateway_id] if reception else None
-        delivery.missing_count = missing_count
-        _add_to_gateway(delivery, 1)
+        receptions = delivery.collar.receptions
+        gateway = self._gateways[receptions[0].gateway_id] if receptions else None
+        if gateway is not delivery.gateway or missing_count != delivery.missing_count:
+            _add_to_gateway(delivery, -1)
+            delivery.gateway, delivery.missing_count = gateway, missing_count
+            _add_to_gateway(delivery, 1)
 
 
 def _add_to_gateway(delivery: Delivery, sign: int) -> None:

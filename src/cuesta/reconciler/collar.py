@@ -1,5 +1,7 @@
 """One collar as its ranch's owner knows it: the durable record, and what the latest uplinks reported."""
 
+from operator import attrgetter
+
 from msgspec import Struct, field, structs
 
 from cuesta.lorawan.events import Reception, Uplink
@@ -15,10 +17,11 @@ from cuesta.protocol.report import (
     TransferState,
 )
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.reconciler.gateways import compute_signal_dbm
 from cuesta.reconciler.uplink_loss import LinkHistory
 
 _COPY_WINDOW_S = 2.0  # Each gateway's copy of an uplink may have a timestamp of its own.
+_get_gateway_id = attrgetter("gateway_id")
+_get_signal_dbm = attrgetter("signal_dbm")
 
 
 class CollarState(Struct, gc=False):
@@ -26,7 +29,7 @@ class CollarState(Struct, gc=False):
     last_seen_at: float
     frame_counter: int | None = None
     link: LinkHistory = field(default_factory=LinkHistory)
-    receptions: list[Reception] = []
+    receptions: list[Reception] = []  # The strongest first.
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
     frequency_hz: int = 0
     spreading_factor: int = 0
@@ -56,7 +59,7 @@ class CollarState(Struct, gc=False):
         """Apply an uplink that is newer than all earlier ones. `report` is None if it has none."""
         self.last_seen_at = uplink.received_at
         self.frame_counter = uplink.frame_counter
-        self.receptions = uplink.receptions
+        self.receptions = sorted(uplink.receptions, key=_get_signal_dbm, reverse=True)
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
@@ -138,13 +141,10 @@ class CollarState(Struct, gc=False):
             return StorageLoss(record.dev_eui, record.confirmed_version, received_at)
         return None
 
-    def get_best_reception(self) -> Reception | None:
-        return max(self.receptions, key=compute_signal_dbm, default=None)
-
     def build_contact(self, condition: Condition | None) -> Contact:
         active, progress, telemetry = self.active, self.progress, self.telemetry
         transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
-        reception = self.get_best_reception()
+        reception = self.receptions[0] if self.receptions else None
         if self.invalid_receipt and self._is_reported(self.invalid_receipt):
             condition = Condition.KEY_MISMATCH
         return Contact(
@@ -163,5 +163,10 @@ class CollarState(Struct, gc=False):
 
 
 def merge_receptions(receptions: list[Reception], others: list[Reception]) -> list[Reception]:
-    gateway_ids = {reception.gateway_id for reception in receptions}
-    return receptions + [reception for reception in others if reception.gateway_id not in gateway_ids]
+    """Add the gateways that only `others` has, and return all with the strongest first."""
+    merged, gateway_ids = receptions.copy(), set(map(_get_gateway_id, receptions))
+    for other in others:
+        if other.gateway_id not in gateway_ids:
+            merged.append(other)
+    merged.sort(key=_get_signal_dbm, reverse=True)
+    return merged

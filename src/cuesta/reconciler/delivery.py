@@ -3,10 +3,12 @@
 The next fragment follows from the collar's report alone, never from a record of what was sent.
 """
 
+from functools import cache
+
 from msgspec import Struct
 
 from cuesta.protocol.fence import Assignment
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, TransferPlan, plan_transfer
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, Transfer, TransferPlan, plan_transfer
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.collar import CollarState
@@ -56,12 +58,9 @@ class Delivery(Struct, gc=False):
         """The time from which this delivery counts as waiting. A move due tomorrow can wait for others."""
         return max(self.assignment.assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
 
-    def list_missing_fragments(self) -> list[int]:
-        transfer = self.plan.transfer
+    def list_missing_fragments(self, transfer: Transfer) -> tuple[int, ...]:
         bitmap = self._progress.bitmap if self._progress.transfer == transfer else 0
-        indices = range(transfer.fragment_count)
-        # A full bitmap is impossible in a genuine report, so it counts as empty.
-        return [index for index in indices if not bitmap >> index & 1] or list(indices)
+        return _list_missing_indices(bitmap, transfer.fragment_count)
 
     def set_payload_limit(self, payload_limit: int) -> None:
         """A lower limit may restart the transfer, so a higher one applies only before it has started."""
@@ -98,3 +97,10 @@ class Delivery(Struct, gc=False):
             self.condition, self._condition_since = condition, now
         backoff_s = _BACKOFF_FRACTION * (now - self._condition_since)
         self.retry_at = now + min(max(backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
+
+
+@cache
+def _list_missing_indices(bitmap: int, fragment_count: int) -> tuple[int, ...]:
+    indices = range(fragment_count)
+    # A full bitmap is impossible in a genuine report, so it counts as empty.
+    return tuple(index for index in indices if not bitmap >> index & 1) or tuple(indices)

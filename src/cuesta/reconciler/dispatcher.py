@@ -1,7 +1,5 @@
 """Turns the uplinks of collars with fragments to receive into updates of their downlink queues."""
 
-from math import inf
-
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
@@ -9,12 +7,12 @@ from cuesta.reconciler.backlog import Backlog
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.device_queues import DeviceQueues
-from cuesta.reconciler.gateways import GatewayTable, compute_signal_dbm
+from cuesta.reconciler.gateways import GatewayTable
 from cuesta.reconciler.routing import Router
 from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.uplink_loss import UplinkLossModel
-from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.windows import list_windows
 
 _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
     SchedulerName.AIRTIME: AirtimeScheduler,
@@ -34,18 +32,15 @@ class Dispatcher:
         self._settings = settings
         self._scheduler = _SCHEDULERS[settings.scheduler]()
 
-    def record_uplink(self, collar: CollarState, uplink: Uplink) -> None:
-        """Measure the link with a new uplink, which `collar` does not reflect yet."""
-        best_gateway, best_signal_dbm = None, -inf
-        for reception in uplink.receptions:
+    def measure_link(self, collar: CollarState, frame_gap: int) -> None:
+        """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
+        if not collar.receptions:
+            return
+        for reception in reversed(collar.receptions):  # Ends with the strongest.
             gateway = self.gateways[reception.gateway_id]
-            if uplink.received_at > gateway.last_seen_at:
-                gateway.last_seen_at = uplink.received_at
-            if (signal_dbm := compute_signal_dbm(reception)) > best_signal_dbm:
-                best_gateway, best_signal_dbm = gateway, signal_dbm
-        if best_gateway:
-            frame_gap = 0 if collar.frame_counter is None else uplink.frame_counter - collar.frame_counter
-            self.loss_model.record_uplink(collar.link, best_gateway.frame_gap, best_signal_dbm, frame_gap)
+            if collar.last_seen_at > gateway.last_seen_at:
+                gateway.last_seen_at = collar.last_seen_at
+        self.loss_model.record_uplink(collar.link, gateway.frame_gap, reception.signal_dbm, frame_gap)
 
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
@@ -87,7 +82,8 @@ class Dispatcher:
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
         if windows and settings.large_fragments:
             delivery.set_payload_limit(windows[0].payload_limit)
-        plan, missing_indices = delivery.plan, delivery.list_missing_fragments()
+        plan = delivery.plan
+        missing_indices = delivery.list_missing_fragments(plan.transfer)
         self.backlog.update_gateway_totals(delivery, len(missing_indices))
         hint, routes = NO_HINT, []
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
@@ -99,13 +95,11 @@ class Dispatcher:
                 delivery,
                 now,
                 frames_per_uplink,
-                windows[0],
+                windows,
                 candidates,
                 routes,
-                downlink_rate=min(
-                    settings.max_downlink_rate, compute_duty_cycle_rate(windows, plan.payload_bytes)
-                ),
-                version_pending_count=len(self.backlog.by_version[plan.transfer.version]),
+                settings,
+                len(self.backlog.by_version[delivery.assignment.version]),
             )
             if not self._scheduler.admit(opportunity):
                 return self.queues.flush(uplink.dev_eui)

@@ -15,7 +15,7 @@ from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.slot_holds import IDLE_INTERVAL_S
-from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.windows import compute_downlink_rate, list_windows
 
 _SAMPLE_SIZE = 28  # Collars per version.
 _CACHE_LIFETIME_S = 10.0
@@ -95,13 +95,12 @@ class CompletionEstimator:
             )
             if not windows:
                 continue
-            duty_cycle_rate = compute_duty_cycle_rate(windows, delivery.plan.payload_bytes)
+            rate = compute_downlink_rate(self._settings, windows, delivery.plan.payload_bytes)
             for rank, reception in enumerate(
                 self._dispatcher.router.list_candidates(collar.receptions, windows[0])
             ):
                 success_probability = windows[0].predict_success(reception)
                 if rank == 0 or success_probability >= MIN_FALLBACK_SUCCESS:
-                    rate = min(self._settings.max_downlink_rate, duty_cycle_rate)
                     links[reception.gateway_id].append(
                         _Link(max(success_probability, MIN_FALLBACK_SUCCESS), rate)
                     )

@@ -5,7 +5,6 @@ from collections import deque
 from msgspec import Struct
 
 from cuesta.lorawan.duty_cycle import TransmitBudget
-from cuesta.lorawan.events import Reception
 from cuesta.lorawan.regions import REGIONS
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.uplink_loss import RecentMean
@@ -71,9 +70,3 @@ class GatewayTable(dict[str, Gateway]):
     def __missing__(self, gateway_id: str) -> Gateway:
         gateway = self[gateway_id] = Gateway(gateway_id, self._settings)
         return gateway
-
-
-def compute_signal_dbm(reception: Reception) -> float:
-    """RSSI measures signal plus noise. This removes the noise, to within 1 dB."""
-    snr_db = reception.snr_db
-    return reception.rssi_dbm + (snr_db if snr_db <= -5 else min(snr_db - 10, 0.0) / 3)

@@ -151,23 +151,24 @@ class RanchReconciler:
         if received_at == collar.last_seen_at:
             storage_loss = collar.detect_storage_loss(report, received_at)
         claims = collar.list_claims(uplink, report, received_at)
-        return (
-            Commands(queue_update, claims, storage_loss) if queue_update or claims or storage_loss else None
-        )
+        if queue_update or claims or storage_loss:
+            return Commands(queue_update, claims, storage_loss)
+        return None
 
     def _apply_new_uplink(
         self, collar: CollarState, uplink: Uplink, report: Report | None
     ) -> QueueUpdate | None:
         previous_uplink_at, previous_receptions = collar.last_seen_at, collar.receptions
-        self._dispatcher.record_uplink(collar, uplink)
+        frame_gap = 0 if collar.frame_counter is None else uplink.frame_counter - collar.frame_counter
         collar.apply_uplink(uplink, report)
+        self._dispatcher.measure_link(collar, frame_gap)
         collar.is_malformed = report is None and uplink.port == PORT
         self._contacted[collar.record.dev_eui] = collar
         if report is None or not (
             collar.record.assignments or uplink.dev_eui in self._dispatcher.backlog.by_collar
         ):
             return None
-        receptions = uplink.receptions
+        receptions = collar.receptions
         if collar.has_separate_copies:
             # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
             receptions = merge_receptions(receptions, previous_receptions)

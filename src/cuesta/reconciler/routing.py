@@ -8,11 +8,12 @@ may have been sent unnoticed and nothing else would keep the duty cycle.
 
 from collections import deque
 from collections.abc import Sequence
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from cuesta.lorawan.events import DownlinkSent, Reception
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
-from cuesta.reconciler.gateways import Gateway, GatewayTable, compute_signal_dbm
+from cuesta.reconciler.gateways import Gateway, GatewayTable
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import Window
 
@@ -22,7 +23,7 @@ _CHIRPSTACK_MIN_MARGIN_DB = 10.0  # The default of its `gateway_prefer_min_margi
 _RECENT_ROUTE_COUNT = 8  # More downlinks than this rarely overlap on one ranch.
 
 
-class Route(NamedTuple):
+class Route(Struct, frozen=True, gc=False):
     gateway: Gateway
     window: Window
     start: float
@@ -32,7 +33,7 @@ class Route(NamedTuple):
     is_interfered: bool  # Another gateway transmits on the same channel at the same time.
 
 
-class _Reservation(NamedTuple):
+class _Reservation(Struct, frozen=True, gc=False):
     routes: list[Route]
     windows: Sequence[Window]
     payload_bytes: int
@@ -47,13 +48,12 @@ class Router:
         self._reservations: dict[str, _Reservation] = {}  # By DevEUI, oldest first.
         self._recent_routes: deque[Route] = deque(maxlen=_RECENT_ROUTE_COUNT)
 
-    def list_candidates(self, receptions: Sequence[Reception], rx1: Window) -> list[Reception]:
-        """List the receptions whose gateways the network server considers, the strongest first."""
-        ordered = sorted(receptions, key=compute_signal_dbm, reverse=True)
+    def list_candidates(self, receptions: list[Reception], rx1: Window) -> list[Reception]:
+        """Select those of `receptions`, the strongest first, whose gateways the network server considers."""
         if self._tries_all_gateways:
-            return ordered
+            return receptions
         min_snr_db = REQUIRED_SNR_DB[rx1.data_rate.spreading_factor] + _CHIRPSTACK_MIN_MARGIN_DB
-        return [reception for reception in ordered if reception.snr_db >= min_snr_db] or ordered[:1]
+        return [reception for reception in receptions if reception.snr_db >= min_snr_db] or receptions[:1]
 
     def predict_routes(
         self, candidates: list[Reception], windows: Sequence[Window], payload_bytes: int, now: float
@@ -123,6 +123,8 @@ class Router:
         self, reception: Reception, windows: Sequence[Window], payload_bytes: int, now: float
     ) -> Route | None:
         gateway = self._gateways[reception.gateway_id]
+        if gateway.get_free_frame_count(now + windows[-1].offset_s) < 1:
+            return None  # The usual case during a rollout. An earlier window has no more free frames.
         for window in windows:
             start = now + window.offset_s
             frame_count = gateway.get_free_frame_count(start)

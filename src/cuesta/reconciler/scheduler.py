@@ -1,25 +1,28 @@
 """Admission policies: whether a collar that has just transmitted gets its next fragment now."""
 
 from collections import defaultdict
-from typing import NamedTuple, Protocol
+from typing import Protocol
+
+from msgspec import Struct
 
 from cuesta.lorawan.events import Reception
 from cuesta.protocol.fragment import NO_HINT, PollHint
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.routing import Route
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import Window
 
 
-class Opportunity(NamedTuple):
+class Opportunity(Struct, frozen=True, gc=False):
     """The receive windows after an uplink of a collar with fragments to receive."""
 
     delivery: Delivery
     now: float
     frames_per_uplink: float
-    rx1: Window
+    windows: tuple[Window, ...]
     candidates: list[Reception]  # In the network server's order.
     routes: list[Route]  # Empty if no gateway has capacity.
-    downlink_rate: float  # What one gateway sustains for this collar, per second.
+    settings: DeliverySettings
     version_pending_count: int  # Collars that still await this version.
 
     @property

@@ -21,7 +21,7 @@ class EncodingName(StrEnum):
     RAW = "raw"
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)  # Hashed by identity, because each uplink uses it as a cache key.
 class DeliverySettings:
     network_server: Literal["tts", "chirpstack"] = "tts"
     region: RegionName = "EU868"

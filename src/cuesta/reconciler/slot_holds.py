@@ -6,7 +6,8 @@ idle interval. Their reports are periodic, so a slot is kept free for the minute
 
 from itertools import takewhile
 from math import inf
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.gateways import Gateway
@@ -15,7 +16,7 @@ IDLE_INTERVAL_S = 300.0
 _TOLERANCE_S = 33.0  # The report's jitter, and a margin.
 
 
-class _Hold(NamedTuple):
+class _Hold(Struct, frozen=True, gc=False):
     gateway: Gateway | None
     expected_at: float
     rank: float

@@ -3,19 +3,20 @@
 from collections.abc import Iterable
 from functools import lru_cache
 from math import erfc, sqrt
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import Reception
 from cuesta.lorawan.regions import REGIONS, RX2_OFFSET_S
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
-from cuesta.reconciler.gateways import compute_signal_dbm
 from cuesta.reconciler.settings import DeliverySettings
 
 _PREDICTION_SIGMA_DB = 4.5  # Fading differs between the measured uplink and the downlink.
+_ERFC_SCALE_DB = _PREDICTION_SIGMA_DB * sqrt(2)
 
 
-class Window(NamedTuple):
+class Window(Struct, frozen=True, gc=False):
     offset_s: float  # From the opening of RX1.
     frequency_hz: int
     data_rate: DataRate
@@ -25,8 +26,7 @@ class Window(NamedTuple):
     threshold_dbm: float
 
     def predict_success(self, reception: Reception) -> float:
-        margin_db = compute_signal_dbm(reception) - self.threshold_dbm
-        return erfc(-margin_db / (_PREDICTION_SIGMA_DB * sqrt(2))) / 2
+        return erfc((self.threshold_dbm - reception.signal_dbm) / _ERFC_SCALE_DB) / 2
 
     def compute_airtime_s(self, payload_bytes: int) -> float:
         return compute_downlink_airtime_s(payload_bytes, self.data_rate)
@@ -59,6 +59,7 @@ def list_windows(
     return tuple(windows)
 
 
-def compute_duty_cycle_rate(windows: Iterable[Window], payload_bytes: int) -> float:
+def compute_downlink_rate(settings: DeliverySettings, windows: Iterable[Window], payload_bytes: int) -> float:
     """Return the downlinks per second that one gateway can sustain in `windows`."""
-    return sum(window.duty_cycle / window.compute_airtime_s(payload_bytes) for window in windows)
+    duty_cycle_rate = sum(window.duty_cycle / window.compute_airtime_s(payload_bytes) for window in windows)
+    return min(settings.max_downlink_rate, duty_cycle_rate)
