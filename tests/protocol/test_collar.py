@@ -55,9 +55,9 @@ def test_no_downlink_contains_a_receipt_tag():
 def test_reference_to_an_evicted_fence_fails(collar):
     for version in range(1, HELD_FENCE_COUNT + 2):
         deliver(collar, Assignment(version, create_paddock(version)))
-    deliver(collar, Assignment(20, FIRST), held_fences=[FIRST])
+    deliver(collar, Assignment(20, FIRST), held_fences=(FIRST,))
     assert read_report(collar).progress.state is TransferState.DELTA_FAILED
-    deliver(collar, Assignment(21, SECOND), held_fences=[SECOND])
+    deliver(collar, Assignment(21, SECOND), held_fences=(SECOND,))
     assert collar.flash.active == Assignment(21, SECOND)
 
 

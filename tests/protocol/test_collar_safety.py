@@ -29,7 +29,7 @@ def list_traffic(assignments, fences):
     """List each version in every encoding, with another collar's fence under the same version."""
     payloads = []
     for assignment in assignments.values():
-        for options in ({}, {"is_raw": True}, {"held_fences": fences}, {"max_payload_bytes": 115}):
+        for options in ({}, {"is_raw": True}, {"held_fences": tuple(fences)}, {"max_payload_bytes": 115}):
             payloads += build_payloads(assignment, **options)
         payloads += build_payloads(Assignment(assignment.version, fences[0]), dev_eui="00C0FFEE00000012")
     return payloads

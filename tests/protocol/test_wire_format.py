@@ -58,11 +58,11 @@ def test_every_fence_fits_in_fragments_of_51_bytes(fence, is_raw):
         (PADDOCK, {}, 2),
         (create_paddock(1, radius=800), {}, 2),
         (create_paddock(1, radius=25_000), {}, 3),
-        (PADDOCK, {"held_fences": [create_paddock(2), PADDOCK]}, 1),
-        (advance_strip(PADDOCK), {"held_fences": [NO_FENCE, PADDOCK]}, 1),
-        (PADDOCK, {"held_fences": [create_paddock(2)]}, 2),
+        (PADDOCK, {"held_fences": (create_paddock(2), PADDOCK)}, 1),
+        (advance_strip(PADDOCK), {"held_fences": (NO_FENCE, PADDOCK)}, 1),
+        (PADDOCK, {"held_fences": (create_paddock(2),)}, 2),
         (PADDOCK, {"is_raw": True, "max_payload_bytes": 242}, 1),
-        (NO_FENCE, {"held_fences": [PADDOCK]}, 1),
+        (NO_FENCE, {"held_fences": (PADDOCK,)}, 1),
     ],
 )
 def test_fragment_count(fence, options, expected_count):

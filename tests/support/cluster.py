@@ -114,8 +114,8 @@ class RowWriter:
             await asyncio.sleep(0.5)
 
 
-async def send_request(url, method="GET", body=b""):
+async def send_request(url, method="GET", body=b"", headers=()):
     """Send one request on a new connection, and return its status, headers and decoded JSON body."""
     async with ClientBuilder().no_proxy().build() as client:
-        response = await client.request(method, url).body_bytes(body).build().send()
+        response = await client.request(method, url).headers(headers).body_bytes(body).build().send()
         return response.status, response.headers, await response.json()
