@@ -24,3 +24,20 @@ no effect in normal use. After a restore a counter is at the ceiling, and a ranc
 unused ones accumulate: 45 herds take 3 minutes. No allowance for a burst is possible, because a second restore a
 moment later could not know whether it was used. From about 25 days after installation, a restore also takes versions
 above 2**20, which costs one header byte per fragment.
+
+## Collars that hold a lost version
+
+At first such a collar was only flagged. It was shown and counted as `synced` at a fence that it did not enforce, and
+a lost scheduled move was not flagged before it activated.
+
+| Option | Result |
+|---|---|
+| Reissue the backup's fence when a collar reports a lost version | Built, then removed as unsafe. The wrong guess was that convergence matters most. The herd has moved since the backup, and a collar does not contain an animal that is outside its fence, so the reissue left cattle unfenced and showed them as `synced`. Only a farmer knows the right fence. |
+| End `synced` on any unknown version | Not built. The report cannot be verified, so one forged uplink would break P3. |
+| Add a status value | Not built. Every client would have to handle it, and the flag already names the cause. |
+| Show `pending` if the reported version is above `desired_version` and at most the restore's version floor | Chosen. |
+
+The rule is one condition in the view `collar_states`, on the collar's latest contact. The floor is 0 without a restore,
+and a farmer's next edit is above it, so in both cases no report can end `synced`. Between a restore and that edit a
+forged report can, until the collar's next real one. Delivery needed no change: it already skips assignments at or
+below the version that a collar reports.

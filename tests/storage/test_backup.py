@@ -6,7 +6,9 @@ import pytest
 
 from cuesta.cli.backup import back_up_database, prune_database, restore_database
 from cuesta.cli.errors import CommandError
+from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
+from cuesta.protocol.tags import ReceiptKind
 from cuesta.storage.backup import restore_backup, write_backup
 from cuesta.storage.contacts import write_contacts
 from cuesta.storage.errors import (
@@ -22,6 +24,7 @@ from tests.support.storage import (
     FENCE_A,
     FENCE_B,
     FENCE_C,
+    HOUR,
     SPARE,
     START,
     RanchDriver,
@@ -38,10 +41,10 @@ async def backup_path(database, ranch, tmp_path):
     return tmp_path / "backup.zip"
 
 
-async def save_after_restore(ranch, fence):
+async def save_after_restore(ranch, fence, **options):
     while True:
         try:
-            return await ranch.save("cows", fence)
+            return await ranch.save("cows", fence, **options)
         except VersionRateError:
             await asyncio.sleep(0.2)
 
@@ -87,6 +90,31 @@ async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(databas
     await write_contacts(database, [build_contact(COW_1, START, reported_version=lost_claim.version)])
     assert (await ranch.get_collar(COW_1)).flags == ["unknown_version"]
     assert await ranch.list_pending(COW_1) == []
+
+
+async def test_lost_version_stays_flagged_until_a_new_move_activates(database, ranch, backup_path):
+    lost_edit = await ranch.save("cows", FENCE_B)
+    await restore_backup(database, backup_path, replace=True)
+    move = await save_after_restore(ranch, FENCE_C, activate_at=START + HOUR)
+    await ranch.acknowledge(COW_1, kind=ReceiptKind.STORED)
+    versions = {"reported_version": lost_edit.version, "reported_stored_version": move.version}
+    await write_contacts(database, [build_contact(COW_1, START, **versions)])
+    collar = await ranch.get_collar(COW_1)
+    assert (collar.status, collar.flags) == ("stored", ["unknown_version"])
+
+    await ranch.acknowledge(COW_1)
+    collar = await ranch.get_collar(COW_1)
+    assert (collar.status, collar.flags) == ("synced", [])
+
+
+@pytest.mark.parametrize("field", ["reported_version", "reported_stored_version"])
+async def test_version_that_no_restore_can_have_lost_does_not_end_synced(database, ranch, backup_path, field):
+    await write_contacts(database, [build_contact(COW_1, START, **{field: 2})])
+    assert (await ranch.get_collar(COW_1)).status == "synced"
+
+    await restore_backup(database, backup_path, replace=True)
+    await write_contacts(database, [build_contact(COW_1, START + 1, **{field: MAX_VERSION})])
+    assert (await ranch.get_collar(COW_1)).status == "synced"
 
 
 async def test_damaged_backup_changes_nothing(database, ranch, backup_path):

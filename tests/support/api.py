@@ -182,6 +182,7 @@ class SampleRanch:
             "battery_percent": 80,
             "containment": Containment.NO_FENCE,
             "reported_version": 0,
+            "reported_stored_version": 0,
             "gateway_id": "hill",
             "rssi_dbm": -100.0,
             "received_fragment_count": 0,

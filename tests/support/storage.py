@@ -37,7 +37,7 @@ BULLS = [BULL_1, BULL_2]
 
 def build_contact(dev_eui, seen_at, **values):
     return structs.replace(
-        Contact(dev_eui, seen_at, None, None, None, None, "g1", -90.0, 0, 0, None), **values
+        Contact(dev_eui, seen_at, None, None, None, None, None, "g1", -90.0, 0, 0, None), **values
     )
 
 

@@ -65,7 +65,7 @@ class Condition(Enum):
 
 
 class Contact(Struct, frozen=True, gc=False):
-    """A collar's latest uplink. None in the next three fields means unknown: keep the earlier value."""
+    """A collar's latest uplink. None in the telemetry or a version means unknown: keep the earlier value."""
 
     dev_eui: str
     seen_at: float
@@ -73,6 +73,7 @@ class Contact(Struct, frozen=True, gc=False):
     battery_percent: int | None
     containment: Containment | None
     reported_version: int | None  # The unverified active version that `containment` refers to.
+    reported_stored_version: int | None  # The unverified version of its scheduled move; 0 for none.
     gateway_id: str | None  # The gateway with the strongest signal.
     rssi_dbm: float | None
     received_fragment_count: int

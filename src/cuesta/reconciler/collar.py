@@ -154,6 +154,7 @@ class CollarState(Struct, gc=False):
             battery_percent=telemetry.battery_percent if telemetry else None,
             containment=active.containment if active else None,
             reported_version=active.receipt.version if active else None,
+            reported_stored_version=self.stored.version if self.stored else None,
             gateway_id=reception.gateway_id if reception else None,
             rssi_dbm=reception.rssi_dbm if reception else None,
             received_fragment_count=progress.bitmap.bit_count(),

@@ -32,7 +32,7 @@ def convert_collar(collar: collars.Collar) -> Collar:
             "battery_percent": collar.battery_percent,
             "flags": collar.flags,
             "retired_at": collar.retired_at,
-            **_describe_contact(collar, is_waiting=collar.desired_version > collar.confirmed_version),
+            **_describe_contact(collar, is_waiting=collar.status not in ("unassigned", "synced")),
         }
     )
 

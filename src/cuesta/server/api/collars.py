@@ -53,7 +53,7 @@ async def list_collars(
     ranch_id: RanchId,
     herd_id: ResourceId | None = None,
     search: Annotated[Name | None, Query(description="Part of an ear tag or a DevEUI, in any case.")] = None,
-    unconfirmed: Annotated[bool, Query(description="Only collars with an unconfirmed assignment.")] = False,
+    unconfirmed: Annotated[bool, Query(description="Only assigned collars that are not synced.")] = False,
     unreachable: Annotated[bool, Query(description="Only silent and deaf collars, even if synced.")] = False,
     include_retired: Annotated[bool, Query(description="Also list retired collars.")] = False,
     cursor: Cursor = None,

@@ -86,6 +86,7 @@ CREATE TABLE contacts (
     longitude integer,  -- In grid units.
     latitude integer,
     reported_version integer,
+    reported_stored_version integer,
     battery_percent smallint,
     containment smallint,
     received_fragment_count smallint NOT NULL,
@@ -215,14 +216,19 @@ SELECT collars.dev_eui, ranch_id, herd_id, animal_id, key IS NOT NULL AS has_own
     coalesce(fragment_count, 0) AS fragment_count, is_unreachable,
     CASE
         WHEN desired_version = 0 THEN 'unassigned'
-        WHEN desired_version = confirmed_version THEN 'synced'
-        WHEN stored_version > confirmed_version AND stored_version = ANY (live_versions) THEN 'stored'
+        WHEN desired_version = confirmed_version AND NOT is_ahead_of_backup THEN 'synced'
+        WHEN stored_version > confirmed_version AND stored_version = ANY (live_versions)
+            AND NOT is_ahead_of_backup THEN 'stored'
         WHEN is_unreachable THEN 'unreachable'
         ELSE 'pending'
     END AS status,
     array_remove(ARRAY[
         CASE WHEN seen_at IS NULL THEN 'never_heard' WHEN is_silent THEN 'silent' END,
-        CASE WHEN reported_version > desired_version THEN 'unknown_version' END,
+        CASE WHEN highest_reported_version > desired_version OR (
+            reported_version > confirmed_version AND NOT EXISTS (
+                SELECT FROM assignments WHERE dev_eui = collars.dev_eui AND version = reported_version OFFSET 0
+            )
+        ) THEN 'unknown_version' END,
         condition,
         CASE WHEN lost_version = confirmed_version THEN 'storage_lost' END
     ], NULL) AS flags
@@ -231,7 +237,14 @@ JOIN ranch_times USING (ranch_id)
 LEFT JOIN contacts USING (dev_eui),
 -- Six idle reports in a row were missed.
 LATERAL (SELECT coalesce(seen_at, registered_at) < now - 1800 AS is_silent) AS silence,
-LATERAL (SELECT is_silent OR condition IS NOT DISTINCT FROM 'not_receiving' AS is_unreachable) AS reach;
+LATERAL (SELECT is_silent OR condition IS NOT DISTINCT FROM 'not_receiving' AS is_unreachable) AS reach,
+LATERAL (SELECT greatest(reported_version, reported_stored_version, 0) AS highest_reported_version) AS report,
+-- A report of an unknown version cannot be verified, so it affects the status only if a restore can have lost
+-- that version. Without a restore version_floor is 0, and every assignment after one is above it.
+LATERAL (
+    SELECT highest_reported_version > desired_version
+        AND highest_reported_version <= (SELECT version_floor FROM installation) AS is_ahead_of_backup
+) AS restore;
 
 -- A collar leaves the queue after 24 hours without progress.
 CREATE VIEW queued_collars AS

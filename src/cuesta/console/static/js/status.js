@@ -8,7 +8,7 @@ const CAUSES = {
   silent: { text: "Gone silent: out of range or lost", needsVisit: true },
   low_battery: { text: "Gone silent with a low battery" },
   key_mismatch: { text: "Rejects fences: its key does not match", needsVisit: true },
-  unknown_version: { text: "Holds a fence that the server does not know", voidsReceipt: true },
+  unknown_version: { text: "Holds a fence unknown to the server: choose a new one", voidsReceipt: true },
   not_receiving: { text: "Reports but receives nothing", needsVisit: true },
   malformed_report: { text: "Sends unreadable reports", needsVisit: true },
   storage_lost: { text: "Lost its stored fence", voidsReceipt: true },
