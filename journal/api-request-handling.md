@@ -55,6 +55,11 @@ alternated on three cores of a shared machine, whose load rose during the last r
 The target of 30 ms is missed. Fetching a load's rows, parsing a JSON body and serializing a response are each still
 one step. Batches also cost time: the 60,000-row CSV import took 5.4 to 6.9 s instead of 3.4 to 4.3 s.
 
+The cause was quadratic work. Without statistics on the new ranch, each batch's two lookups scanned all collars inserted
+so far: 3 ms at 10,000 and 12 ms at 50,000. They now run once, and only the insert and the Python work are batched. In
+alternating runs on five shared cores, the import took 3.9, 4.0 and 3.6 s instead of 4.8, 4.4 and 4.1 s. The slowest
+`/healthz` response was 51, 48 and 55 ms instead of 66, 37 and 41 ms.
+
 ## The estimate and idempotency
 
 The same key and body must give the same response, but the completion estimate changes every second. Storing the first

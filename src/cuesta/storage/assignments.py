@@ -7,6 +7,7 @@ from itertools import pairwise
 from msgspec import Struct
 
 from cuesta.protocol.fence import Assignment, Fence
+from cuesta.storage.batches import iterate_batches
 from cuesta.storage.database import Connection
 from cuesta.storage.plans import Plan, PlanChange, Step, list_edit_ids
 from cuesta.storage.versions import LockedRanch, allocate_version
@@ -79,7 +80,11 @@ async def lock_collars(
         *(ranch.ranch_id, herd_id, dev_euis),
     )
     plans = await fetch_plans(ranch.connection, ranch.ranch_id, (row["plan_versions"] for row in rows))
-    return [LockedCollar(row[0], row[1], plans[tuple(row[2])], *row[3:]) for row in rows]
+    return [
+        LockedCollar(row[0], row[1], plans[tuple(row[2])], *row[3:])
+        async for batch in iterate_batches(rows)
+        for row in batch
+    ]
 
 
 async def insert_version(ranch: LockedRanch, version: int, edit_id: str) -> None:

@@ -153,20 +153,22 @@ async def transfer_collar(
 
 
 async def _register(ranch: LockedRanch, registrations: Sequence[Registration]) -> int:
-    created_count = 0
-    collars_by_herd: defaultdict[str, list[LockedCollar]] = defaultdict(list)
+    # The lookups are not batched: without statistics on a new ranch, each one scans all of its collars.
+    rows = await _lock_rows(ranch, [each.dev_eui for each in registrations])
+    joining = []
     # Every transaction locks collars in DevEUI order.
     async for batch in iterate_batches(sorted(registrations, key=attrgetter("dev_eui"))):
-        rows = await _lock_rows(ranch, [each.dev_eui for each in batch])
-        active_herd_ids = {key: row["herd_id"] for key, row in rows.items() if row["retired_at"] is None}
         await _upsert(ranch, batch)
-        created_count += len(batch) - len(rows)
-        joining = [each.dev_eui for each in batch if active_herd_ids.get(each.dev_eui) != each.herd_id]
-        for collar in await lock_collars(ranch, dev_euis=joining):
-            collars_by_herd[collar.herd_id].append(collar)
+        for each in batch:
+            row = rows.get(each.dev_eui)
+            if row is None or row["retired_at"] is not None or row["herd_id"] != each.herd_id:
+                joining.append(each.dev_eui)
+    collars_by_herd: defaultdict[str, list[LockedCollar]] = defaultdict(list)
+    for collar in await lock_collars(ranch, dev_euis=joining):
+        collars_by_herd[collar.herd_id].append(collar)
     for herd_id, herd in (await fetch_herd_plans(ranch, collars_by_herd)).items():
         await _adopt_plan(ranch, collars_by_herd[herd_id], herd.plan, herd.edit_version)
-    return created_count
+    return len(registrations) - len(rows)
 
 
 async def _adopt_plan(
