@@ -9,7 +9,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from zlib import crc32
 
-POINTS_PER_NODE = 160  # nginx's count for a server of weight 1.
+POINTS_PER_NODE = 4 * 160  # For the weight in nginx.conf.j2. More points spread the ranches more evenly.
 
 
 class HashRing:
