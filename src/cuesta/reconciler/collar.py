@@ -1,5 +1,6 @@
 """One collar as its ranch's owner knows it: the durable record, and what the latest uplinks reported."""
 
+from collections.abc import Iterable
 from operator import attrgetter
 
 from msgspec import Struct, field, structs
@@ -29,7 +30,8 @@ class CollarState(Struct, gc=False):
     last_seen_at: float
     frame_counter: int | None = None
     link: LinkHistory = field(default_factory=LinkHistory)
-    receptions: list[Reception] = []  # The strongest first.
+    # The strongest first. Unlike a list, a tuple of them is not tracked by the garbage collector.
+    receptions: tuple[Reception, ...] = ()
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
     frequency_hz: int = 0
     spreading_factor: int = 0
@@ -59,7 +61,7 @@ class CollarState(Struct, gc=False):
         """Apply an uplink that is newer than all earlier ones. `report` is None if it has none."""
         self.last_seen_at = uplink.received_at
         self.frame_counter = uplink.frame_counter
-        self.receptions = sorted(uplink.receptions, key=_get_signal_dbm, reverse=True)
+        self.receptions = _sort_receptions(uplink.receptions)
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
@@ -163,11 +165,14 @@ class CollarState(Struct, gc=False):
         )
 
 
-def merge_receptions(receptions: list[Reception], others: list[Reception]) -> list[Reception]:
-    """Add the gateways that only `others` has, and return all with the strongest first."""
-    merged, gateway_ids = receptions.copy(), set(map(_get_gateway_id, receptions))
+def merge_receptions(receptions: tuple[Reception, ...], others: Iterable[Reception]) -> tuple[Reception, ...]:
+    """Add the gateways that only `others` has."""
+    merged, gateway_ids = list(receptions), set(map(_get_gateway_id, receptions))
     for other in others:
         if other.gateway_id not in gateway_ids:
             merged.append(other)
-    merged.sort(key=_get_signal_dbm, reverse=True)
-    return merged
+    return _sort_receptions(merged)
+
+
+def _sort_receptions(receptions: Iterable[Reception]) -> tuple[Reception, ...]:
+    return tuple(sorted(receptions, key=_get_signal_dbm, reverse=True))

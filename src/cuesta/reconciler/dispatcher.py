@@ -1,5 +1,7 @@
 """Turns the uplinks of collars with fragments to receive into updates of their downlink queues."""
 
+from collections.abc import Sequence
+
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
@@ -60,7 +62,7 @@ class Dispatcher:
         return self.queues.flush(dev_eui)
 
     def dispatch(
-        self, collar: CollarState, uplink: Uplink, receptions: list[Reception], previous_uplink_at: float
+        self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], previous_uplink_at: float
     ) -> QueueUpdate | None:
         """Answer a new uplink, which `collar` already reflects."""
         now = uplink.received_at
@@ -76,7 +78,7 @@ class Dispatcher:
         return self._offer_fragment(delivery, uplink, receptions) or removal
 
     def _offer_fragment(
-        self, delivery: Delivery, uplink: Uplink, receptions: list[Reception]
+        self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception]
     ) -> QueueUpdate | None:
         settings, now = self._settings, uplink.received_at
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)

@@ -48,7 +48,7 @@ class Router:
         self._reservations: dict[str, _Reservation] = {}  # By DevEUI, oldest first.
         self._recent_routes: deque[Route] = deque(maxlen=_RECENT_ROUTE_COUNT)
 
-    def list_candidates(self, receptions: list[Reception], rx1: Window) -> list[Reception]:
+    def list_candidates(self, receptions: Sequence[Reception], rx1: Window) -> Sequence[Reception]:
         """Select those of `receptions`, the strongest first, whose gateways the network server considers."""
         if self._tries_all_gateways:
             return receptions
@@ -56,7 +56,7 @@ class Router:
         return [reception for reception in receptions if reception.snr_db >= min_snr_db] or receptions[:1]
 
     def predict_routes(
-        self, candidates: list[Reception], windows: Sequence[Window], payload_bytes: int, now: float
+        self, candidates: Sequence[Reception], windows: Sequence[Window], payload_bytes: int, now: float
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
         self._expire_reservations(now)

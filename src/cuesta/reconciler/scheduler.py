@@ -1,6 +1,7 @@
 """Admission policies: whether a collar that has just transmitted gets its next fragment now."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import Protocol
 
 from msgspec import Struct
@@ -20,7 +21,7 @@ class Opportunity(Struct, frozen=True, gc=False):
     now: float
     frames_per_uplink: float
     windows: tuple[Window, ...]
-    candidates: list[Reception]  # In the network server's order.
+    candidates: Sequence[Reception]  # In the network server's order.
     routes: list[Route]  # Empty if no gateway has capacity.
     settings: DeliverySettings
     version_pending_count: int  # Collars that still await this version.

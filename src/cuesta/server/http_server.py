@@ -1,7 +1,6 @@
 """Runs a node under uvicorn until SIGTERM or SIGINT."""
 
 import asyncio
-import gc
 import resource
 import signal
 import socket
@@ -11,6 +10,7 @@ from typing import cast
 import uvicorn
 
 from cuesta.server.app import NodeApp
+from cuesta.server.garbage_collection import limit_collection_pauses
 from cuesta.server.http_protocol import NodeProtocol
 from cuesta.server.logs import logger
 from cuesta.server.node import Node
@@ -18,8 +18,6 @@ from cuesta.server.node import Node
 KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
 GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
-# Keeps collections of the young generations short, and makes full ones, which visit every collar, rare.
-GC_THRESHOLDS = (5000, 1, 1000)
 # libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
 # connection to an overloaded node waited about 10 s.
 LISTENER_COUNT = 64
@@ -52,8 +50,7 @@ class NodeServer(uvicorn.Server):
     async def run_node(self) -> None:
         # Each queued webhook holds a connection, and the usual soft limit is 1,024.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-        gc.freeze()  # Later collections skip the imported modules.
-        gc.set_threshold(*GC_THRESHOLDS)
+        limit_collection_pauses()
         preparation = asyncio.create_task(self._node.prepare())
 
         def request_exit() -> None:

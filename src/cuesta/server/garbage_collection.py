@@ -1,0 +1,22 @@
+"""Keeps the pauses of Python's garbage collector short (journal/webhook-cost.md).
+
+The collector runs when allocations exceed deallocations by a threshold. An uplink replaces as many objects as
+it creates, so the young generation would grow to the state of every collar before it is collected.
+"""
+
+import asyncio
+import gc
+
+YOUNG_COLLECTION_INTERVAL_S = 0.05
+YOUNG_COLLECTIONS_PER_FULL = 2400  # Two minutes. A full collection takes about 50 ms with 84,000 collars.
+
+
+def limit_collection_pauses() -> None:
+    gc.freeze()  # Later collections skip the imported modules.
+    gc.set_threshold(*gc.get_threshold()[:2], YOUNG_COLLECTIONS_PER_FULL)
+    _collect_periodically()
+
+
+def _collect_periodically() -> None:
+    gc.collect(1)
+    asyncio.get_running_loop().call_later(YOUNG_COLLECTION_INTERVAL_S, _collect_periodically)
