@@ -81,7 +81,7 @@ def serve_empty_fastapi(listener):
 
 async def measure_server(url, pid):
     """Return the server's CPU seconds per request."""
-    pool, statuses = HttpPool([url], "token"), []
+    pool, statuses = HttpPool([url], "token", CONNECTION_COUNT), []
 
     def send_next(status, _scheduled_at):
         statuses.append(status)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import math
 import resource
 import time
 from collections import Counter
@@ -29,6 +30,8 @@ TICK_S = 0.001
 MAX_UPLINKS_PER_TICK = 50  # A generator that is behind must still read responses.
 EXPIRY_INTERVAL_S = 0.25
 FINAL_REPORT_ATTEMPTS = 30
+# Of all generators. Opening a connection becomes slow once half of Linux's 28,000 ephemeral ports are in use.
+MAX_CONNECTION_COUNT = 14_000
 _EDITS_PER_UPLINK = (plan.PENDING_FRACTION / plan.EDIT_PERIOD_S / plan.HERD_SIZE) / (
     plan.WEBHOOKS_PER_COLLAR_SECOND / plan.COPY_COUNT
 )
@@ -66,7 +69,8 @@ class Generator:
             raise SimulationError(f"cannot serve the queue API: {error.strerror}") from None
 
     async def register_fleet(self, target: Target) -> None:
-        self._pool = HttpPool(target.urls, target.webhook_token)
+        share = len(self._fleet.devices) / self._total_collar_count
+        self._pool = HttpPool(target.urls, target.webhook_token, math.ceil(share * MAX_CONNECTION_COUNT))
         self._farmers = Farmers(CuestaClient(target.urls, target.admin_token), self._fleet, self._stream)
         await self._farmers.register_fleet()
 

@@ -16,7 +16,6 @@ from urllib.parse import SplitResult, urlsplit
 import httptools
 
 REQUEST_TIMEOUT_S = 5.0  # That of both network servers.
-MAX_CONNECTION_COUNT = 4096
 MAX_CONNECTING_COUNT = 32
 CONNECT_TIMEOUT_S = 1.0
 FAILED_URL_RETRY_S = 3.0
@@ -69,7 +68,8 @@ class _Connection(asyncio.Protocol):
 class HttpPool:
     """Spreads its connections over the reachable ones of equivalent `urls`."""
 
-    def __init__(self, urls: list[str], token: str) -> None:
+    def __init__(self, urls: list[str], token: str, max_connection_count: int) -> None:
+        self._max_connection_count = max_connection_count
         self._servers = deque(_Server(urlsplit(url)) for url in urls)
         self._headers = (
             f"Host: {self._servers[0].url.netloc}\r\nUser-Agent: cuesta-bench\r\nAccept-Encoding: gzip\r\n"
@@ -119,7 +119,7 @@ class HttpPool:
         self._idle.pop(connection, None)
 
     def _start_connecting(self) -> None:
-        limit = min(MAX_CONNECTING_COUNT, MAX_CONNECTION_COUNT - len(self._connections))
+        limit = min(MAX_CONNECTING_COUNT, self._max_connection_count - len(self._connections))
         if len(self._connect_tasks) < limit:
             task = asyncio.create_task(self._open_connection())
             self._connect_tasks.add(task)

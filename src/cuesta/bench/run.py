@@ -23,7 +23,7 @@ from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
 START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
-NODES_PER_NGINX_WORKER = 2  # A webhook costs nginx about half as much as it costs a node.
+RATE_PER_NGINX_WORKER = 10_000  # About 60% of a core.
 
 # Takes a description of the current step, and the elapsed seconds of load.
 ProgressCallback = Callable[[str, int], None]
@@ -79,19 +79,23 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
             }
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cuesta-bench-")))
             os.sched_setaffinity(0, cpus[:core_count])
-            cluster = await stack.enter_async_context(_create_cluster(setup, directory, key, ranch_urls))
+            cluster = await stack.enter_async_context(
+                _create_cluster(setup, options.load, directory, key, ranch_urls)
+            )
             os.sched_setaffinity(0, cpus[core_count:])
             target = Target(cluster.urls, cluster.secrets.admin_token, cluster.secrets.webhook_token)
         return await _measure_cluster(options, pool, target, cluster, show_progress)
 
 
-def _create_cluster(setup: LocalSetup, directory: Path, key: str, ranch_urls: dict[str, str]) -> LocalCluster:
+def _create_cluster(
+    setup: LocalSetup, load: LoadPlan, directory: Path, key: str, ranch_urls: dict[str, str]
+) -> LocalCluster:
     environment = {
         "CUESTA_NETWORK_SERVER_KEY": key,
         "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
     }
     config = ClusterConfig(directory, setup.node_count, setup.database_node_count, environment)
-    worker_count = math.ceil(setup.node_count / NODES_PER_NGINX_WORKER / config.machine_count)
+    worker_count = math.ceil(max(load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
     return LocalCluster(replace(config, load_balancer_worker_count=worker_count))
 
 

@@ -21,6 +21,7 @@ GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event str
 # libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
 # connection to an overloaded node waited about 10 s.
 LISTENER_COUNT = 64
+LISTEN_QUEUE_LENGTH = 4096  # Above the webhooks that three load balancers admit.
 
 
 class NodeServer(uvicorn.Server):
@@ -31,6 +32,7 @@ class NodeServer(uvicorn.Server):
             NodeApp(node),
             http=cast(type[NodeProtocol], partial(NodeProtocol, node.webhook_endpoint)),
             ws="none",
+            backlog=LISTEN_QUEUE_LENGTH,
             lifespan="off",
             log_config=None,
             access_log=False,
