@@ -1,7 +1,7 @@
 """Runs `cuesta bench` for the webhook targets of docs/performance.md. It needs 32 cores.
 
-Each line is one phase: offered and answered webhooks per second, p99 of webhooks and of enqueues in
-milliseconds, node CPU per answered webhook, the cores of the whole cluster, and node memory per collar.
+Each line is one phase: webhooks offered and answered, uplinks of which a copy was answered, p99 of webhooks
+and of enqueues in milliseconds, node CPU per answered webhook, total cores, and node memory per collar.
 """
 
 import argparse
@@ -9,9 +9,10 @@ import json
 import subprocess
 import sys
 
-# Per node: a ramp to saturation, twice the sustainable rate, and the recovery.
-RAMP_RATES = [4000, 8000, 10_000, 12_000, 14_000, 24_000, 24_000, 8000]
-RECOVERY_WINDOW_S = 20
+# Rates per node. The first phase of the ramp opens the connections.
+RAMP_RATES = [4000, 7000, 8000, 9000, 10_000, 11_000, 12_000]
+OVERLOAD_RATES = [22_000, 22_000, 7000]  # Twice the sustainable rate, and then the recovery.
+RECOVERY_WINDOW_S = 15
 
 
 def run_bench(rates, event_at_s, **options):
@@ -23,7 +24,7 @@ def run_bench(rates, event_at_s, **options):
     if result.stdout:
         report = json.loads(result.stdout)
         for phase in report["phases"]:
-            print_phase(phase)
+            print_phase(phase, options["duration"])
         seconds = report["timeline"][event_at_s : event_at_s + RECOVERY_WINDOW_S]
         print(f"p99 from {event_at_s} s:", *map(format_p99, seconds))
         print(f"failures {report['failure_statuses']}, violations {len(report['violations'])}")
@@ -31,10 +32,11 @@ def run_bench(rates, event_at_s, **options):
         print(result.stderr.splitlines()[-1])
 
 
-def print_phase(phase):
+def print_phase(phase, duration_s):
     operations = phase["operations"]
     print(
         f"{phase['offered_rate']:.0f} -> {phase['webhooks_per_second']:.0f}/s",
+        f"{operations['uplink']['success_count'] // duration_s} uplinks/s",
         f"p99 {format_p99(operations['webhook'])} {format_p99(operations['enqueue'])}",
         f"{1e6 / (phase['webhooks_per_backend_cpu_second'] or 1):.0f} us",
         f"{sum(service['cpu_cores'] for service in phase['services'].values()):.1f} cores",
@@ -49,12 +51,15 @@ def format_p99(summary):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ramp", type=int, nargs="+", default=[], metavar="NODES", help="Overload clusters.")
+    parser.add_argument("--scaling", action="store_true", help="Saturate 2 and 8 nodes, and overload the 2.")
     parser.add_argument("--million", type=int, metavar="MINUTES", help="Run this long, then kill a node.")
     arguments = parser.parse_args()
-    for node_count in arguments.ramp:
-        rates = [rate * node_count for rate in RAMP_RATES]
-        run_bench(rates, 10 * len(rates[:-1]), nodes=node_count, collars=80_000 * node_count, duration=10)
+    if arguments.scaling:
+        for node_count, node_rates in [(2, RAMP_RATES + OVERLOAD_RATES), (8, RAMP_RATES[:-1])]:
+            rates = [rate * node_count for rate in node_rates]
+            run_bench(
+                rates, 10 * (len(rates) - 1), nodes=node_count, collars=80_000 * node_count, duration=10
+            )
     if minutes := arguments.million:
         options = {"nodes": 12, "collars": 1_000_000, "cores": 16, "duration": 60}
         run_bench([55_000] * (minutes + 1), 60 * minutes, **options, kill_node_at=60 * minutes)

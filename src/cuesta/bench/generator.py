@@ -45,6 +45,14 @@ class GeneratorResult:
     cpu_time_s: float = 0.0
 
 
+@dataclass(slots=True)
+class _Uplink:
+    device: Device
+    version: int  # The active one that it reports.
+    is_answered: bool = False
+    failure_count: int = 0
+
+
 def _create_result(started_at: float) -> GeneratorResult:
     return GeneratorResult({operation: Samples(started_at) for operation in OPERATIONS}, Counter())
 
@@ -140,9 +148,7 @@ class Generator:
 
     def _send_uplink(self, device: Device, scheduled_at: float) -> None:
         device.uplink_scheduled_at = scheduled_at
-        on_end: Callable[[int, float], None] = self._record_webhook
-        if (version := device.collar.flash.active.version) > device.acknowledged_version:
-            on_end = partial(self._record_acknowledgement, device, version)
+        on_end = partial(self._record_copy, _Uplink(device, device.collar.flash.active.version))
         for body in device.transmit_uplink(self._fleet_time, self._stream):
             self._pool.post(self._paths[device.herd.ranch], body, scheduled_at, on_end)
 
@@ -167,11 +173,18 @@ class Generator:
             self._result.samples["webhook"].record_failure(scheduled_at)
             self._result.failure_statuses[status] += 1
 
-    def _record_acknowledgement(self, device: Device, version: int, status: int, scheduled_at: float) -> None:
+    def _record_copy(self, uplink: _Uplink, status: int, scheduled_at: float) -> None:
         self._record_webhook(status, scheduled_at)
-        if status == HTTPStatus.NO_CONTENT and version > device.acknowledged_version:
-            device.acknowledged_version = version
-            self._result.confirmation_count += 1
+        if status != HTTPStatus.NO_CONTENT:
+            uplink.failure_count += 1
+            if uplink.failure_count == plan.COPY_COUNT:
+                self._result.samples["uplink"].record_failure(scheduled_at)
+        elif not uplink.is_answered:
+            uplink.is_answered = True
+            self._result.samples["uplink"].record_success(scheduled_at, time.monotonic())
+            if uplink.version > uplink.device.acknowledged_version:
+                uplink.device.acknowledged_version = uplink.version
+                self._result.confirmation_count += 1
 
     def _draw_api_call(self, scheduled_at: float) -> None:
         draw = self._stream.random() / _EDITS_PER_UPLINK

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
 
-Operation = Literal["webhook", "enqueue", "edit", "read"]
-OPERATIONS: tuple[Operation, ...] = ("webhook", "enqueue", "edit", "read")
+Operation = Literal["webhook", "uplink", "enqueue", "edit", "read"]
+OPERATIONS: tuple[Operation, ...] = ("webhook", "uplink", "enqueue", "edit", "read")
 
 _BUCKETS_PER_DOUBLING = 32  # A percentile is rounded up by at most 2.2%.
 _FAILED_BUCKET = 10**6  # A failure counts as an infinite latency.
