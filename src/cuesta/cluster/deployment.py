@@ -53,16 +53,19 @@ class Deployment:
             self._build_etcd_unit(index),
             self._build_database_unit(index),
             self._build_backend_unit(index),
-            self.build_nginx_unit(str(self.https_port), tls_directory=f"{CONFIG_ROOT}/nginx"),
+            self.build_nginx_unit(str(self.https_port), f"{CONFIG_ROOT}/nginx", len(self.hosts)),
         ]
 
-    def build_nginx_unit(self, listen_address: str, tls_directory: str | None) -> Unit:
+    def build_nginx_unit(
+        self, listen_address: str, tls_directory: str | None, load_balancer_count: int
+    ) -> Unit:
         config = render_template(
             "nginx.conf",
             listen_address=listen_address,
             node_addresses=self._list_addresses("backend"),
             drained_addresses=(),
             worker_count=1,
+            load_balancer_count=load_balancer_count,
             tls_directory=tls_directory,
         )
         return Unit(
@@ -226,6 +229,6 @@ def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: i
     deployment = Deployment(hosts, *load_credentials(output_directory, hosts), https_port)
     units_by_host = {host: deployment.build_host_units(index) for index, host in enumerate(hosts)}
     units_by_host[NETWORK_SERVER_DIRECTORY] = [
-        deployment.build_nginx_unit(NETWORK_SERVER_LISTEN_ADDRESS, tls_directory=None)
+        deployment.build_nginx_unit(NETWORK_SERVER_LISTEN_ADDRESS, tls_directory=None, load_balancer_count=1)
     ]
     return [_write_host_directory(output_directory / host, units) for host, units in units_by_host.items()]

@@ -22,7 +22,8 @@ ACTIVE_WORKER_TITLE = "nginx: worker process"
 class Upstreams:
     """The backend nodes of all load balancers. A drained node gets no new requests."""
 
-    addresses: list[str] = field(default_factory=list)
+    addresses: list[str]
+    load_balancer_count: int
     drained_addresses: set[str] = field(default_factory=set)
 
 
@@ -68,6 +69,7 @@ class LoadBalancer(Service):
             node_addresses=self._upstreams.addresses,
             drained_addresses=self._upstreams.drained_addresses,
             worker_count=self._worker_count,
+            load_balancer_count=self._upstreams.load_balancer_count,
             tls_directory=None,
         )
         write_service_files(self.directory, {"nginx.conf": config})

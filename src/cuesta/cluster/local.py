@@ -165,7 +165,7 @@ class LocalCluster:
         self.secrets = self.context.secrets.apply_overrides(config.environment)
         self.database = create_database(self.context, config.database_node_count)
         self.nodes = [self._create_node(index) for index in range(config.node_count)]
-        self._upstreams = Upstreams([node.endpoint.address for node in self.nodes])
+        self._upstreams = Upstreams([node.endpoint.address for node in self.nodes], config.machine_count)
         self.load_balancers = [
             LoadBalancer(f"nginx-{index}", self.context, self._upstreams, config.load_balancer_worker_count)
             for index in range(config.machine_count if self.nodes else 0)
