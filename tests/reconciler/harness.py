@@ -19,6 +19,7 @@ class Ranch:
     def __init__(self, **settings):
         self.reconciler = RanchReconciler(DeliverySettings(**settings))
         self.now = START
+        self.is_overloaded = False
         self.records = {}
         self.frame_counters = {}
 
@@ -51,7 +52,7 @@ class Ranch:
         )
 
     def handle_event(self, event):
-        return self.reconciler.handle_event(event, self.now) or NO_COMMANDS
+        return self.reconciler.handle_event(event, self.now, self.is_overloaded) or NO_COMMANDS
 
     def request_payload(self, collar, **options):
         """Send an uplink, and return the payload that it enqueues."""

@@ -42,6 +42,13 @@ def test_unsent_items_do_not_use_capacity():
     assert all(ranch.request_payload(ranch.add_collar(NEW), after_s=4) for _ in range(12))
 
 
+def test_under_overload_an_item_without_a_sent_event_uses_capacity():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 1)
+    ranch.is_overloaded = True
+    assert sum(bool(ranch.request_payload(ranch.add_collar(NEW), after_s=4)) for _ in range(12)) == 5
+
+
 def test_last_slots_go_to_the_older_edit():
     ranch = Ranch()
     admissions = [start_transfers(ranch, NEW, 1, 1) + start_transfers(ranch, OLD, 1, 1) for _ in range(120)]

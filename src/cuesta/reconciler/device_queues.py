@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from cuesta.lorawan.events import QueueUpdate, Uplink
 from cuesta.protocol.fragment import PORT, Transfer
+from cuesta.reconciler.sent_events import SentEvents
 
 FragmentKey = tuple[Transfer, int]
 
@@ -28,15 +29,14 @@ class _Item(Struct, gc=False):
 
 
 class DeviceQueues:
-    def __init__(self) -> None:
+    def __init__(self, sent_events: SentEvents) -> None:
         self._items: dict[str, _Item] = {}
-        # A webhook can be registered for uplinks alone. Every item is then assumed to have been sent.
-        self._has_sent_events = False
+        self._sent_events = sent_events
 
     def get_sent_success_probability(self, dev_eui: str, since: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since `since`, or None if none was sent."""
         item = self._items.get(dev_eui)
-        if item and item.offered_at >= since and (item.is_sent or not self._has_sent_events):
+        if item and item.offered_at >= since and (item.is_sent or not self._sent_events.are_enabled):
             return item.success_probability
         return None
 
@@ -44,7 +44,7 @@ class DeviceQueues:
         """Record that the fragment should leave with `uplink`, and return whether it must be enqueued."""
         item = self._items.get(uplink.dev_eui)
         must_wait = (
-            self._has_sent_events
+            self._sent_events.are_enabled
             and item is not None
             and item.fragment_key == fragment_key
             and item.may_be_queued
@@ -66,7 +66,6 @@ class DeviceQueues:
         return QueueUpdate(item.queue_address, PORT, None) if item and item.may_be_queued else None
 
     def record_sent(self, dev_eui: str, sent_at: float) -> None:
-        self._has_sent_events = True
         if (item := self._items.get(dev_eui)) and sent_at >= item.offered_at:
             item.is_sent = True
 

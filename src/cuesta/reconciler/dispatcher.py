@@ -12,6 +12,7 @@ from cuesta.reconciler.device_queues import DeviceQueues
 from cuesta.reconciler.gateways import GatewayTable
 from cuesta.reconciler.routing import Router
 from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
+from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.uplink_loss import UplinkLossModel
 from cuesta.reconciler.windows import list_windows
@@ -27,8 +28,9 @@ class Dispatcher:
     def __init__(self, settings: DeliverySettings) -> None:
         self.gateways = GatewayTable(settings)
         self.backlog = Backlog(self.gateways)
-        self.queues = DeviceQueues()
-        self.router = Router(settings, self.gateways)
+        self.sent_events = SentEvents()
+        self.queues = DeviceQueues(self.sent_events)
+        self.router = Router(settings, self.gateways, self.sent_events)
         self.loss_model = UplinkLossModel()
         self.wall_time = 0.0  # The node's clock at the ranch's latest new uplink.
         self._settings = settings

@@ -81,14 +81,18 @@ class RanchReconciler:
         self._contacted.pop(dev_eui, None)
         return self._dispatcher.end_delivery(dev_eui)
 
-    def handle_event(self, event: NetworkEvent, wall_time: float) -> Commands | None:
+    def handle_event(
+        self, event: NetworkEvent, wall_time: float, is_overloaded: bool = False
+    ) -> Commands | None:
         collar = self._collars.get(event.dev_eui)
         if collar is None:
             return None
+        dispatcher = self._dispatcher
+        dispatcher.sent_events.may_be_refused = is_overloaded
         if isinstance(event, Uplink):
             return self._handle_uplink(collar, event, wall_time)
-        dispatcher = self._dispatcher
         if isinstance(event, DownlinkSent):
+            dispatcher.sent_events.are_enabled = True
             dispatcher.queues.record_sent(event.dev_eui, event.sent_at)
             dispatcher.router.record_sent(event)
         else:

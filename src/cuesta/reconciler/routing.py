@@ -14,6 +14,7 @@ from msgspec import Struct
 from cuesta.lorawan.events import DownlinkSent, Reception
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
 from cuesta.reconciler.gateways import Gateway, GatewayTable
+from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import Window
 
@@ -40,11 +41,11 @@ class _Reservation(Struct, frozen=True, gc=False):
 
 
 class Router:
-    def __init__(self, settings: DeliverySettings, gateways: GatewayTable) -> None:
+    def __init__(self, settings: DeliverySettings, gateways: GatewayTable, sent_events: SentEvents) -> None:
         self._gateways = gateways
         self._tries_all_gateways = settings.network_server == "tts"
         self._is_enforced = settings.is_duty_cycle_enforced
-        self._has_sent_events = False
+        self._sent_events = sent_events
         self._reservations: dict[str, _Reservation] = {}  # By DevEUI, oldest first.
         self._recent_routes: deque[Route] = deque(maxlen=_RECENT_ROUTE_COUNT)
 
@@ -85,7 +86,6 @@ class Router:
         return reservation
 
     def record_sent(self, event: DownlinkSent) -> None:
-        self._has_sent_events = True
         reservation = self._reservations.get(event.dev_eui)
         if reservation is None:
             return
@@ -110,7 +110,8 @@ class Router:
 
     def _expire_reservation(self, dev_eui: str) -> None:
         reservation = self.release_routes(dev_eui)
-        if reservation and not (self._is_enforced and self._has_sent_events):
+        is_unsent = self._sent_events.are_enabled and not self._sent_events.may_be_refused
+        if reservation and not (self._is_enforced and is_unsent):
             for route in reservation.routes:
                 route.gateway.record_transmission(route.start, route.airtime_s, route.window.frequency_hz)
 

@@ -19,10 +19,10 @@ from msgspec import Struct
 from cuesta.server.asgi import HttpError
 
 MAX_BATCH_SIZE = 64  # About 3 ms of work.
-MAX_QUEUE_LENGTH = 4096  # Above what three load balancers admit.
+MAX_QUEUE_LENGTH = 4096  # Above what the load balancers admit.
 MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 30 ms.
 # After this wait, an uplink without a new acknowledgement is refused. A refusal also costs CPU time, so this
-# exceeds the work that three load balancers admit. With the commit timeout of 1.5 s, it must stay below their
+# exceeds the work that the load balancers admit. With the commit timeout of 1.5 s, it must stay below their
 # read timeout of 2.5 s.
 MAX_QUEUE_DELAY_S = 0.9
 

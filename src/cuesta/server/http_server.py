@@ -21,7 +21,7 @@ GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event str
 # libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
 # connection to an overloaded node waited about 10 s.
 LISTENER_COUNT = 64
-LISTEN_QUEUE_LENGTH = 4096  # Above the webhooks that three load balancers admit.
+LISTEN_QUEUE_LENGTH = 4096  # Above the webhooks that the load balancers admit.
 
 
 class NodeServer(uvicorn.Server):

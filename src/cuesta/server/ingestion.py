@@ -16,6 +16,7 @@ from cuesta.server.asgi import HttpError
 from cuesta.server.downlinks import Downlinks
 from cuesta.server.loop_monitor import LoopMonitor
 from cuesta.server.metrics import Metrics
+from cuesta.server.peers import Peers
 from cuesta.server.ranches import Ranch, Ranches
 from cuesta.server.receipts import Receipts
 
@@ -37,12 +38,14 @@ class Ingestion:
         receipts: Receipts,
         downlinks: Downlinks,
         loop_monitor: LoopMonitor,
+        peers: Peers,
         metrics: Metrics,
     ) -> None:
         self._ranches = ranches
         self._receipts = receipts
         self._downlinks = downlinks
         self._loop_monitor = loop_monitor
+        self._peers = peers
         self._metrics = metrics
 
     def ingest_if_current(
@@ -80,7 +83,9 @@ class Ingestion:
         if ranch.waiting_webhook_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
             detail = f"ranch {ranch.ranch_id!r} has {MAX_WAITING_WEBHOOKS_PER_RANCH} webhooks in progress"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
-        if commands := ranch.reconciler.handle_event(event, time.time()):
+        # One node's backlog makes the load balancers refuse the webhooks of all nodes.
+        is_overloaded = self._loop_monitor.is_overloaded or self._peers.is_any_overloaded
+        if commands := ranch.reconciler.handle_event(event, time.time(), is_overloaded):
             ranch.waiting_webhook_count += 1
             return self._execute_commands(ranch, event.dev_eui, commands, started_at)
         return "handled"

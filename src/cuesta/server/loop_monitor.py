@@ -16,15 +16,12 @@ class LoopMonitor:
     """Calls `on_pause` after a stall so long that the peers may have taken over this node's ranches."""
 
     def __init__(self, get_queue_length: Callable[[], int], on_pause: Callable[[], None]) -> None:
+        self.is_overloaded = False
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
         self._get_queue_length = get_queue_length
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
-
-    @property
-    def is_overloaded(self) -> bool:
-        return self.mean_queue_length > OVERLOAD_QUEUE_LENGTH
 
     async def record_tick(self) -> None:
         now = time.monotonic()
@@ -32,6 +29,7 @@ class LoopMonitor:
         lag_s = max(0.0, now - self._ticked_at - TICK_INTERVAL_S)
         self.mean_lag_s += _SAMPLE_WEIGHT * (lag_s - self.mean_lag_s)
         self.mean_queue_length += _SAMPLE_WEIGHT * (self._get_queue_length() - self.mean_queue_length)
+        self.is_overloaded = self.mean_queue_length > OVERLOAD_QUEUE_LENGTH
         self._ticked_at = now
 
     def detect_pause(self, now: float) -> None:

@@ -60,14 +60,19 @@ class Node:
         self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
         self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor)
         receipts = Receipts(database, settings.fleet_key, tasks, metrics)
-        ingestion = Ingestion(ranches, receipts, self._downlinks, self._loop_monitor, metrics)
+        ingestion = Ingestion(ranches, receipts, self._downlinks, self._loop_monitor, peers, metrics)
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
         self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, tasks, metrics)
         metrics.registry.register(StateCollector(ranches, peers, self._loop_monitor))
 
     def get_status(self) -> NodeStatus:
-        return NodeStatus(self.settings.node_address, self.is_serving, *self.ranches.owned_counts)
+        return NodeStatus(
+            self.settings.node_address,
+            self.is_serving,
+            self._loop_monitor.is_overloaded,
+            *self.ranches.owned_counts,
+        )
 
     async def prepare(self) -> None:
         """Migrate the database and load this node's ranches, retrying while the database is unavailable."""

@@ -35,6 +35,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
     address: Annotated[str, msgspec.Meta(pattern=NODE_ADDRESS_PATTERN)]
     is_serving: bool
+    is_overloaded: bool
     ranch_count: int
     collar_count: int
 
@@ -57,6 +58,7 @@ class Peers:
         get_own_status: Callable[[], NodeStatus],
         on_change: Callable[[], None],
     ) -> None:
+        self.is_any_overloaded = False
         self._tasks = tasks
         self._get_own_status = get_own_status
         self._on_change = on_change
@@ -148,6 +150,9 @@ class Peers:
         if peer is None:
             return
         was_live, peer.status = peer.status is not None, status
+        self.is_any_overloaded = any(
+            each.status and each.status.is_overloaded for each in self._peers.values()
+        )
         if was_live == (status is not None):
             return
         if was_live:
