@@ -31,9 +31,22 @@ none. A synchronous standby that has not restarted has them all. Otherwise, with
 longest WAL among those nodes has them all. The decision is one etcd transaction, and every start of a standby
 rewrites the sync key, so a position that was read before a restart is never used.
 
-The leader's position is read with `pg_waldump` while it is stopped. Patroni's single-user crash recovery appends
+The leader's position is read with `pg_waldump` while it is stopped. Patroni's single-user crash recovery would append
 checkpoints on the same timeline, after which a slightly old disk could appear to be the most advanced.
 A standby's position counts once its startup process waits for more WAL.
+
+## No single-user crash recovery
+
+A former primary whose disk lacked three WAL segments never caught up, and logged `record with incorrect prev-link`
+twice a second. Single-user recovery had written a shutdown checkpoint at the start of the next segment. That
+position preceded the timeline switch, so Patroni saw no divergence. The first tests had missed this: their images
+were less than a segment old, so the checkpoint followed the switch and was rewound.
+
+| Option | Verdict |
+|---|---|
+| Copy the data again if `pg_rewind` finds nothing to do | Not built. Patroni does not run it for a node that has already started as a standby. |
+| Empty the disk of every crashed primary | Not built. Each failover would need a full copy. |
+| A wrapper for `postgres` that ignores `--single` | Chosen. The node recovers as a standby, which appends no WAL, and is rewound afterwards if it has diverged. |
 
 ## Cost and limits
 
@@ -43,8 +56,6 @@ A standby's position counts once its startup process waits for more WAL.
 - A standby that cannot become consistent reports no position, and blocks the comparison until it is emptied.
 - The check trusts etcd, and runs only when Patroni starts. It covers neither an etcd member that votes with an old
   disk, nor a machine that is rolled back together with its memory.
-- By reasoning, one window remains. If the successor crashes between writing the sync key and its promotion, the
-  former leader runs crash recovery, and then wins if its disk lacks less WAL than that recovery appends.
 
 ## Measurements
 

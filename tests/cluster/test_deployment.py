@@ -63,6 +63,12 @@ def test_database_unit_checks_its_disk_against_the_other_hosts_before_patroni_st
     }
 
 
+def test_postgres_wrapper_is_executable(tmp_path):
+    directory = write_deployment(HOSTS, tmp_path, 443)[0] / "etc/cuesta/database"
+    assert "postgres: /etc/cuesta/database/postgres.sh\n" in (directory / "patroni.yml").read_text()
+    assert stat.S_IMODE((directory / "postgres.sh").stat().st_mode) == 0o700
+
+
 async def test_linked_nginx_accepts_the_tls_configuration(tmp_path):
     ports = PortAllocator(tmp_path / "ports.json")  # `nginx -t` binds the port.
     host_directory = write_deployment(HOSTS, tmp_path, ports.reserve_port("https"))[0]

@@ -4,14 +4,16 @@ import asyncio
 
 import pytest
 
+from cuesta.cluster.probes import query_condition
 from cuesta.cluster.programs import find_program
-from cuesta.cluster.tasks import run_concurrently
+from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.cluster.wal_position import read_last_record_position
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 OBSERVATION_TIME_S = 8  # Long enough for Patroni to promote a restarted leader.
+CATCH_UP_TIMEOUT_S = 40
 
 
 async def test_primary_with_an_old_disk_waits_for_its_synchronous_standby(store, tmp_path):
@@ -52,6 +54,22 @@ async def test_synchronous_standby_with_an_old_disk_waits_for_the_primary(store,
         await writer.wait_for_commits()  # These two nodes suffice.
         await store.recover_fault(lagging_fault)
         assert not await writer.find_lost_rows()
+
+
+async def test_former_primary_catches_up_from_a_disk_that_lacks_whole_wal_segments(store, tmp_path):
+    node = store.database.nodes[await store.database.find_primary()]
+    await take_disk_image(node, tmp_path / "image")
+    async with connect_database(node.superuser_url) as connection:
+        for index in range(3):
+            await connection.execute("SELECT pg_switch_wal()")
+            await connection.execute(f"CREATE VIEW segment_{index} AS SELECT true")
+    await restore_disk_image(node, tmp_path / "image")
+    await node.start()
+    async with asyncio.timeout(CATCH_UP_TIMEOUT_S):
+        await wait_until(
+            "the last commit is replayed", lambda: query_condition(node.superuser_url, "TABLE segment_2")
+        )
+    await store.database.wait_until_healthy()
 
 
 async def test_last_wal_record_is_found_although_it_spans_segments(store):

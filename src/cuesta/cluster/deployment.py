@@ -122,6 +122,7 @@ class Deployment:
         files = {
             "patroni.yml": config,
             "rejoin.json": msgspec.json.encode(self._build_rejoin_config(index)).decode(),
+            "postgres.sh": render_template("postgres.sh", bin_directory=BIN_DIRECTORY),
             "bootstrap.sql": render_template("bootstrap.sql", secrets=self.secrets),
             **self.identity.to_files(),
         }

@@ -32,8 +32,10 @@ def sync_directory(directory: Path) -> None:
 
 
 def write_private_file(path: Path, content: str) -> None:
-    """Replace `path` atomically and durably with a file of mode 0600."""
+    """Replace `path` atomically and durably with a file of mode 0600, or 0700 if it is a script."""
     with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
+        if content.startswith("#!"):
+            os.fchmod(file.fileno(), 0o700)
         file.write(content)
         file.flush()
         os.fsync(file.fileno())

@@ -47,8 +47,10 @@ class PatroniNode(DatabaseNode):
     async def prepare_command(self) -> Command:
         with self.log_path.open("a") as log:
             await wait_until_safe_to_start(await self._build_rejoin_config(), log)
+        bin_directory = (await find_program("postgres")).parent
         files = {
             "patroni.yml": await self.render_config(),
+            "postgres.sh": render_template("postgres.sh", bin_directory=bin_directory),
             "bootstrap.sql": render_template("bootstrap.sql", secrets=self._context.secrets),
             "sitecustomize.py": SITE_CUSTOMIZATION,
             **self._context.identity.to_files(),
