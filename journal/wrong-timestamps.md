@@ -52,6 +52,9 @@ A second wrong guess was that delivery could follow the newest timestamp. It sen
 is due, so one timestamp 800 s ahead made it skip the fence before a move. A collar that stores the move ignores
 that fence afterwards. Delivery now skips an assignment only if the node's clock agrees.
 
+A step of over 900 s needs a second timestamp more than 1 s from the first. It was compared with the previous one
+instead, so a ranch whose uplinks were under 1 s apart never followed the step, and got no delivery.
+
 ## Cost
 
 Where the ranch clock is legitimately ahead, a move stays pending until its first confirmation, and a collar that

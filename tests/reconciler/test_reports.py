@@ -146,6 +146,14 @@ def test_clock_follows_a_step_that_two_uplinks_confirm(ranch):
     assert ranch.reconciler.get_time(ranch.now) == ranch.now + 1e5
 
 
+def test_clock_follows_a_step_although_uplinks_are_under_a_second_apart(ranch):
+    collar = ranch.add_collar()
+    start = ranch.now + 1e5
+    for offset_s in (0, 0.5, 1, 1.5):
+        ranch.handle_event(structs.replace(ranch.build_uplink(collar), received_at=start + offset_s))
+    assert ranch.reconciler.get_time(ranch.now) == start + 1.5
+
+
 @pytest.mark.parametrize(
     ("changes", "expected_condition"),
     [

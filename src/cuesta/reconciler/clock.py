@@ -39,9 +39,11 @@ class RanchClock:
         if timestamp <= self._newest:
             return True
         if timestamp > self._newest + MAX_STEP_S:
-            is_corroborated = _COPY_TOLERANCE_S < abs(timestamp - self._suspect) < MAX_STEP_S
+            distance_s = abs(timestamp - self._suspect)
+            is_corroborated = _COPY_TOLERANCE_S < distance_s < MAX_STEP_S
             if timestamp > max(self.get_time(wall_time), wall_time) + MAX_STEP_S and not is_corroborated:
-                self._suspect = timestamp
+                if distance_s > _COPY_TOLERANCE_S:  # Otherwise frequent uplinks would all count as copies.
+                    self._suspect = timestamp
                 return False
         if timestamp > self._first_copy_timestamp + _COPY_TOLERANCE_S:
             self._first_copy_timestamp = timestamp
