@@ -2,10 +2,14 @@
 
 import asyncio
 import json
+import re
+import socket
+from urllib.parse import urlsplit
 
 import pytest
 
 from cuesta.client.transport import Request, RetryPolicy, Transport
+from cuesta.cluster.configuration import render_template
 from cuesta.cluster.local import LocalCluster
 from cuesta.server.http_protocol import WEBHOOK_HEAD
 from tests.support.cluster import send_request
@@ -24,6 +28,12 @@ async def find_serving_index(cluster, url):
     status, _, body = await send_request(url, "POST", b"{}")
     assert status == 200
     return [node.endpoint.address for node in cluster.nodes].index(body["address"])
+
+
+async def fetch_upstream_port(cluster):
+    """Return the source port of the connection on which a node receives a webhook."""
+    _, _, body = await send_request(cluster.url + WEBHOOK_PATH, "POST", b"{}")
+    return body["client_port"]
 
 
 async def test_every_load_balancer_routes_a_ranch_to_the_same_node(cluster):
@@ -93,6 +103,36 @@ async def test_outage_is_a_problem_response_and_ends_with_the_first_recovered_no
 
     await cluster.recover_fault(faults[1])  # nginx still has all three nodes marked as failed.
     assert await find_serving_index(cluster, cluster.url + WEBHOOK_PATH) == 1
+
+
+def test_every_upstream_can_keep_a_connection_for_each_concurrent_webhook():
+    config = render_template(
+        "nginx.conf",
+        listen_address="127.0.0.1:8480",
+        node_addresses=["127.0.0.1:8000"],
+        drained_addresses=(),
+        worker_count=1,
+        load_balancer_count=1,
+        tls_directory=None,
+    )
+    max_webhook_count = int(re.search(r"limit_conn webhooks (\d+);", config)[1])
+    pool_sizes = [int(size) for size in re.findall(r"keepalive (\d+);", config)]
+    assert len(pool_sizes) == len(re.findall(r"upstream \w+ {", config))
+    assert min(pool_sizes) >= max_webhook_count
+
+
+async def test_a_client_timeout_keeps_the_connection_to_the_node(cluster):
+    owner_index = await find_serving_index(cluster, cluster.url + WEBHOOK_PATH)
+    expected_port = await fetch_upstream_port(cluster)
+    fault = await cluster.inject_fault("pause", "backend", owner_index)
+    url = urlsplit(cluster.url)
+    with socket.create_connection((url.hostname, url.port)) as connection:
+        connection.sendall(f"POST {WEBHOOK_PATH} HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+        await asyncio.sleep(0.3)
+    await asyncio.sleep(0.3)  # nginx detects the closed connection.
+    await cluster.recover_fault(fault)
+    await asyncio.sleep(1)  # The node answers the abandoned request.
+    assert await fetch_upstream_port(cluster) == expected_port
 
 
 async def test_refusals_are_problem_responses(cluster):

@@ -1,6 +1,6 @@
 """A mock backend node for the tests of routing and supervision.
 
-It answers with its address, its pid and the head of the request.
+It answers with its address, its pid, the client's port and the head of the request.
 The path /relay makes it send a byte to CUESTA_NETWORK_SERVER_URL first.
 """
 
@@ -27,7 +27,12 @@ class EchoHandler(BaseHTTPRequestHandler):
                 connection.recv(1)
         head = "\r\n".join([self.requestline, *map(": ".join, self.headers.items()), "", ""])
         body = json.dumps(
-            {"address": os.environ["CUESTA_NODE_ADDRESS"], "pid": os.getpid(), "head": head}
+            {
+                "address": os.environ["CUESTA_NODE_ADDRESS"],
+                "pid": os.getpid(),
+                "head": head,
+                "client_port": self.client_address[1],
+            }
         ).encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
