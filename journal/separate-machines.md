@@ -90,8 +90,8 @@ connections after one webhook. Scarce ephemeral ports made `connect` slow, clien
 another connection to a node.
 
 The fallback now has the same pool as the main upstream, and a client's timeout no longer closes the connection.
-In run 3, failures ended 24 s and 30 s after the two outages, with at most 4,075 sockets in TIME_WAIT in the samples
-inspected. The two changes were not measured separately.
+In run 3, failures ended 24 s and 30 s after the two outages, with at most 8,145 sockets in TIME_WAIT under load.
+The two changes were not measured separately.
 
 ### Open: a rewind delays the failover beyond 30 s
 
