@@ -51,18 +51,17 @@ def format_p99(summary):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scaling", action="store_true", help="Saturate 2 and 8 nodes, and overload the 2.")
+    parser.add_argument("--ramp", type=int, metavar="NODES", help="Saturate this many nodes.")
+    parser.add_argument("--overload", action="store_true", help="After the ramp, overload them.")
     parser.add_argument("--million", type=int, metavar="MINUTES", help="Run this long, then kill a node.")
     arguments = parser.parse_args()
-    if arguments.scaling:
-        for node_count, node_rates in [(2, RAMP_RATES + OVERLOAD_RATES), (8, RAMP_RATES[:-1])]:
-            rates = [rate * node_count for rate in node_rates]
-            run_bench(
-                rates, 10 * (len(rates) - 1), nodes=node_count, collars=80_000 * node_count, duration=10
-            )
+    if node_count := arguments.ramp:
+        rates = [rate * node_count for rate in RAMP_RATES + (OVERLOAD_RATES if arguments.overload else [])]
+        run_bench(rates, 10 * (len(rates) - 1), nodes=node_count, collars=80_000 * node_count, duration=10)
     if minutes := arguments.million:
         options = {"nodes": 12, "collars": 1_000_000, "cores": 16, "duration": 60}
-        run_bench([55_000] * (minutes + 1), 60 * minutes, **options, kill_node_at=60 * minutes)
+        kill_at_s = 60 * (minutes + 1)  # The first minute, at half the rate, opens the connections.
+        run_bench([27_500, *[55_000] * (minutes + 1)], kill_at_s, **options, kill_node_at=kill_at_s)
 
 
 if __name__ == "__main__":
