@@ -31,8 +31,7 @@ none. A synchronous standby that has not restarted has them all. Otherwise, with
 longest WAL among those nodes has them all. The decision is one etcd transaction, and every start of a standby
 rewrites the sync key, so a position that was read before a restart is never used.
 
-The leader's position is read with `pg_waldump` while it is stopped. Patroni's single-user crash recovery would append
-checkpoints on the same timeline, after which a slightly old disk could appear to be the most advanced.
+The leader's position is read with `pg_waldump` while it is stopped.
 A standby's position counts once its startup process waits for more WAL.
 
 ## No single-user crash recovery

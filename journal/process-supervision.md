@@ -28,8 +28,9 @@ because it calls `realpath` before it writes `postgresql.conf`; a two-line `site
 Production hosts need none of this.
 
 That path contains Patroni's pid, and `postmaster.opts` and `postgresql.conf` store it. After a restart,
-single-user crash recovery failed with `could not access the server configuration file`. The launch script now
-updates the pid in both files. `/proc/self` is no alternative, because Patroni closes its children's descriptors.
+single-user crash recovery failed with `could not access the server configuration file`. Updating the pid in both
+files fixed that, and became unnecessary once that recovery was [skipped](old-disks.md#no-single-user-crash-recovery).
+`/proc/self` is no alternative, because Patroni closes its children's descriptors.
 
 ## A wrong guess
 

@@ -1,6 +1,8 @@
 """A database node that restarts with an old or empty disk is not promoted, whichever nodes are down."""
 
 import asyncio
+import os
+import signal
 
 import pytest
 
@@ -83,11 +85,16 @@ async def test_last_wal_record_is_found_although_it_spans_segments(store):
     assert start_lsn <= position.lsn < start_lsn + (18 << 20)
 
 
-async def test_crash_recovery_succeeds_under_a_new_patroni_process(store):
-    fault = await store.inject_fault("kill", "database_primary")
-    log_path = store.database.nodes[fault.index].log_path
-    log_offset = log_path.stat().st_size
-    await store.recover_fault(fault)
-    log = log_path.read_bytes()[log_offset:]
-    assert b"doing crash recovery in a single user mode" in log
-    assert b"Crash recovery finished with code" not in log
+async def test_crashed_primary_with_an_unreplicated_commit_is_rewound(store):
+    await store.database.wait_until_healthy()
+    node = store.database.nodes[await store.database.find_primary()]
+    async with connect_database(node.superuser_url) as connection:
+        for wal_sender in await connection.fetch("SELECT pid FROM pg_stat_replication"):
+            os.kill(wal_sender["pid"], signal.SIGSTOP)
+        await connection.execute("SET synchronous_commit = local; CREATE TABLE unreplicated ()")
+        await node.kill()
+    log_offset = node.log_path.stat().st_size
+    await node.start()
+    await store.database.wait_until_healthy()
+    assert await query_condition(node.superuser_url, "SELECT to_regclass('unreplicated') IS NULL")
+    assert b"pg_rewind exit code=0" in node.log_path.read_bytes()[log_offset:]

@@ -16,14 +16,11 @@ from cuesta.cluster.wal_position import Peer
 
 # Patroni and its subprocesses need absolute paths, but the service account may be unable to traverse the
 # ancestors of the service directory. The shell opens the directory as descriptor 9 and execs Patroni ($1),
-# so /proc/PID/fd/9 names that directory for as long as Patroni runs. Crash recovery reads two files in which
-# an earlier run has stored that path, so the shell updates their PID too.
+# so /proc/PID/fd/9 names that directory for as long as Patroni runs.
 DIRECTORY_PLACEHOLDER = "/proc/0/fd/9"
-LAUNCH_SCRIPT = """
+LAUNCH_SCRIPT = f"""
 umask 077 && exec 9< . && directory=/proc/$$/fd/9 &&
-for file in patroni.yml data/postmaster.opts data/postgresql.conf; do
-    [ ! -e $file ] || sed -i "s|/proc/[0-9]*/fd/9|$directory|g" $file || exit
-done &&
+sed -i "s|{DIRECTORY_PLACEHOLDER}|$directory|g" patroni.yml &&
 cd / && PYTHONPATH=$directory exec "$1" "$directory/patroni.yml"
 """
 # Patroni must not resolve that link back into the inaccessible path. The directory contains no other link.
