@@ -188,7 +188,8 @@ def test_only_a_boundary_over_the_corner_limit_gets_a_simplification():
     assert original.covers(proposed)
     assert simplified.simplification.original_corner_count == 33
     expected_fraction = 1 - proposed.area / original.area
-    assert simplified.simplification.lost_area_fraction == pytest.approx(expected_fraction, abs=1e-4)
+    lost_area_ha = simplified.simplification.lost_area_ha
+    assert lost_area_ha / (simplified.area_ha + lost_area_ha) == pytest.approx(expected_fraction, abs=1e-4)
 
 
 def test_noisy_track_that_passes_its_start_needs_approval():

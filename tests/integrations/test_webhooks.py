@@ -77,10 +77,6 @@ def test_tts_downlink_and_join_events():
     assert parse_tts(TTS["downlink_sent"]) == DownlinkSent(TTS_EUI, 1799377031.139613)
     assert parse_tts(TTS["downlink_failed"]) == DownlinkFailed(TTS_EUI, 1799377034.413749, "transmission")
     assert parse_tts(TTS["join_accept"]) == Join(TTS_EUI, 1799377000.625788)
-    too_large = change_field(
-        TTS["downlink_failed"], "downlink_failed.error.name", "application_downlink_too_long"
-    )
-    assert parse_tts(too_large).is_too_large
 
 
 def test_tts_ignores_unknown_message_types_and_devices_without_an_eui():
@@ -138,12 +134,10 @@ def test_chirpstack_downlink_and_join_events(parse_chirpstack):
     )
 
 
-@pytest.mark.parametrize(
-    ("code", "is_too_large"), [("DOWNLINK_GATEWAY", False), ("DOWNLINK_PAYLOAD_SIZE", True)]
-)
-def test_chirpstack_downlink_failures(parse_chirpstack, code, is_too_large):
+@pytest.mark.parametrize("code", ["DOWNLINK_GATEWAY", "DOWNLINK_PAYLOAD_SIZE"])
+def test_chirpstack_downlink_failures(parse_chirpstack, code):
     failure = parse_chirpstack("log", change_field(CHIRPSTACK["log"], "code", code))
-    assert (failure.dev_eui, failure.reason, failure.is_too_large) == (CHIRPSTACK_EUI, code, is_too_large)
+    assert (failure.dev_eui, failure.reason) == (CHIRPSTACK_EUI, code)
 
 
 @pytest.mark.parametrize("code", ["UPLINK_F_CNT_RESET", None])

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.encoding import decode_fence, encode_compact, encode_delta, encode_raw
-from cuesta.protocol.fence import HALF_TURN, MAX_ACTIVATE_AT, MAX_VERSION, NO_FENCE, Assignment, Fence
+from cuesta.protocol.fence import HALF_TURN, MAX_VERSION, NO_FENCE, Assignment, Fence
 from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.report import (
     MAX_REPORT_BYTES,
@@ -23,6 +23,8 @@ from cuesta.protocol.report import (
 )
 from tests.protocol.strategies import SEEDED, draw_fence
 from tests.support.fences import CENTER, advance_strip, build_payloads, create_paddock
+
+MAX_ACTIVATE_AT = 2**32 - 1
 
 PADDOCK = create_paddock(1)
 LONGEST_REPORT = Report(

@@ -67,7 +67,6 @@ class Proxy:
         self._servers: dict[Route, asyncio.Server] = {}
         self._connections: set[Connection] = set()
         self._unclassified: set[Connection] = set()
-        self._classification_lock = asyncio.Lock()
 
     async def apply_state(self, state: ProxyState) -> None:
         self._state = state

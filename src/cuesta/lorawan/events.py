@@ -51,7 +51,6 @@ class DownlinkFailed(Struct, frozen=True, gc=False, tag=True):
     dev_eui: str
     failed_at: float
     reason: str
-    is_too_large: bool = False
 
 
 class Join(Struct, frozen=True, gc=False, tag=True):

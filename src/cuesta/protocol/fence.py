@@ -11,7 +11,6 @@ MAX_LATITUDE = 90 * GRID_UNITS_PER_DEGREE
 MIN_RING_CORNERS = 3
 MAX_CORNERS = 32
 MAX_VERSION = 2**28 - 1
-MAX_ACTIVATE_AT = 2**32 - 1
 
 Point = tuple[int, int]  # Longitude and latitude in grid units.
 Ring = tuple[Point, ...]

@@ -107,7 +107,8 @@ def test_data_rate_drop_discards_an_oversized_item_and_sends_the_next(dialect):
     enqueue_items(driver, bytes(200), b"small")
     complete_next_uplink(driver)
     assert driver.select_events(Uplink)[0].spreading_factor == 12
-    assert [failure.is_too_large for failure in driver.select_events(DownlinkFailed)] == [True]
+    expected_reason = "DOWNLINK_PAYLOAD_SIZE" if dialect == CHIRPSTACK else "application_downlink_too_long"
+    assert [failure.reason for failure in driver.select_events(DownlinkFailed)] == [expected_reason]
     assert list_payloads(driver) == [b"small"]
 
 

@@ -32,7 +32,6 @@ class Simplification:
     original_corner_count: int
     original_geometry: dict[str, Any]
     lost_area_ha: float
-    lost_area_fraction: float
 
 
 @dataclass(frozen=True, slots=True)

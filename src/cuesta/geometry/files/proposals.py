@@ -72,11 +72,5 @@ def _fit_fence(boundary: Boundary) -> tuple[Fence, Simplification | None]:
     if corner_count <= MAX_CORNERS and not boundary.has_removed_loops:
         return snap_polygon(polygon), None
     fence = simplify_inward(polygon)
-    original_area_ha = measure_polygon_area_ha(polygon)
-    lost_area_ha = original_area_ha - measure_area_ha(fence)
-    return fence, Simplification(
-        corner_count,
-        format_geometry(polygon),
-        round(lost_area_ha, 4),
-        round(lost_area_ha / original_area_ha, 4),
-    )
+    lost_area_ha = measure_polygon_area_ha(polygon) - measure_area_ha(fence)
+    return fence, Simplification(corner_count, format_geometry(polygon), round(lost_area_ha, 4))

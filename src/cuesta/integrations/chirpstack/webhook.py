@@ -20,8 +20,7 @@ from cuesta.integrations.errors import WebhookError
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
 
 _PROTOBUF_CONTENT_TYPE = b"application/octet-stream"
-_TOO_LARGE_CODE = "DOWNLINK_PAYLOAD_SIZE"
-_DOWNLINK_FAILURE_CODES = frozenset({_TOO_LARGE_CODE, "DOWNLINK_GATEWAY", "F_CNT_DOWN", "EXPIRED"})
+_DOWNLINK_FAILURE_CODES = frozenset({"DOWNLINK_PAYLOAD_SIZE", "DOWNLINK_GATEWAY", "F_CNT_DOWN", "EXPIRED"})
 _LOG_CODE_NAMES = {number: name for name, number in integration.LogCode.items()}
 _EVENT_PARAMETER = re.compile(rb"(?:^|&)event=([^&]*)")
 
@@ -113,7 +112,7 @@ class _LogEvent(_Message, frozen=True):
         if self.code not in _DOWNLINK_FAILURE_CODES:
             return None
         dev_eui = self.device_info.dev_eui.upper()
-        return DownlinkFailed(dev_eui, self.time.timestamp(), self.code, self.code == _TOO_LARGE_CODE)
+        return DownlinkFailed(dev_eui, self.time.timestamp(), self.code)
 
 
 class _JoinEvent(_Message, frozen=True):

@@ -13,8 +13,6 @@ from cuesta.integrations import fields
 from cuesta.integrations.errors import WebhookError
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
 
-_TOO_LARGE_ERROR = "application_downlink_too_long"
-
 
 class _Message(Struct, frozen=True, gc=False):
     pass
@@ -129,9 +127,8 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
     if message.downlink_sent is not None:
         return DownlinkSent(dev_eui, _get_server_time(message.received_at))
     if message.downlink_failed is not None:
-        reason = message.downlink_failed.error.name
         return DownlinkFailed(
-            dev_eui, _get_server_time(message.received_at), reason, reason == _TOO_LARGE_ERROR
+            dev_eui, _get_server_time(message.received_at), message.downlink_failed.error.name
         )
     if message.join_accept is not None:
         return Join(dev_eui, _get_server_time(message.received_at))
