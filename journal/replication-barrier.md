@@ -39,3 +39,5 @@ Each fix was removed in turn, and `tests/storage/test_failover.py` run on three 
   recorded that no standby was synchronous, so none could be promoted. The test now pauses Patroni first.
 - Transactions first waited for a ranch's row lock while holding a pooled connection, so one busy ranch could take
   the whole pool. They now queue in the node before they take a connection.
+- Closing the pool was assumed to fail each statement with a connection error. Between Parse and Bind, asyncpg raises
+  `AttributeError` instead, which a fault run found in a node's log. A closed pool now translates it.

@@ -1,4 +1,5 @@
 import asyncio
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -82,6 +83,21 @@ async def test_node_that_is_paused_between_parse_and_bind_loses_its_locks(databa
     with pytest.raises(StoreUnavailableError):
         await pause_in_transaction()
     assert released_locks == [7]
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 6))
+async def test_pool_that_closes_during_a_statement_reports_an_unavailable_store(database, iteration_count):
+    async def close_during_statement():
+        async with database.write() as connection:
+            statement = asyncio.create_task(connection.fetch("SELECT pg_sleep(1)"))
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+                time.sleep(0.05)  # noqa: ASYNC251 - The server's answer must arrive before the next iteration.
+            database._primary.close()
+            await statement
+
+    with pytest.raises(StoreUnavailableError):
+        await close_during_statement()
 
 
 async def test_idle_connections_that_the_server_closed_are_replaced(database, database_url):

@@ -132,8 +132,11 @@ class Primary:
                 if self.is_open:
                     self._idle.append(connection)
                     connection = None
-            except BaseException:
+            except BaseException as error:
                 self._schedule_barrier()
+                # asyncpg raises AttributeError if `close` terminates a connection between Parse and Bind.
+                if isinstance(error, AttributeError) and not self.is_open:
+                    raise ConnectionError(self._failure) from error
                 raise
             finally:
                 if connection is not None:
