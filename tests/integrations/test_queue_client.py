@@ -156,4 +156,4 @@ async def test_unknown_devices_do_not_open_the_circuit_breaker(tts):
 )
 def test_invalid_url_is_refused_at_start(url):
     with pytest.raises(ValueError, match=r"URL|Port"):
-        QueueClient(Dialect.TTS, url, {}, API_KEY)
+        QueueClient(Dialect.TTS, url, {}, API_KEY, timeout_s=1)

@@ -11,8 +11,6 @@ from cuesta.integrations.dialect import Dialect, QueueApi, load_adapter, validat
 from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError
 from cuesta.lorawan.events import QueueUpdate
 
-# Both servers abandon a webhook after 5 s, and its response waits for the update.
-DEFAULT_TIMEOUT_S = 2.0
 # Consecutive failures that open the circuit breaker. Above 1, because rate limits can apply per device.
 FAILURE_THRESHOLD = 5
 # Bounds the sockets that a slow server can hold before the first timeout opens the circuit breaker.
@@ -58,7 +56,7 @@ class QueueClient:
         url: str | None,
         ranch_urls: Mapping[str, str],
         key: str,
-        timeout_s: float = DEFAULT_TIMEOUT_S,
+        timeout_s: float,
     ) -> None:
         self._open_api = load_adapter(dialect).open_api
         self._url_template = None if url is None else validate_base_url(url)

@@ -11,6 +11,7 @@ from cuesta.server.metrics import Metrics
 from cuesta.server.settings import NodeSettings
 from cuesta.server.tasks import BackgroundTasks
 
+# Both servers abandon a webhook after 5 s, and its response waits for the update.
 ENQUEUE_TIMEOUT_S = 1.0
 MAX_CONCURRENT_REMOVALS = 8  # Per edit, so that a redraw of a large herd leaves connections for enqueues.
 
