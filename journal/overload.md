@@ -42,9 +42,9 @@ In runs 1 to 3, CPU per answered webhook fell from 310 to 943 µs to 186 to 446 
 8 s at 2,000. A deadline of 1.5 s was clearly better only in run 6, and with the commit timeout it exceeds nginx's read
 timeout.
 
-## What remains
+## Goodput with the deadline alone
 
-The goodput target is missed. A node must read and parse a webhook to know whether it is an acknowledgement, and then
+The goodput target was missed. A node must read and parse a webhook to know whether it is an acknowledgement, and then
 write a response, which is most of the cost of serving it. nginx refuses without using the node, but cannot tell
 acknowledgements from idle reports.
 
@@ -53,5 +53,33 @@ overload, and 1,795, 2,006 and 3,308 in the next: 50%, 50% and 86% of each run's
 The benchmark scales the fleet's clock to the offered rate, so fragments enqueued per answered webhook rose from about
 2% to between 4% and 15%. A node that needs over 1 s for 6,144 webhooks still spends its CPU on refusals.
 
-The 1.0 s deadline has not been measured on dedicated cores or with several nodes. A lower `limit_conn` was not tried,
-because the 768 webhooks that one ranch may have in progress could then exclude the other ranches.
+## Two feedback loops
+
+With the cheaper webhook path (`webhook-cost.md`), two nodes with 160,000 collars on 32 vCPUs answered 20,241 a second.
+Offered 24,000 they answered 6,616, offered 48,000 about 2,000, and they did not recover at 16,000. One node had never
+shown this. The wrong guess had been that refusals in the node were the main cost.
+
+1. **A full listen queue.** Three load balancers admitted 6,144 webhooks, each on its own connection, and the node's
+   listen queue held 2,048. A connection timed out, and nginx marked the node as failed. Its peer then forwarded all its
+   webhooks, at four times the cost. The load balancers now admit 3,072 in all, and the queue holds 4,096.
+2. **Refused sent events.** The scheduler frees a gateway's slot if no sent event arrives within 8 s. nginx refuses
+   those events like any other webhook, so the gateways looked idle, and enqueues tripled. While any node is overloaded,
+   an expired reservation is now charged as sent. Heartbeats carry that state, because with eight nodes only the
+   busiest one had a queue. That last step was not measured alone.
+
+| Two concurrent runs each | Peak | Answered at 44,000/s | Enqueues per second there | Answered at 14,000/s afterwards |
+|---|---|---|---|---|
+| With the first fix | 21,384, 19,775 | 5,458 to 9,612 | 1,748 to 1,885 | 10,687, 8,805 |
+| With both | 19,680, 21,490 | 15,245 to 17,164 | 545 to 927 | All; p99 under 50 ms after 1 s |
+
+## What remains
+
+A webhook costs more under overload, about 130 µs against 95, because nginx refuses at random. An answered webhook is
+then more often the first copy of its uplink, which needs the scheduling decision. The distinct uplinks answered hardly
+fall, so `cuesta bench` now reports them too.
+
+The limit is shared by all nodes, so the busiest one can make nginx refuse the webhooks of the others. nginx's limit per
+server, `max_conns`, would send the excess to the next node on the ring, to be forwarded, and was not tried.
+
+The node's deadline is now 0.9 s, which leaves a margin below nginx's read timeout. It applies only when a node has under
+a third of a core, or another load balancer admits more.

@@ -99,4 +99,57 @@ JSON 11% and enqueues 1% (8% under overload).
 By `tracemalloc`, the reconciler keeps 1,370 bytes per collar on the owner and 628 on the standby, which is nearly all
 of the 2,048 allowed. No allocation site exceeds 278 bytes, so no small change reaches the target.
 
-Not tried: batching webhooks between nginx and the node.
+## Batches instead of tasks
+
+About 97% of webhooks cause no I/O, yet each had a parser object, a task and four nested coroutines. Now nginx sends a
+fixed set of headers, one regular expression matches them, and a batch is reconciled before its responses are written.
+
+| Change | Gain |
+|---|---|
+| No parser or task for a webhook without I/O; fixed headers; `pcre_jit` | One node, 42,000 collars, 4,600/s, one run each: 184 to 195 µs became 129 to 136, and nginx's 94 to 103 became 76 to 82. |
+| Signal computed once, receptions kept sorted, structs for named tuples, one transfer plan per herd | 40.0 to 41.7 µs became 32.4 to 33.6 in a replay of 182,232 webhooks, with identical commands. Both ran at once on one core, because consecutive runs differed by 50%. |
+| The young generation collected on a timer | No change in CPU. See below. |
+| 640 ring points per node instead of 160 | Not measured alone. By calculation, the standard deviation of the load of 12 nodes falls from 12% to 10%. |
+
+With the first two rows, a million collars were served at 55,000/s on 12 cores. The memory target needed no work of its
+own: the excess had been the buffers of queued connections.
+
+### Why the parts do not add up
+
+The same code costs more when the processor idles or switches between its runs. The replay took 22 µs per webhook in one
+pass, and 33 to 43 µs with a sleep after every 3 to 100 webhooks. We take that to be cold caches and branch predictors;
+these virtual machines have no performance counters to confirm it. Waking nginx for a response cost a node about 19 µs.
+A node is therefore cheapest when it is busiest, and its cost at half load overstates what it needs.
+
+The wrong guess was that waiting for larger batches would recover that difference. These are concurrent single runs of
+200,000 collars at 13,750/s, in two rounds:
+
+| Round | Variant | Node, µs | nginx, µs | Edit p50, ms | Verdict |
+|---|---|---|---|---|---|
+| 1 | Three nodes, a batch per loop iteration | 115 | 60 | 64 | Chosen |
+| 1 | 2 ms between batches | 111 | 61 | 59 | Within the noise |
+| 1 | A blocking sleep of 2 ms, so that no webhook wakes the node | 97 | 57 | 317 | Delays every database round trip |
+| 1 | 2 ms between batches, on Debian's profile-optimised Python | 107 | 63 | 65 | Within the noise |
+| 2 | 2 ms between batches | 104 | 56 | 88 | |
+| 2 | 5 ms between batches | 97 | 57 | 70 | 7% less CPU, twice the median latency |
+| 2 | A blocking sleep of 5 ms | 84 | 52 | 557 | As above |
+| 2 | Two nodes, 2 ms between batches | 84 | 46 | 61 | |
+
+Nine nodes carried a million collars on 10.7 cores, where twelve used 12.1. But the busiest of the nine was at 85% of a
+core, and at 98% after a node was killed, so the benchmark has twelve.
+
+### Collection pauses
+
+With spare CPU, p99 still rose to between 100 and 145 ms in isolated seconds. The earlier finding that collections take
+40 ms at most came from a fleet of 10,000. Python collects when allocations exceed deallocations by a threshold, and an
+uplink replaces as many objects as it creates. The young generation therefore grew to the state of every collar.
+
+In concurrent runs of one node with 84,000 collars, young collections took up to 98 ms and a full one 144 ms. With a
+collection every 50 ms, and receptions in tuples, no young collection under load reached 4 ms, and a full one took 46 to
+65 ms. Webhook p99 in three phases fell from 44, 12 and 22 ms to 23, 9 and 13.
+
+## What is left
+
+In a profile at a million collars, reading requests and writing responses are 30% of a node, the reconciler 26%, JSON
+12%, contact writes 4%, enqueues and commits 4%, and heartbeats and the API 3%. Removing the system calls needs several
+webhooks per read, and nginx does not pipeline requests to an upstream. `docs/performance.md` has the current figures.
