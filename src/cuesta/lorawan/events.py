@@ -3,7 +3,12 @@
 A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the network server's clock.
 """
 
+from functools import lru_cache
+
 from msgspec import Struct
+
+# Gateways report few distinct levels, and a node keeps each collar's receptions. Sharing saves 96 bytes each.
+_share_level = lru_cache(maxsize=8192)(float)
 
 
 class Reception(Struct, gc=False):
@@ -15,10 +20,10 @@ class Reception(Struct, gc=False):
     signal_dbm: float = 0.0  # Derived. RSSI measures signal plus noise; this omits the noise, to within 1 dB.
 
     def __post_init__(self) -> None:
-        snr_db = self.snr_db
-        self.signal_dbm = self.rssi_dbm
-        if snr_db < 10:
-            self.signal_dbm += snr_db if snr_db <= -5 else (snr_db - 10) / 3
+        rssi_dbm, snr_db = self.rssi_dbm, self.snr_db
+        correction_db = snr_db if snr_db <= -5 else (snr_db - 10) / 3
+        self.rssi_dbm, self.snr_db = _share_level(rssi_dbm), _share_level(snr_db)
+        self.signal_dbm = _share_level(rssi_dbm + correction_db) if correction_db < 0 else self.rssi_dbm
 
 
 class Uplink(Struct, frozen=True, gc=False, tag=True):
