@@ -111,8 +111,9 @@ fixed set of headers, one regular expression matches them, and a batch is reconc
 | The young generation collected on a timer | No change in CPU. See below. |
 | 640 ring points per node instead of 160 | Not measured alone. By calculation, the standard deviation of the load of 12 nodes falls from 12% to 10%. |
 
-With the first two rows, a million collars were served at 55,000/s on 12 cores. The memory target needed no work of its
-own: the excess had been the buffers of queued connections.
+With the first two rows, a million collars were served at 55,000/s on 12 cores. Two-minute runs suggested that memory
+was within its target too, but three ten-minute runs ended at 2,230 to 2,247 bytes per collar. Sharing equal signal levels
+between receptions brought that to 2,019.
 
 ### Why the parts do not add up
 
