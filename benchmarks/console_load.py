@@ -21,8 +21,8 @@ from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.features import FeatureRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.database import Database
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.database import Database
 from tests.support.browser import DESKTOP, PHONE, launch_browser, open_page
 from tests.support.cluster import run_cluster_in_thread
 from tests.support.shapes import convert_offset, make_polygon, make_star

@@ -12,11 +12,11 @@ from benchmarks.edit_api import generate_polygon, generator, measure_time, print
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.geometry.geojson import parse_fence
 from cuesta.protocol.records import ClaimResult
-from cuesta.storage.changes import list_revisions
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.database import Database
-from cuesta.storage.rollouts import check_rollouts
-from cuesta.storage.schema import migrate
+from cuesta.storage.collars.changes import list_revisions
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.maintenance.schema import migrate
 from tests.support.storage import START, RanchDriver, build_claim, build_contact
 
 HERD_IDS = ["a", "b", "c", "d"]

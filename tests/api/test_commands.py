@@ -10,10 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from cuesta.cli.logins import get_logins_path
+from cuesta.cli.common.logins import get_logins_path
 from cuesta.cli.main import main
 from cuesta.schema.edits import SavedEdit
-from cuesta.storage.rollouts import check_rollouts
+from cuesta.storage.edits.rollouts import check_rollouts
 from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
 from tests.support.paddock_files import make_geojson, make_kml, make_placemark
 

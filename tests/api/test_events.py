@@ -4,7 +4,7 @@ import json
 import re
 
 from cuesta.protocol.report import Containment
-from cuesta.storage.rollouts import check_rollouts
+from cuesta.storage.edits.rollouts import check_rollouts
 from tests.support.api import collect_items
 
 

@@ -12,7 +12,7 @@ from cuesta.proof.verification import InvalidProofError, verify_receipts, verify
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.collars import CollarTransfer, CollarUpdate
 from cuesta.schema.proof import ProofSubject, Statement
-from cuesta.storage.ranches import set_ranch_times
+from cuesta.storage.ranches.ranch_records import set_ranch_times
 from tests.support.api import SIGNING_KEY
 
 PUBLIC_KEY = bytes.fromhex(derive_public_key(SIGNING_KEY))

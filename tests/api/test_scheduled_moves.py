@@ -7,7 +7,7 @@ import shapely.geometry
 
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.edits import TransitMoveRequest
-from cuesta.storage.ranches import set_ranch_times
+from cuesta.storage.ranches.ranch_records import set_ranch_times
 from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, collect_items, expect_refusal
 
 TOMORROW = datetime.now(UTC).replace(microsecond=0) + timedelta(days=1)

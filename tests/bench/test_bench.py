@@ -11,10 +11,10 @@ from cuesta.bench.farmers import find_violation
 from cuesta.bench.fleet import Fleet
 from cuesta.bench.plan import plan_ranches
 from cuesta.bench.samples import Samples, summarize_samples
-from cuesta.cli.bench import bench
-from cuesta.cli.errors import CommandError
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.simulation.bench import bench
 from cuesta.cluster.local import ClusterConfig, LocalCluster
-from cuesta.cluster.ports import PortAllocator
+from cuesta.cluster.network.ports import PortAllocator
 from cuesta.protocol.fence import Assignment
 from tests.support.fences import build_payloads, create_paddock
 

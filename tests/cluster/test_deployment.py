@@ -7,14 +7,14 @@ import sys
 
 import pytest
 
-from cuesta.cluster.credentials import TlsIdentity
-from cuesta.cluster.deployment import write_deployment
-from cuesta.cluster.errors import ClusterError
-from cuesta.cluster.files import read_state, write_service_files
-from cuesta.cluster.ports import PortAllocator
-from cuesta.cluster.process import Command, run_command
-from cuesta.cluster.programs import link_programs
-from cuesta.cluster.rejoin import RejoinConfig
+from cuesta.cluster.network.ports import PortAllocator
+from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.deployment import write_deployment
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_state, write_service_files
+from cuesta.deploy.process import Command, run_command
+from cuesta.deploy.programs import link_programs
+from cuesta.deploy.rejoin import RejoinConfig
 
 HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 

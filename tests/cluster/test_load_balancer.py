@@ -9,9 +9,9 @@ from urllib.parse import urlsplit
 import pytest
 
 from cuesta.client.transport import Request, RetryPolicy, Transport
-from cuesta.cluster.configuration import render_template
 from cuesta.cluster.local import LocalCluster
-from cuesta.server.http_protocol import WEBHOOK_HEAD
+from cuesta.deploy.configuration import render_template
+from cuesta.server.http.protocol import WEBHOOK_HEAD
 from tests.support.cluster import send_request
 
 WEBHOOK_PATH = "/v1/webhooks/tts/north"

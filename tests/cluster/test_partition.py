@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from cuesta.cluster.errors import ClusterError
 from cuesta.cluster.local import LocalCluster
+from cuesta.deploy.errors import ClusterError
 from tests.support.cluster import send_request
 
 OBSERVATION_PERIOD_S = 0.5

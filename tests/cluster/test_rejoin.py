@@ -6,10 +6,10 @@ import signal
 
 import pytest
 
-from cuesta.cluster.probes import query_condition
-from cuesta.cluster.programs import find_program
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from cuesta.cluster.wal_position import read_last_record_position
+from cuesta.deploy.probes import query_condition
+from cuesta.deploy.programs import find_program
+from cuesta.deploy.wal_position import read_last_record_position
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")

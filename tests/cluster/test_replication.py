@@ -7,8 +7,8 @@ import ssl
 import psutil
 import pytest
 
-from cuesta.cluster.probes import fetch_json, query_condition
 from cuesta.cluster.tasks import run_concurrently, wait_until
+from cuesta.deploy.probes import fetch_json, query_condition
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")

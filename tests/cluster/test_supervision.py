@@ -9,10 +9,10 @@ import asyncpg
 import psutil
 import pytest
 
-from cuesta.cluster.errors import ClusterError
 from cuesta.cluster.local import LocalCluster
-from cuesta.cluster.programs import find_program
 from cuesta.cluster.tasks import wait_until
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.programs import find_program
 from tests.support.cluster import send_request
 
 

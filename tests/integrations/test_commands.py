@@ -7,8 +7,8 @@ import pytest
 from chirpstack_api import api
 from typer.testing import CliRunner
 
-from cuesta.cli.errors import CommandError
-from cuesta.cli.network_server import app
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.operations.network_server import app
 from cuesta.client.api import CuestaClient
 from cuesta.integrations.application import PAGE_SIZE
 from cuesta.schema.collars import CollarUpdate

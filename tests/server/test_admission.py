@@ -2,14 +2,14 @@ import asyncio
 
 import pytest
 
-from cuesta.server.admission import (
+from cuesta.server.http.asgi import HttpError
+from cuesta.server.webhooks.admission import (
     MAX_BATCH_SIZE,
     MAX_QUEUE_LENGTH,
     MAX_QUEUED_PER_RANCH,
     AdmissionQueue,
     Webhook,
 )
-from cuesta.server.asgi import HttpError
 
 
 def add_webhooks(queue, ranch_id, count):

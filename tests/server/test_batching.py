@@ -1,7 +1,7 @@
 import asyncio
 
-from cuesta.server.batching import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, Batcher
-from cuesta.server.tasks import BackgroundTasks
+from cuesta.server.runtime.batching import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, Batcher
+from cuesta.server.runtime.tasks import BackgroundTasks
 
 
 def create_batcher(batches):

@@ -5,7 +5,7 @@ import socket
 import pytest
 from typer.testing import CliRunner
 
-from cuesta.cli.errors import CommandError
+from cuesta.cli.common.errors import CommandError
 from cuesta.cli.main import build_app
 
 

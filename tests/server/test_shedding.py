@@ -2,9 +2,9 @@
 
 import asyncio
 
-from cuesta.server import admission
 from cuesta.server.node import Node
 from cuesta.server.settings import NodeSettings
+from cuesta.server.webhooks import admission
 from tests.support.node_harness import start_harness
 
 

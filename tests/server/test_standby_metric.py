@@ -3,8 +3,8 @@
 from pyreqwest.client import ClientBuilder
 
 from cuesta.cluster.local import ClusterConfig, LocalCluster
-from cuesta.storage.database import Database
-from cuesta.storage.replication import count_streaming_standbys
+from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.replication import count_streaming_standbys
 from tests.support.node_harness import Harness
 
 METRIC_KEY = ("cuesta_store_streaming_standbys",)

@@ -4,21 +4,21 @@ import zipfile
 
 import pytest
 
-from cuesta.cli.backup import back_up_database, prune_database, restore_database
-from cuesta.cli.errors import CommandError
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.operations.backup import back_up_database, prune_database, restore_database
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.backup import restore_backup, write_backup
-from cuesta.storage.contacts import write_contacts
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.registration import (
+    update_collar,
+)
+from cuesta.storage.edits.progress import list_edits
 from cuesta.storage.errors import (
     BackupError,
     VersionRateError,
 )
-from cuesta.storage.progress import list_edits
-from cuesta.storage.registration import (
-    update_collar,
-)
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import (
     COW_1,
     FENCE_A,

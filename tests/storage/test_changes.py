@@ -1,12 +1,12 @@
 import asyncio
 
 from cuesta.protocol.records import KNOWN_FENCE_COUNT
-from cuesta.storage.changes import list_revisions
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.nodes import list_nodes, register_node, remove_node
-from cuesta.storage.registration import (
+from cuesta.storage.collars.changes import list_revisions
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.registration import (
     retire_collar,
 )
+from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
 from tests.support.storage import (
     BULL_1,
     BULLS,

@@ -6,11 +6,11 @@ from msgspec import structs
 from cuesta.protocol.records import ClaimResult, StorageLoss
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.claims import record_storage_loss
-from cuesta.storage.collars import list_collars
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.progress import Progress
-from cuesta.storage.rollouts import check_rollouts
+from cuesta.storage.collars.claims import record_storage_loss
+from cuesta.storage.collars.collar_states import list_collars
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.edits.progress import Progress
+from cuesta.storage.edits.rollouts import check_rollouts
 from tests.support.storage import (
     BULL_1,
     COW_1,

@@ -5,15 +5,15 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from cuesta.storage.connection.nodes import list_nodes
+from cuesta.storage.edits.versions import write_ranch
 from cuesta.storage.errors import (
     InvalidInputError,
     SchemaError,
     StoreUnavailableError,
 )
-from cuesta.storage.nodes import list_nodes
-from cuesta.storage.ranches import put_ranch
-from cuesta.storage.schema import migrate
-from cuesta.storage.versions import write_ranch
+from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.ranches.ranch_records import put_ranch
 from tests.support.cluster import connect_database, execute_statement
 from tests.support.storage import FENCE_A, SPARE, RanchDriver
 

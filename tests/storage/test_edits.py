@@ -4,11 +4,14 @@ import pytest
 
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.admission import Target
-from cuesta.storage.changes import list_revisions
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.edit_records import EditDraft
-from cuesta.storage.edits import preview_edits, save_edits
+from cuesta.storage.collars.changes import list_revisions
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.edits.admission import Target
+from cuesta.storage.edits.edit_records import EditDraft
+from cuesta.storage.edits.idempotency import Submission, find_saved_edits
+from cuesta.storage.edits.progress import Progress, get_edit, list_collar_progress, list_edits
+from cuesta.storage.edits.reverts import undo_edit
+from cuesta.storage.edits.saving import preview_edits, save_edits
 from cuesta.storage.errors import (
     ConflictError,
     IdempotencyKeyReusedError,
@@ -16,9 +19,6 @@ from cuesta.storage.errors import (
     NotFoundError,
     StaleVersionError,
 )
-from cuesta.storage.idempotency import Submission, find_saved_edits
-from cuesta.storage.progress import Progress, get_edit, list_collar_progress, list_edits
-from cuesta.storage.reverts import undo_edit
 from tests.support.storage import (
     BULL_1,
     BULL_2,

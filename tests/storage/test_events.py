@@ -2,10 +2,10 @@ import asyncio
 
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars import list_collars, list_positions
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.event_log import NewEvent, append_events
-from cuesta.storage.rollouts import check_rollouts
+from cuesta.storage.collars.collar_states import list_collars, list_positions
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.storage import (
     COW_1,
     COW_2,

@@ -4,12 +4,12 @@ from urllib.parse import urlsplit
 import pytest
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.storage.edits.idempotency import Submission
 from cuesta.storage.errors import (
     OutcomeUnknownError,
     StoreUnavailableError,
 )
-from cuesta.storage.idempotency import Submission
-from cuesta.storage.schema import migrate
+from cuesta.storage.maintenance.schema import migrate
 from tests.support.cluster import connect_database
 from tests.support.storage import (
     COW_1,

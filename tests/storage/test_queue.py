@@ -5,11 +5,11 @@ import pytest
 
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.storage.edits.reverts import cancel_edit
 from cuesta.storage.errors import (
     QueueFullError,
 )
-from cuesta.storage.ranches import get_ranch_summary, put_ranch
-from cuesta.storage.reverts import cancel_edit
+from cuesta.storage.ranches.ranch_records import get_ranch_summary, put_ranch
 from tests.support.storage import (
     COW_1,
     COW_2,

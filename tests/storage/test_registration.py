@@ -1,17 +1,9 @@
 import pytest
 
 from cuesta.protocol.fence import NO_FENCE
-from cuesta.storage.batches import BATCH_SIZE
-from cuesta.storage.collars import find_ranch_ids, list_collars
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.errors import (
-    ConflictError,
-    InvalidInputError,
-)
-from cuesta.storage.herds import list_herds
-from cuesta.storage.progress import list_collar_progress
-from cuesta.storage.ranches import get_ranch, list_ranch_summaries, put_ranch
-from cuesta.storage.registration import (
+from cuesta.storage.collars.collar_states import find_ranch_ids, list_collars
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.registration import (
     Registration,
     register_collars,
     replace_collar,
@@ -19,7 +11,15 @@ from cuesta.storage.registration import (
     transfer_collar,
     update_collar,
 )
-from cuesta.storage.reverts import undo_edit
+from cuesta.storage.connection.batches import BATCH_SIZE
+from cuesta.storage.edits.herds import list_herds
+from cuesta.storage.edits.progress import list_collar_progress
+from cuesta.storage.edits.reverts import undo_edit
+from cuesta.storage.errors import (
+    ConflictError,
+    InvalidInputError,
+)
+from cuesta.storage.ranches.ranch_records import get_ranch, list_ranch_summaries, put_ranch
 from tests.support.storage import (
     BULL_1,
     BULLS,

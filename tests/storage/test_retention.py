@@ -1,16 +1,16 @@
 import pytest
 
+from cuesta.storage.collars.registration import (
+    retire_collar,
+)
+from cuesta.storage.edits.idempotency import Submission
+from cuesta.storage.edits.progress import list_edits
+from cuesta.storage.edits.reverts import undo_edit
+from cuesta.storage.edits.rollouts import check_rollouts
 from cuesta.storage.errors import (
     ConflictError,
 )
-from cuesta.storage.idempotency import Submission
-from cuesta.storage.progress import list_edits
-from cuesta.storage.registration import (
-    retire_collar,
-)
-from cuesta.storage.retention import PruneResult, prune_history
-from cuesta.storage.reverts import undo_edit
-from cuesta.storage.rollouts import check_rollouts
+from cuesta.storage.maintenance.retention import PruneResult, prune_history
 from tests.support.storage import (
     COW_1,
     COW_2,

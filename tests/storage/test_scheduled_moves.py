@@ -5,17 +5,17 @@ import pytest
 
 from cuesta.protocol.records import StorageLoss
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.admission import Target
-from cuesta.storage.claims import record_storage_loss
-from cuesta.storage.edit_records import EditDraft
-from cuesta.storage.edits import save_edits
+from cuesta.storage.collars.claims import record_storage_loss
+from cuesta.storage.edits.admission import Target
+from cuesta.storage.edits.edit_records import EditDraft
+from cuesta.storage.edits.herds import get_herd
+from cuesta.storage.edits.progress import Progress, get_edit, list_collar_progress
+from cuesta.storage.edits.reverts import cancel_edit, undo_edit
+from cuesta.storage.edits.saving import save_edits
 from cuesta.storage.errors import (
     ConflictError,
     ScheduledMoveError,
 )
-from cuesta.storage.herds import get_herd
-from cuesta.storage.progress import Progress, get_edit, list_collar_progress
-from cuesta.storage.reverts import cancel_edit, undo_edit
 from tests.support.storage import (
     BULLS,
     COW_1,

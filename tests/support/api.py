@@ -27,12 +27,12 @@ from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.api.app import create_app
-from cuesta.server.live_view import NodeView, RanchView
+from cuesta.server.ranches.live_view import NodeView, RanchView
 from cuesta.server.settings import NodeSettings
-from cuesta.storage.claims import record_claims
-from cuesta.storage.contacts import write_contacts
-from cuesta.storage.database import Database
-from cuesta.storage.schema import migrate
+from cuesta.storage.collars.claims import record_claims
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.database import Database
+from cuesta.storage.maintenance.schema import migrate
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 
 ADMIN_TOKEN = "administrator-token"

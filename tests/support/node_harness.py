@@ -16,7 +16,7 @@ from cuesta.protocol.collar import Collar
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.ring import HashRing
+from cuesta.server.membership.ring import HashRing
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.fences import CENTER, KEY

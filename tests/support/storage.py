@@ -7,17 +7,17 @@ from msgspec import structs
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.records import Contact, ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
-from cuesta.storage.admission import Target
-from cuesta.storage.changes import load_ranch
-from cuesta.storage.claims import record_claims
-from cuesta.storage.collars import get_collar
-from cuesta.storage.edit_records import EditDraft
-from cuesta.storage.edits import save_edits
+from cuesta.storage.collars.changes import load_ranch
+from cuesta.storage.collars.claims import record_claims
+from cuesta.storage.collars.collar_states import get_collar
+from cuesta.storage.collars.registration import Registration, register_collars
+from cuesta.storage.edits.admission import Target
+from cuesta.storage.edits.edit_records import EditDraft
+from cuesta.storage.edits.idempotency import Submission
+from cuesta.storage.edits.progress import get_edit
+from cuesta.storage.edits.saving import save_edits
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.idempotency import Submission
-from cuesta.storage.progress import get_edit
-from cuesta.storage.ranches import put_ranch, set_ranch_times
-from cuesta.storage.registration import Registration, register_collars
+from cuesta.storage.ranches.ranch_records import put_ranch, set_ranch_times
 
 FLEET_KEY = bytes(range(32))
 START = 1_600_000_000  # The initial ranch time.

@@ -8,22 +8,23 @@ from msgspec import structs
 from cuesta.cli.main import main
 from cuesta.protocol.fence import Fence
 from cuesta.reconciler.ranch import RanchReconciler
-from cuesta.storage import claims, edits
+from cuesta.storage.collars import claims
+from cuesta.storage.edits import saving
 
 
 def acknowledge_edit_without_commit():
     """Version 2 of each ranch is returned to the farmer, but its transaction is rolled back."""
-    save_edits = edits.save_edits
+    save_edits = saving.save_edits
     affected_ranch_ids = set()
 
     async def save_or_roll_back(database, ranch_id, submission, target, drafts):
-        uncommitted = await edits.preview_edits(database, ranch_id, target, drafts)
+        uncommitted = await saving.preview_edits(database, ranch_id, target, drafts)
         if uncommitted[0].version == 2 and ranch_id not in affected_ranch_ids:
             affected_ranch_ids.add(ranch_id)
             return uncommitted
         return await save_edits(database, ranch_id, submission, target, drafts)
 
-    edits.save_edits = save_or_roll_back
+    saving.save_edits = save_or_roll_back
 
 
 def modify_loaded_collars(modify_record):
@@ -58,7 +59,7 @@ def ignore_queue_limit():
     async def admit_edit(*_):
         pass
 
-    edits.check_queue = admit_edit
+    saving.check_queue = admit_edit
 
 
 DEFECTS = {

@@ -3,7 +3,7 @@
 import math
 from random import Random
 
-from cuesta.bench.fleet import PROJECTION, Device, Fleet, Herd, Ranch
+from cuesta.bench.fleet import PROJECTION, Device, Fleet, Herd, SyntheticRanch
 from cuesta.bench.plan import PENDING_FRACTION
 from cuesta.client.api import CuestaClient
 from cuesta.protocol.fence import Fence, convert_to_degrees, snap_point
@@ -52,7 +52,7 @@ class Farmers:
                     violations.append(f"collar {device.collar.dev_eui} {violation}")
         return violations
 
-    async def _register_ranch(self, ranch: Ranch) -> None:
+    async def _register_ranch(self, ranch: SyntheticRanch) -> None:
         client = self._client.select_ranch(ranch.ranch_id)
         await client.put_ranch(RanchRequest(name=ranch.ranch_id, queue_limit=len(ranch.devices)))
         result = await client.register_collars(

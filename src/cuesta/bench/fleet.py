@@ -30,7 +30,7 @@ SPREADING_FACTORS = (7, 7, 7, 8, 8, 9)
 
 
 @dataclass(slots=True, eq=False)
-class Ranch:
+class SyntheticRanch:
     ranch_id: str
     gateways: list[tuple[str, TransmitBudget]]
     devices: list["Device"] = field(default_factory=list)
@@ -39,7 +39,7 @@ class Ranch:
 @dataclass(slots=True, eq=False)
 class Herd:
     herd_id: str
-    ranch: Ranch
+    ranch: SyntheticRanch
     center: Position
     gateways: list[tuple[str, TransmitBudget]]  # Those that hear the herd, the nearest first.
     spreading_factor: int
@@ -96,7 +96,7 @@ class Device:
 
 class Fleet:
     def __init__(self, ranch_plans: list[RanchPlan], stream: Random) -> None:
-        self.ranches: list[Ranch] = []
+        self.ranches: list[SyntheticRanch] = []
         self.herds: list[Herd] = []
         self.devices: dict[str, Device] = {}
         self._stream = stream
@@ -122,7 +122,7 @@ class Fleet:
             )
             for index in range(max(1, round(ranch_plan.collar_count / plan.COLLARS_PER_GATEWAY)))
         ]
-        ranch = Ranch(ranch_plan.ranch_id, gateways)
+        ranch = SyntheticRanch(ranch_plan.ranch_id, gateways)
         herd_count = max(1, round(ranch_plan.collar_count / plan.HERD_SIZE))
         herds = [self._create_herd(ranch, index) for index in range(herd_count)]
         for index in range(ranch_plan.collar_count):
@@ -132,7 +132,7 @@ class Fleet:
         self.ranches.append(ranch)
         self.herds += herds
 
-    def _create_herd(self, ranch: Ranch, index: int) -> Herd:
+    def _create_herd(self, ranch: SyntheticRanch, index: int) -> Herd:
         x, y = (self._stream.uniform(-RANCH_RADIUS_M, RANCH_RADIUS_M) for _ in range(2))
         gateways = [ranch.gateways[(index + rank) % len(ranch.gateways)] for rank in range(plan.COPY_COUNT)]
         return Herd(f"herd-{index}", ranch, (x, y), gateways, self._stream.choice(SPREADING_FACTORS))

@@ -18,7 +18,7 @@ from cuesta.bench.plan import LoadPlan, Target, plan_ranches
 from cuesta.bench.report import BenchReport, build_report
 from cuesta.bench.usage import Usage, measure_usage
 from cuesta.cluster.local import ClusterConfig, LocalCluster
-from cuesta.cluster.ports import LOOPBACK_HOST
+from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 

@@ -12,14 +12,14 @@ from typing import Annotated, NamedTuple
 import typer
 from typer.core import TyperCommand, TyperGroup, TyperOption
 
-from cuesta.cli.errors import EXIT_BAD_INPUT, CommandError
+from cuesta.cli.common.errors import EXIT_BAD_INPUT, CommandError
 
 
 class CommandEntry(NamedTuple):
     """A top-level command. ``target`` is ``module:attribute``: a function, or a ``typer.Typer`` group."""
 
     name: str
-    target: str
+    target: str  # "module:attribute", with the module relative to cuesta.cli.
     panel: str
     summary: str
 
@@ -30,36 +30,36 @@ SIMULATE = "Simulate and measure"
 
 COMMANDS: list[CommandEntry] = [
     # Commands that call the public API.
-    CommandEntry("init", "cuesta.cli.account:initialize_ranch", RANCH, "Create a ranch and log in to it."),
-    CommandEntry("login", "cuesta.cli.account:log_in", RANCH, "Save a token for later commands."),
-    CommandEntry("move", "cuesta.cli.move:move_animals", RANCH, "Move a herd to a new fence."),
-    CommandEntry("herds", "cuesta.cli.collars:list_herds", RANCH, "List herds and their fences."),
-    CommandEntry("edits", "cuesta.cli.edits:app", RANCH, "Follow, undo and cancel edits."),
-    CommandEntry("collars", "cuesta.cli.collars:app", RANCH, "Import, find, change and retire collars."),
-    CommandEntry("paddocks", "cuesta.cli.features:paddocks_app", RANCH, "Import, export and save paddocks."),
-    CommandEntry("hazards", "cuesta.cli.features:hazards_app", RANCH, "Record roads and other hazards."),
-    CommandEntry("water-points", "cuesta.cli.features:water_points_app", RANCH, "Record water points."),
-    CommandEntry("proof", "cuesta.cli.proof:app", RANCH, "Export and verify proofs of arrival."),
-    CommandEntry("events", "cuesta.cli.events:print_events", RANCH, "Print or follow the ranch's events."),
-    CommandEntry("ranch", "cuesta.cli.ranch:app", RANCH, "Show the ranch's settings and gateways."),
-    CommandEntry("tokens", "cuesta.cli.account:tokens_app", OPERATE, "Create and revoke ranch tokens."),
-    CommandEntry("cooperative", "cuesta.cli.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
+    CommandEntry("init", "ranch.account:initialize_ranch", RANCH, "Create a ranch and log in to it."),
+    CommandEntry("login", "ranch.account:log_in", RANCH, "Save a token for later commands."),
+    CommandEntry("move", "ranch.move:move_animals", RANCH, "Move a herd to a new fence."),
+    CommandEntry("herds", "ranch.collars:list_herds", RANCH, "List herds and their fences."),
+    CommandEntry("edits", "ranch.edits:app", RANCH, "Follow, undo and cancel edits."),
+    CommandEntry("collars", "ranch.collars:app", RANCH, "Import, find, change and retire collars."),
+    CommandEntry("paddocks", "ranch.features:paddocks_app", RANCH, "Import, export and save paddocks."),
+    CommandEntry("hazards", "ranch.features:hazards_app", RANCH, "Record roads and other hazards."),
+    CommandEntry("water-points", "ranch.features:water_points_app", RANCH, "Record water points."),
+    CommandEntry("proof", "ranch.proof:app", RANCH, "Export and verify proofs of arrival."),
+    CommandEntry("events", "ranch.events:print_events", RANCH, "Print or follow the ranch's events."),
+    CommandEntry("ranch", "ranch.settings:app", RANCH, "Show the ranch's settings and gateways."),
+    CommandEntry("tokens", "ranch.account:tokens_app", OPERATE, "Create and revoke ranch tokens."),
+    CommandEntry("cooperative", "operations.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.
-    CommandEntry("network-server", "cuesta.cli.network_server:app", OPERATE, "Connect a LoRaWAN server."),
-    CommandEntry("serve", "cuesta.cli.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
-    CommandEntry("cluster", "cuesta.cli.cluster:app", OPERATE, "Run a complete cluster on this machine."),
-    CommandEntry("deploy", "cuesta.cli.deploy:app", OPERATE, "Configure three production hosts."),
-    CommandEntry("backup", "cuesta.cli.backup:back_up_database", OPERATE, "Write a backup of the database."),
-    CommandEntry("restore", "cuesta.cli.backup:restore_database", OPERATE, "Restore a backup."),
-    CommandEntry("prune", "cuesta.cli.backup:prune_database", OPERATE, "Delete old history."),
+    CommandEntry("network-server", "operations.network_server:app", OPERATE, "Connect a LoRaWAN server."),
+    CommandEntry("serve", "operations.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
+    CommandEntry("cluster", "operations.cluster:app", OPERATE, "Run a complete cluster on this machine."),
+    CommandEntry("deploy", "operations.deploy:app", OPERATE, "Configure three production hosts."),
+    CommandEntry("backup", "operations.backup:back_up_database", OPERATE, "Write a backup of the database."),
+    CommandEntry("restore", "operations.backup:restore_database", OPERATE, "Restore a backup."),
+    CommandEntry("prune", "operations.backup:prune_database", OPERATE, "Delete old history."),
     # Commands that generate load.
-    CommandEntry("demo", "cuesta.cli.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
-    CommandEntry("simulate", "cuesta.cli.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
-    CommandEntry("check", "cuesta.cli.check:check_history", SIMULATE, "Check a history against P1 to P5."),
-    CommandEntry("bench", "cuesta.cli.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
+    CommandEntry("demo", "simulation.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
+    CommandEntry("simulate", "simulation.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
+    CommandEntry("check", "simulation.check:check_history", SIMULATE, "Check a history against P1 to P5."),
+    CommandEntry("bench", "simulation.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
     CommandEntry(
         "simulate-udp",
-        "cuesta.cli.simulate_udp:simulate_behind_server",
+        "simulation.simulate_udp:simulate_behind_server",
         SIMULATE,
         "Run a scenario behind your own network server.",
     ),
@@ -112,7 +112,9 @@ def _hide_flag_types(command: TyperCommand | TyperGroup) -> None:
 
 def _import_command(target: str) -> Callable[..., object]:
     module_name, attribute_name = target.split(":")
-    command: Callable[..., object] = getattr(importlib.import_module(module_name), attribute_name)
+    command: Callable[..., object] = getattr(
+        importlib.import_module(f"cuesta.cli.{module_name}"), attribute_name
+    )
     return command
 
 

@@ -1,1 +1,1 @@
-"""Runs load balancers, backend nodes and PostgreSQL as local processes, and configures real hosts."""
+"""Runs load balancers, backend nodes and PostgreSQL as local processes."""

@@ -8,11 +8,11 @@ from pathlib import Path
 
 from pyreqwest.client import Client
 
-from cuesta.cluster.credentials import Secrets, TlsIdentity, load_credentials
-from cuesta.cluster.errors import ClusterError
-from cuesta.cluster.network import Network
-from cuesta.cluster.ports import LOOPBACK_HOST
-from cuesta.cluster.probes import create_client
+from cuesta.cluster.network.ports import LOOPBACK_HOST
+from cuesta.cluster.network.topology import Network
+from cuesta.deploy.credentials import Secrets, TlsIdentity, load_credentials
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.probes import create_client
 
 
 @dataclass(frozen=True)

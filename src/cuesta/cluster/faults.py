@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from cuesta.cluster.network import Network
-from cuesta.cluster.service import Service
+from cuesta.cluster.network.topology import Network
+from cuesta.cluster.services.service import Service
 from cuesta.cluster.tasks import run_concurrently
 
 FaultAction = Literal["kill", "pause", "partition", "wipe"]

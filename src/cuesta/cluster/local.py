@@ -16,16 +16,17 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
-from cuesta.cluster.backend import BackendNode
 from cuesta.cluster.context import ClusterContext, open_context
-from cuesta.cluster.credentials import Secrets
-from cuesta.cluster.database import REPLICATED_NODE_COUNT, Database, create_database
-from cuesta.cluster.errors import ClusterError
 from cuesta.cluster.faults import Fault, FaultAction, FaultTarget, apply_fault, revert_fault
-from cuesta.cluster.files import write_private_file
-from cuesta.cluster.load_balancer import LoadBalancer, Upstreams
-from cuesta.cluster.service import MANIFEST_NAME, Service
+from cuesta.cluster.services.backend import BackendNode
+from cuesta.cluster.services.database import Database, create_database
+from cuesta.cluster.services.load_balancer import LoadBalancer, Upstreams
+from cuesta.cluster.services.service import MANIFEST_NAME, Service
 from cuesta.cluster.tasks import run_concurrently
+from cuesta.deploy.configuration import REPLICATED_NODE_COUNT
+from cuesta.deploy.credentials import Secrets
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import write_private_file
 
 MAX_NODE_COUNT = 16  # The connection pools of all nodes have to fit PostgreSQL's max_connections.
 

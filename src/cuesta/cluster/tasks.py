@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
-from cuesta.cluster.errors import ClusterError
+from cuesta.deploy.errors import ClusterError
 
 POLL_INTERVAL_S = 0.05
 # Covers the expiry of Patroni's 20 s leader lease and a base backup, on a busy machine.

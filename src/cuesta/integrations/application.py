@@ -1,7 +1,6 @@
 """What an operator does with one application on a network server: connect it, check it, list its devices."""
 
-import contextlib
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from importlib.resources import files
 from typing import NamedTuple, Protocol
 
@@ -33,24 +32,6 @@ class Application(Protocol):
 
     async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
         """`rx2_spreading_factor` is the value that the backend nodes are configured with."""
-
-
-@contextlib.asynccontextmanager
-async def open_application(access: ServerAccess, application_id: str) -> AsyncIterator[Application]:
-    if access.dialect == Dialect.TTS:
-        from cuesta.integrations.tts.api import TtsApi
-        from cuesta.integrations.tts.application import TtsApplication
-
-        async with contextlib.aclosing(TtsApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)) as tts:
-            yield TtsApplication(tts, application_id)
-    else:
-        from cuesta.integrations.chirpstack.api import ChirpStackApi
-        from cuesta.integrations.chirpstack.application import ChirpStackApplication
-
-        async with contextlib.aclosing(
-            ChirpStackApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)
-        ) as chirpstack:
-            yield ChirpStackApplication(chirpstack, application_id)
 
 
 def read_decoder_script() -> str:

@@ -9,13 +9,13 @@ behind each constant.
 from collections import defaultdict, deque
 
 from cuesta.protocol.fragment import PollHint
+from cuesta.reconciler.downlink_routes import Route
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.poll_hints import (
     CONGESTED_FRAMES_PER_UPLINK,
     choose_acknowledgement_count,
     choose_interval_s,
 )
-from cuesta.reconciler.routing import Route
 from cuesta.reconciler.scheduler import Opportunity, Scheduler
 from cuesta.reconciler.slot_holds import SlotHolds
 from cuesta.reconciler.windows import compute_downlink_rate

@@ -9,8 +9,8 @@ from cuesta.reconciler.backlog import Backlog
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.device_queues import DeviceQueues
+from cuesta.reconciler.downlink_routes import Router
 from cuesta.reconciler.gateways import GatewayTable
-from cuesta.reconciler.routing import Router
 from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
 from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName

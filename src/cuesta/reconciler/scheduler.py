@@ -9,7 +9,7 @@ from msgspec import Struct
 from cuesta.lorawan.events import Reception
 from cuesta.protocol.fragment import NO_HINT, PollHint
 from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.routing import Route
+from cuesta.reconciler.downlink_routes import Route
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import Window
 

@@ -8,28 +8,28 @@ import asyncio
 from contextlib import suppress
 from math import nan
 
-from cuesta.server import periodic_writes
-from cuesta.server.directory import Directory
-from cuesta.server.downlinks import Downlinks
-from cuesta.server.gauges import StateCollector
-from cuesta.server.ingestion import Ingestion
-from cuesta.server.logs import ThrottledWarning, logger
-from cuesta.server.loop_monitor import TICK_INTERVAL_S, LoopMonitor
-from cuesta.server.metrics import Metrics
-from cuesta.server.owner_view import OwnerView
-from cuesta.server.ownership import Ownership
-from cuesta.server.peers import NodeStatus, Peers
-from cuesta.server.ranches import MAX_CONCURRENT_LOADS, POLL_INTERVAL_S, Ranches
-from cuesta.server.receipts import Receipts
-from cuesta.server.routing import WebhookRouter
+from cuesta.server.membership.ownership import Ownership
+from cuesta.server.membership.peers import NodeStatus, Peers
+from cuesta.server.observability.gauges import StateCollector
+from cuesta.server.observability.logs import ThrottledWarning, logger
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.ranches import periodic_writes
+from cuesta.server.ranches.owner_view import OwnerView
+from cuesta.server.ranches.registry import MAX_CONCURRENT_LOADS, POLL_INTERVAL_S, Ranches
+from cuesta.server.runtime.loop_monitor import TICK_INTERVAL_S, LoopMonitor
+from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
-from cuesta.server.tasks import BackgroundTasks
-from cuesta.server.webhooks import WEBHOOK_PREFIX, WebhookEndpoint
-from cuesta.storage.database import Database
+from cuesta.server.webhooks.directory import Directory
+from cuesta.server.webhooks.downlinks import Downlinks
+from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
+from cuesta.server.webhooks.forwarding import WebhookRouter
+from cuesta.server.webhooks.ingestion import Ingestion
+from cuesta.server.webhooks.receipts import Receipts
+from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
+from cuesta.storage.connection.replication import count_streaming_standbys
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.nodes import list_nodes, register_node, remove_node
-from cuesta.storage.replication import count_streaming_standbys
-from cuesta.storage.schema import migrate
+from cuesta.storage.maintenance.schema import migrate
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.

@@ -13,7 +13,7 @@ from fastapi import Depends, Request
 from cuesta.schema.ranches import Identity
 from cuesta.server.api.context import get_context
 from cuesta.server.api.problems import ProblemError
-from cuesta.storage.tokens import find_valid_token
+from cuesta.storage.ranches.tokens import find_valid_token
 
 TOKEN_PREFIX = "cuesta_"
 

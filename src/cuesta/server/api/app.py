@@ -15,9 +15,9 @@ from cuesta.server.api import collars, edits, events, exports, imports, progress
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.features import create_feature_router
 from cuesta.server.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
-from cuesta.server.live_view import LiveView
+from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
-from cuesta.storage.database import Database
+from cuesta.storage.connection.database import Database
 
 _SCHEMA_REFERENCE = "#/components/schemas/{model}"
 _PROBLEM_RESPONSE = {

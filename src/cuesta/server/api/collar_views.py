@@ -6,7 +6,8 @@ from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment
 from cuesta.schema.collars import Collar, ProbableCause
 from cuesta.schema.edits import CollarProgress
-from cuesta.storage import collars, progress
+from cuesta.storage.collars import collar_states
+from cuesta.storage.edits import progress
 
 # A collar that fell silent at or below this charge has probably run out.
 _LOW_BATTERY_PERCENT = 10
@@ -14,7 +15,7 @@ _LOW_BATTERY_PERCENT = 10
 _CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for member in Containment}
 
 
-def convert_collar(collar: collars.Collar) -> Collar:
+def convert_collar(collar: collar_states.Collar) -> Collar:
     # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
     is_current = (collar.reported_version or 0) >= collar.confirmed_version
     containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current else None
@@ -52,7 +53,7 @@ def convert_collar_progress(entry: progress.CollarProgress) -> CollarProgress:
     )
 
 
-def _describe_contact(collar: collars.Collar, is_waiting: bool) -> dict[str, Any]:
+def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[str, Any]:
     position = None
     if (point := collar.position) is not None:
         longitude, latitude = convert_to_degrees(point)
@@ -65,7 +66,7 @@ def _describe_contact(collar: collars.Collar, is_waiting: bool) -> dict[str, Any
     }
 
 
-def _diagnose_delay(collar: collars.Collar) -> ProbableCause:
+def _diagnose_delay(collar: collar_states.Collar) -> ProbableCause:
     battery_percent = collar.battery_percent
     if "silent" in collar.flags and battery_percent is not None and battery_percent <= _LOW_BATTERY_PERCENT:
         return "low_battery"

@@ -23,9 +23,10 @@ from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import validate_input
-from cuesta.server.api.routing import RequestId, UploadRoute, create_router
-from cuesta.storage import collars, herds, proofs, registration
-from cuesta.storage.database import Database
+from cuesta.server.api.route_class import RequestId, UploadRoute, create_router
+from cuesta.storage.collars import collar_states, registration
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits import herds, proofs
 
 router = create_router("collars")
 bulk_router = create_router("collars", route_class=UploadRoute)
@@ -60,7 +61,7 @@ async def list_collars(
     limit: Limit = DEFAULT_PAGE_SIZE,
 ) -> Page[Collar]:
     """List collars in DevEUI order."""
-    records = await collars.list_collars(
+    records = await collar_states.list_collars(
         context.database,
         ranch_id,
         herd_id=herd_id,
@@ -80,7 +81,7 @@ async def list_collars(
 
 @router.get("/collars/{dev_eui}")
 async def get_collar(context: Context, ranch_id: RanchId, dev_eui: DevEui) -> Collar:
-    return convert_collar(await collars.get_collar(context.database, ranch_id, dev_eui))
+    return convert_collar(await collar_states.get_collar(context.database, ranch_id, dev_eui))
 
 
 @router.patch("/collars/{dev_eui}")
@@ -115,7 +116,7 @@ async def replace_collar(
         await registration.replace_collar(
             context.database, ranch_id, dev_eui, request.dev_eui, key, request_id
         )
-    except collars.CollarNotFoundError:  # An earlier attempt may have retired it.
+    except collar_states.CollarNotFoundError:  # An earlier attempt may have retired it.
         old, new = [await get_collar(context, ranch_id, each) for each in (dev_eui, request.dev_eui)]
         if (new.herd_id, new.animal_id, new.retired_at) != (old.herd_id, old.animal_id, None):
             raise
@@ -131,7 +132,7 @@ async def transfer_collar(
         await registration.transfer_collar(
             context.database, ranch_id, dev_eui, request.ranch_id, request.herd_id, request_id
         )
-    except collars.CollarNotFoundError:  # An earlier attempt may have transferred it.
+    except collar_states.CollarNotFoundError:  # An earlier attempt may have transferred it.
         if (await get_collar(context, request.ranch_id, dev_eui)).herd_id != request.herd_id:
             raise
     return await get_collar(context, request.ranch_id, dev_eui)

@@ -6,9 +6,9 @@ from typing import Annotated
 
 from fastapi import Depends, Request
 
-from cuesta.server.live_view import LiveView
+from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
-from cuesta.storage.database import Database
+from cuesta.storage.connection.database import Database
 
 # Each import is a parser process that may use a core and 1 GiB.
 MAX_CONCURRENT_IMPORTS = 2

@@ -13,11 +13,13 @@ from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE, convert_to_degrees
 from cuesta.schema.edits import EditRequest, TransitMoveRequest
 from cuesta.server.api.problems import ProblemError
-from cuesta.storage import collars, features, herds, ranches
-from cuesta.storage.admission import Target
-from cuesta.storage.database import Database
-from cuesta.storage.edit_records import EditDraft
+from cuesta.storage.collars import collar_states
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits import herds
+from cuesta.storage.edits.admission import Target
+from cuesta.storage.edits.edit_records import EditDraft
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.ranches import features, ranch_records
 
 # Allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd now.
 _MAX_ACTIVATION_LAG_S = 300
@@ -72,7 +74,7 @@ async def _build_transit_draft(herd: herds.Herd, destination: EditDraft) -> Edit
 async def _resolve_activation(database: Database, ranch_id: str, request: EditRequest) -> int | None:
     if (activation := request.activate_at or request.activate_at_local) is None:
         return None
-    ranch = await ranches.get_ranch(database, ranch_id)
+    ranch = await ranch_records.get_ranch(database, ranch_id)
     if activation.tzinfo is None:
         activation = _localize_time(activation, ZoneInfo(ranch.time_zone))
     if activation.timestamp() < ranch.now - _MAX_ACTIVATION_LAG_S:
@@ -97,7 +99,7 @@ async def _add_warnings(
     database: Database, ranch_id: str, request: EditRequest, drafts: list[EditDraft]
 ) -> list[EditDraft]:
     points, records = await asyncio.gather(
-        collars.list_positions(database, ranch_id, herd_id=request.herd_id, dev_euis=request.dev_euis),
+        collar_states.list_positions(database, ranch_id, herd_id=request.herd_id, dev_euis=request.dev_euis),
         features.list_features(database, ranch_id, ["hazard", "water_point"]),
     )
     positions = {dev_eui: convert_to_degrees(point) for dev_eui, point in points.items()}

@@ -11,9 +11,9 @@ from typing import Any
 from cuesta.geometry.geojson import format_fence, measure_area_ha
 from cuesta.protocol.fence import Fence
 from cuesta.schema.edits import Edit, EditPreview, EditWarning, SavedEdit
-from cuesta.server.live_view import LiveView, RanchView
-from cuesta.storage import edit_records
-from cuesta.storage.progress import EditStatus
+from cuesta.server.ranches.live_view import LiveView, RanchView
+from cuesta.storage.edits import edit_records
+from cuesta.storage.edits.progress import EditStatus
 
 
 def convert_saved_edit(edit: edit_records.Edit) -> SavedEdit:

@@ -24,10 +24,10 @@ from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.drafts import prepare_drafts
 from cuesta.server.api.edit_views import convert_preview, convert_saved_edit
 from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.routing import IdempotencyKey, create_router
-from cuesta.storage import edits, reverts
-from cuesta.storage.edit_records import Edit
-from cuesta.storage.idempotency import Submission, find_saved_edits
+from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.storage.edits import reverts, saving
+from cuesta.storage.edits.edit_records import Edit
+from cuesta.storage.edits.idempotency import Submission, find_saved_edits
 
 # Loading a larger edit would delay the response by tens of milliseconds. The owner starts that load on the
 # change notification, and a read of the edit waits for it (journal/storage-layout.md).
@@ -111,13 +111,13 @@ async def _save_request(
         if not (records := await find_saved_edits(context.database, ranch_id, submission)):
             raise
     else:
-        records = await edits.save_edits(context.database, ranch_id, submission, target, drafts)
+        records = await saving.save_edits(context.database, ranch_id, submission, target, drafts)
     return await _publish_edits(context, ranch_id, records)
 
 
 async def _preview_request(context: ApiContext, ranch_id: str, request: EditRequest) -> list[EditPreview]:
     target, drafts = await prepare_drafts(context.database, ranch_id, request)
-    return list(map(convert_preview, await edits.preview_edits(context.database, ranch_id, target, drafts)))
+    return list(map(convert_preview, await saving.preview_edits(context.database, ranch_id, target, drafts)))
 
 
 async def _publish_edits(context: ApiContext, ranch_id: str, records: list[Edit]) -> list[SavedEdit]:

@@ -13,10 +13,10 @@ from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
 from cuesta.schema.ranches import Event
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Limit, build_page
-from cuesta.server.api.routing import create_router
-from cuesta.storage import event_log
-from cuesta.storage.database import Database
+from cuesta.server.api.route_class import create_router
+from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.ranches import event_log
 
 router = create_router("events")
 

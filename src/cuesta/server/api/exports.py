@@ -11,8 +11,9 @@ from cuesta.schema.base import RanchId
 from cuesta.schema.features import ExportFormat
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
-from cuesta.server.api.routing import create_router
-from cuesta.storage import collars, features
+from cuesta.server.api.route_class import create_router
+from cuesta.storage.collars import collar_states
+from cuesta.storage.ranches import features
 
 router = create_router("files")
 
@@ -54,12 +55,12 @@ async def export_paddocks(context: Context, ranch_id: RanchId, file_format: Expo
 
 @router.get("/exports/status.csv", response_class=Response, responses={200: {"content": {"text/csv": {}}}})
 async def export_status(context: Context, ranch_id: RanchId) -> Response:
-    records = await collars.list_collars(context.database, ranch_id, limit=_ALL_ROWS)
+    records = await collar_states.list_collars(context.database, ranch_id, limit=_ALL_ROWS)
     content = await asyncio.to_thread(export_csv, _STATUS_COLUMNS, map(_build_status_row, records))
     return _build_download(content, "text/csv", f"{ranch_id}-status.csv")
 
 
-def _build_status_row(record: collars.Collar) -> Sequence[object]:
+def _build_status_row(record: collar_states.Collar) -> Sequence[object]:
     values = convert_collar(record).model_dump(mode="json")
     values |= values["position"] or {}
     return [values.get(column) for column in _STATUS_COLUMNS]

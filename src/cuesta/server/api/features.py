@@ -10,9 +10,9 @@ from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.features import COLLECTION_PATHS, Feature, FeatureKind, FeatureRequest
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.routing import RANCH_PATH, RequestId, create_router
-from cuesta.storage import features
-from cuesta.storage.features import FeatureRecord
+from cuesta.server.api.route_class import RANCH_PATH, RequestId, create_router
+from cuesta.storage.ranches import features
+from cuesta.storage.ranches.features import FeatureRecord
 
 
 def create_feature_router(kind: FeatureKind) -> APIRouter:

@@ -20,9 +20,9 @@ from cuesta.schema.features import FeatureRequest, ImportedFeature, ImportResult
 from cuesta.server.api.collars import save_registrations
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.problems import ProblemError, validate_input
-from cuesta.server.api.routing import FILE_BODY, RequestId, UploadRoute, create_router
-from cuesta.storage import features
-from cuesta.storage.features import FeatureRecord
+from cuesta.server.api.route_class import FILE_BODY, RequestId, UploadRoute, create_router
+from cuesta.storage.ranches import features
+from cuesta.storage.ranches.features import FeatureRecord
 
 router = create_router("files", route_class=UploadRoute)
 

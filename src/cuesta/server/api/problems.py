@@ -13,7 +13,7 @@ from starlette.exceptions import HTTPException
 from cuesta.geometry.errors import InputError, InputTooLargeError
 from cuesta.schema.base import FieldError, Problem, RequestModel, convert_validation_errors, summarize_errors
 from cuesta.storage import errors
-from cuesta.storage.features import FeatureExistsError
+from cuesta.storage.ranches.features import FeatureExistsError
 
 RequestT = TypeVar("RequestT", bound=RequestModel)
 

@@ -13,9 +13,9 @@ from cuesta.server.api.collar_views import convert_collar_progress
 from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_edit, fetch_estimates
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.routing import create_router
-from cuesta.server.live_view import LiveView
-from cuesta.storage import herds, progress
+from cuesta.server.api.route_class import create_router
+from cuesta.server.ranches.live_view import LiveView
+from cuesta.storage.edits import herds, progress
 
 router = create_router("progress")
 

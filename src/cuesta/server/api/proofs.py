@@ -14,9 +14,10 @@ from cuesta.schema.base import REQUIRE_SUPPORTED_YEAR, DevEui, RanchId, Resource
 from cuesta.schema.proof import Proof, ProofEdit, ProofSubject, PublicKey, Statement
 from cuesta.server.api.context import Context
 from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.routing import RANCH_PATH, create_router
-from cuesta.storage import proofs, ranches
-from cuesta.storage.database import Database
+from cuesta.server.api.route_class import RANCH_PATH, create_router
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits import proofs
+from cuesta.storage.ranches import ranch_records
 
 router = create_router("proofs", prefix="")
 
@@ -31,7 +32,7 @@ async def _build_proof(
     ] = None,
 ) -> Proof:
     subject = ProofSubject(edit_id=edit_id, dev_eui=dev_eui, date=date)
-    ranch = await ranches.get_ranch(context.database, ranch_id)
+    ranch = await ranch_records.get_ranch(context.database, ranch_id)
     evidence = await _load_evidence(context.database, ranch_id, ZoneInfo(ranch.time_zone), subject)
 
     def sign_evidence() -> Proof:

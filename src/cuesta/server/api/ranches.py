@@ -12,9 +12,9 @@ from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.routing import RANCH_PATH, create_router
-from cuesta.server.live_view import LiveView
-from cuesta.storage import ranches
+from cuesta.server.api.route_class import RANCH_PATH, create_router
+from cuesta.server.ranches.live_view import LiveView
+from cuesta.storage.ranches import ranch_records
 
 router = create_router("ranches", prefix="")
 
@@ -31,16 +31,16 @@ async def put_ranch(
     """Create or update a ranch. Only the administrator may set `queue_limit`."""
     if caller.ranch_id is not None and request.queue_limit is not None:
         raise ProblemError(403, "forbidden", "setting queue_limit requires the administrator's token")
-    if await ranches.put_ranch(
+    if await ranch_records.put_ranch(
         context.database, ranch_id, request.name, request.queue_limit, request.time_zone
     ):
         response.status_code = 201
-    return _convert_ranch(await ranches.get_ranch_summary(context.database, ranch_id))
+    return _convert_ranch(await ranch_records.get_ranch_summary(context.database, ranch_id))
 
 
 @router.get(RANCH_PATH)
 async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
-    summary = await ranches.get_ranch_summary(context.database, ranch_id)
+    summary = await ranch_records.get_ranch_summary(context.database, ranch_id)
     view = await context.live_view.get_ranch(ranch_id)
     details = {"time": view.time, "owner": view.owner} if view else {"time": summary.now, "owner": None}
     return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
@@ -49,7 +49,7 @@ async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
 @router.get(f"{RANCH_PATH}/gateways")
 async def list_ranch_gateways(context: Context, ranch_id: RanchId) -> Page[GatewayLoad]:
     """List the gateways that hear the ranch's collars, busiest first, in one page."""
-    await ranches.get_ranch(context.database, ranch_id)
+    await ranch_records.get_ranch(context.database, ranch_id)
     return Page(items=await _fetch_gateway_loads(context.live_view, ranch_id), next_cursor=None)
 
 
@@ -57,7 +57,7 @@ async def list_ranch_gateways(context: Context, ranch_id: RanchId) -> Page[Gatew
 async def list_ranches(
     context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
 ) -> Page[Ranch]:
-    summaries = await ranches.list_ranch_summaries(context.database, after=cursor, limit=limit + 1)
+    summaries = await ranch_records.list_ranch_summaries(context.database, after=cursor, limit=limit + 1)
     return build_page([_convert_ranch(summary) for summary in summaries], limit, lambda ranch: ranch.id)
 
 
@@ -76,7 +76,7 @@ async def list_nodes(context: Context) -> Page[Node]:
     return Page(items=[Node.model_validate(node) for node in context.live_view.get_nodes()], next_cursor=None)
 
 
-def _convert_ranch(summary: ranches.RanchSummary) -> Ranch:
+def _convert_ranch(summary: ranch_records.RanchSummary) -> Ranch:
     return Ranch(id=summary.ranch_id, **asdict(summary))
 
 

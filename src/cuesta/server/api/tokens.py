@@ -9,8 +9,8 @@ from cuesta.schema.ranches import CreatedToken, Token, TokenRequest
 from cuesta.server.api.access import ADMINISTRATOR_ONLY, TOKEN_PREFIX, hash_token
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.routing import IdempotencyKey, create_router
-from cuesta.storage import tokens
+from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.storage.ranches import tokens
 
 router = create_router("tokens")
 

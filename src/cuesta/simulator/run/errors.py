@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterator
 
 from cuesta.client.transport import ClientError
-from cuesta.cluster.errors import ClusterError
+from cuesta.deploy.errors import ClusterError
 
 
 class SimulationError(Exception):

@@ -16,7 +16,7 @@ from google.protobuf.empty_pb2 import Empty
 from starlette.requests import ClientDisconnect, Request
 from starlette.types import Receive, Scope, Send
 
-from cuesta.cluster.ports import LOOPBACK_HOST
+from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.http_server import serve_application
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server import chirpstack_format, tts_format

@@ -11,8 +11,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cuesta.cluster.tasks import run_concurrently
-from cuesta.integrations.application import ServerAccess, open_application
+from cuesta.integrations.application import ServerAccess
 from cuesta.integrations.dialect import Dialect, load_adapter
+from cuesta.integrations.management import open_application
 from cuesta.lorawan.regions import REGIONS
 from cuesta.simulator.report.model import Report
 from cuesta.simulator.run.http_server import serve_application

@@ -1,0 +1,1 @@
+"""Options, output and error reporting that the commands share."""

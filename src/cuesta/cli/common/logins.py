@@ -1,0 +1,71 @@
+"""Saved credentials, in a file that only its owner can read. The most recent login comes first."""
+
+import tempfile
+from pathlib import Path
+
+import msgspec
+import typer
+
+from cuesta.cli.common.errors import CommandError
+
+
+class Login(msgspec.Struct, frozen=True, omit_defaults=True):
+    token: str
+    urls: list[str] = []
+    # Replaces ``urls`` for a local cluster, whose ports can change at a restart.
+    data_directory: str | None = None
+    # None for the administrator.
+    ranch_id: str | None = None
+    # The deployment's proof signing key, as seen at login.
+    public_key: str | None = None
+
+    def resolve_urls(self) -> list[str]:
+        return (
+            self.urls if self.data_directory is None else _read_cluster_file(Path(self.data_directory)).urls
+        )
+
+    def has_same_scope(self, other: "Login") -> bool:
+        return (self.public_key, self.ranch_id) == (other.public_key, other.ranch_id)
+
+
+class _ClusterFile(msgspec.Struct):
+    urls: list[str]
+    admin_token: str
+
+
+def read_cluster_login(data_directory: Path) -> Login:
+    """Return the administrator's login of the local cluster that runs in ``data_directory``."""
+    return Login(_read_cluster_file(data_directory).admin_token, data_directory=str(data_directory.resolve()))
+
+
+def get_logins_path() -> Path:
+    return Path(typer.get_app_dir("cuesta")) / "logins.json"
+
+
+def load_logins() -> list[Login]:
+    try:
+        return msgspec.json.decode(get_logins_path().read_bytes(), type=list[Login])
+    except FileNotFoundError:
+        return []
+    except msgspec.DecodeError as error:
+        raise CommandError(f"{get_logins_path()} is malformed: {error}") from None
+
+
+def save_login(login: Login) -> None:
+    logins = [login, *(other for other in load_logins() if not other.has_same_scope(login))]
+    path = get_logins_path()
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    # A temporary file has mode 0600, and the rename cannot leave a partial file.
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        file.write(msgspec.json.format(msgspec.json.encode(logins)))
+    Path(file.name).replace(path)
+
+
+def _read_cluster_file(data_directory: Path) -> _ClusterFile:
+    path = data_directory / "cluster.json"
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_ClusterFile)
+    except FileNotFoundError:
+        raise CommandError(f"no cluster is running in {data_directory}: {path.name} is missing") from None
+    except msgspec.DecodeError as error:
+        raise CommandError(f"{path} is malformed: {error}") from None

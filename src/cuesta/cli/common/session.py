@@ -1,0 +1,169 @@
+"""What every command that calls the API shares: connection options, ``--json`` and error reporting."""
+
+import asyncio
+import inspect
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from http import HTTPStatus
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+from zoneinfo import ZoneInfo
+
+import typer
+from pydantic import ValidationError
+
+from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
+from cuesta.cli.common.logins import Login, load_logins, read_cluster_login
+from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
+from cuesta.client.api import CuestaClient
+from cuesta.client.ranch import RanchClient
+from cuesta.client.transport import ApiError, Attempt, InvalidArgumentError, RetryPolicy, UnavailableError
+from cuesta.schema.base import convert_validation_errors, summarize_errors
+
+ItemT = TypeVar("ItemT")
+Columns = Mapping[str, Callable[[ItemT], object]]
+
+_PANEL = "Connection"
+_HINTS = {
+    "far_from_herd": "Pass --confirm-far-fence if the fence is intended.",
+    "scheduled_move_conflict": "Pass --scheduled-moves cancel or --scheduled-moves keep.",
+    "simplification_required": "Review it with --dry-run, then pass --approve-simplification.",
+    "feature_exists": "Pass --replace to overwrite it.",
+}
+
+
+@dataclass(frozen=True)
+class Session:
+    client: CuestaClient
+    login: Login
+    ranch_id: str | None
+    as_json: bool
+
+    async def select_ranch(self) -> RanchClient:
+        """Return the ranch of ``--ranch``, or else the token's own."""
+        ranch_id = self.ranch_id or self.login.ranch_id or (await self.client.get_identity()).ranch_id
+        if ranch_id is None:
+            raise CommandError("the administrator's token is valid for every ranch: choose one with --ranch")
+        return self.client.select_ranch(ranch_id)
+
+    def print_result(self, value: object, summary: str) -> None:
+        if self.as_json:
+            print_json(value)
+        else:
+            print(summary)
+
+    async def print_items(
+        self, iterator: AsyncIterator[ItemT], columns: Columns[ItemT], ranch: RanchClient | None = None
+    ) -> None:
+        """Print a list as JSON, or as a table with times in the time zone of ``ranch``."""
+        items = [item async for item in iterator]
+        if self.as_json:
+            print_json(items)
+            return
+        time_zone = await get_time_zone(ranch) if ranch else ZoneInfo("UTC")
+        getters = columns.values()
+        print_table(
+            list(columns), ([format_value(get(item), time_zone) for get in getters] for item in items)
+        )
+
+
+async def get_time_zone(ranch: RanchClient) -> ZoneInfo:
+    return ZoneInfo((await ranch.get_ranch()).time_zone)
+
+
+def format_value(value: object, time_zone: ZoneInfo) -> object:
+    if isinstance(value, datetime):
+        return f"{value.astimezone(time_zone):%Y-%m-%d %H:%M %Z}"
+    if isinstance(value, bool):
+        return "yes" if value else "no"
+    return f"{value:.2f}" if isinstance(value, float) else value
+
+
+def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]:
+    """Convert ``async def function(session, ...)`` to a Typer command with the options of _create_session."""
+    shared = inspect.signature(_create_session).parameters
+    _, *own = inspect.signature(function).parameters.values()
+
+    async def call_function(arguments: dict[str, Any]) -> None:
+        session = _create_session(**{name: arguments.pop(name) for name in shared})
+        async with session.client:
+            await function(session, **arguments)
+
+    def run_command(**arguments: Any) -> None:
+        try:
+            asyncio.run(call_function(arguments))
+        except ApiError as error:
+            raise _convert_refusal(error) from None
+        except UnavailableError as error:
+            outcome = "" if error.attempt.request.method == "GET" else " The change may have been saved."
+            raise CommandError(f"the API is unavailable ({error}).{outcome}", EXIT_FAILURE) from None
+        except ValidationError as error:
+            raise CommandError(summarize_errors(convert_validation_errors(error.errors()))) from None
+        except InvalidArgumentError as error:
+            raise CommandError(str(error)) from None
+
+    parameters = [*own, *shared.values()]
+    run_command.__doc__ = function.__doc__
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    return run_command
+
+
+def _create_option(name: str, metavar: str, description: str) -> Any:
+    variable = "CUESTA_" + name.upper().replace("-", "_")
+    return typer.Option(
+        f"--{name}", metavar=metavar, help=description, envvar=variable, rich_help_panel=_PANEL
+    )
+
+
+def _create_session(
+    as_json: JsonOption = False,
+    url: Annotated[str | None, _create_option("url", "URLS", "Base URLs, separated by commas.")] = None,
+    token: Annotated[str | None, _create_option("token", "SECRET", "The token for --url.")] = None,
+    data_directory: Annotated[
+        Path | None, _create_option("data-dir", "DIR", "Act as the administrator of this local cluster.")
+    ] = None,
+    selected_ranch_id: Annotated[str | None, _create_option("ranch", "ID", "The ranch to act on.")] = None,
+    retry_timeout_s: Annotated[
+        float, _create_option("retry-timeout", "SECONDS", "How long to retry while the API is unavailable.")
+    ] = RetryPolicy().timeout_s,
+) -> Session:
+    login = _resolve_login(url, token, data_directory, selected_ranch_id)
+    reported_causes: set[str] = set()
+
+    def report_failure(attempt: Attempt) -> None:
+        if attempt.is_indefinite and (cause := attempt.parse_problem().detail) not in reported_causes:
+            reported_causes.add(cause)
+            print_warning(f"{cause}; retrying for up to {retry_timeout_s:g} s")
+
+    retry = RetryPolicy(timeout_s=retry_timeout_s)
+    client = CuestaClient(login.resolve_urls(), login.token, retry=retry, on_attempt=report_failure)
+    return Session(client, login, selected_ranch_id, as_json)
+
+
+def _resolve_login(
+    url: str | None, token: str | None, data_directory: Path | None, ranch_id: str | None
+) -> Login:
+    """Take the URL and the token from one source, so that a saved token never goes to another server."""
+    if data_directory is not None:
+        return read_cluster_login(data_directory)
+    if url is not None:
+        return Login(token or typer.prompt("Token", hide_input=True, err=True), url.split(","))
+    if token is not None:
+        raise CommandError("--token requires --url")
+    for login in load_logins():
+        if ranch_id is None or login.ranch_id in (ranch_id, None):
+            return login
+    scope = "" if ranch_id is None else f" for ranch {ranch_id}"
+    raise CommandError(f"no saved login{scope}: run `cuesta login --url URL`, or pass --data-dir")
+
+
+def _convert_refusal(error: ApiError) -> CommandError:
+    lines = [str(error)]
+    if hint := _HINTS.get(error.problem.code):
+        lines.append(hint)
+    if error.attempt.retry_after_s is not None:
+        lines.append(f"Retry in {error.attempt.retry_after_s:g} s.")
+    is_bad_input = error.problem.status < HTTPStatus.TOO_MANY_REQUESTS
+    return CommandError("\n".join(lines), EXIT_BAD_INPUT if is_bad_input else EXIT_FAILURE)

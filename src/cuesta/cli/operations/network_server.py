@@ -1,0 +1,191 @@
+"""``cuesta network-server``: connect an application of The Things Stack or ChirpStack to the backend."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import quote
+
+import typer
+from pydantic import ValidationError
+
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
+from cuesta.cli.common.output import JsonOption, print_json, print_table
+from cuesta.cli.common.server_options import (
+    DialectOption,
+    ServerKeyOption,
+    ServerUrlOption,
+    parse_access,
+    translate_server_errors,
+)
+from cuesta.cli.common.session import Session, api_command
+from cuesta.client.transport import wait_for_native_callbacks
+from cuesta.integrations.application import Device, ServerAccess, read_decoder_script
+from cuesta.integrations.chirpstack.region_file import check_region_file
+from cuesta.integrations.dialect import Dialect, validate_base_url
+from cuesta.integrations.findings import Finding
+from cuesta.integrations.management import open_application
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.schema.base import convert_validation_errors, summarize_errors
+from cuesta.schema.collars import CollarRegistration
+
+app = typer.Typer()
+
+_ApplicationArgument = Annotated[
+    str, typer.Argument(metavar="APPLICATION", help="The application's id on the server.")
+]
+_RegionFileOption = Annotated[
+    Path | None, typer.Option(help="ChirpStack's region configuration, such as region_eu868.toml.")
+]
+_Rx2Option = Annotated[
+    int,
+    typer.Option(
+        min=7, max=12, envvar="CUESTA_RX2_SPREADING_FACTOR", help="The value that the backend nodes use."
+    ),
+]
+
+
+@app.command("setup")
+def set_up_application(
+    application_id: _ApplicationArgument,
+    dialect: DialectOption,
+    server_url: ServerUrlOption,
+    server_key: ServerKeyOption,
+    cuesta_url: Annotated[str, typer.Option(help="The load balancer's URL, as the server reaches it.")],
+    webhook_token: Annotated[
+        str, typer.Option(envvar="CUESTA_WEBHOOK_TOKEN", help="The nodes' webhook token.")
+    ],
+    ranch: Annotated[
+        str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
+    ] = None,
+    rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    region_file: _RegionFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Register the webhook, then run `check`. No other setting of the server is changed."""
+    try:
+        webhook_url = f"{validate_base_url(cuesta_url)}/v1/webhooks/{dialect}"
+    except ValueError as error:
+        raise CommandError(f"--cuesta-url: {error}") from None
+    if ranch:
+        webhook_url += f"/{quote(ranch, safe='')}"
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor)
+    access = parse_access(dialect, server_url, server_key)
+    findings = asyncio.run(
+        _check_settings(access, application_id, rx2_spreading_factor, (webhook_url, webhook_token))
+    )
+    _report_findings(findings + region_findings, as_json)
+
+
+@app.command("check")
+def check_application(
+    application_id: _ApplicationArgument,
+    dialect: DialectOption,
+    server_url: ServerUrlOption,
+    server_key: ServerKeyOption,
+    rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    region_file: _RegionFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Check the settings that decide rollout speed. Exit status 1 means that one should be changed."""
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor)
+    access = parse_access(dialect, server_url, server_key)
+    findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor))
+    _report_findings(findings + region_findings, as_json)
+
+
+@app.command("import")
+@api_command
+async def import_devices(
+    session: Session,
+    application_id: _ApplicationArgument,
+    dialect: DialectOption,
+    server_url: ServerUrlOption,
+    server_key: ServerKeyOption,
+    herd: Annotated[str | None, typer.Option(help="The herd of devices without a `herd` attribute.")] = None,
+) -> None:
+    """Register all new devices of an application as collars, or none.
+
+    It reads the device attributes (ChirpStack: tags) `herd` and `ear-tag`, and skips a device
+    whose `ranch` attribute names another ranch.
+    """
+    ranch = await session.select_ranch()
+    ranch_id = (await ranch.get_ranch()).id
+    with translate_server_errors():
+        async with open_application(
+            parse_access(dialect, server_url, server_key), application_id
+        ) as application:
+            devices = await application.list_devices()
+    # Registering a known collar again would undo its retirement or its change of herd.
+    known_dev_euis = {collar.dev_eui async for collar in ranch.list_collars(include_retired=True)}
+    registrations = [
+        _build_registration(device, herd)
+        for device in devices
+        if device.dev_eui not in known_dev_euis and device.attributes.get("ranch", ranch_id) == ranch_id
+    ]
+    if registrations:
+        await ranch.register_collars(registrations)
+    skipped_count = len(devices) - len(registrations)
+    session.print_result(
+        {"registered_count": len(registrations), "skipped_count": skipped_count},
+        f"Registered {len(registrations)} collars; skipped {skipped_count} (known, or of another ranch).",
+    )
+
+
+@app.command("decoder")
+def print_decoder() -> None:
+    """Print the TS013 JavaScript decoder, which shows collar reports in the server's own console."""
+    print(read_decoder_script(), end="")
+
+
+async def _check_settings(
+    access: ServerAccess,
+    application_id: str,
+    rx2_spreading_factor: int,
+    webhook: tuple[str, str] | None = None,
+) -> list[Finding]:
+    """`webhook` is a URL and a token to register first."""
+    with translate_server_errors():
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(wait_for_native_callbacks)
+            application = await stack.enter_async_context(open_application(access, application_id))
+            if webhook:
+                await application.register_webhook(*webhook)
+            return await application.check_settings(rx2_spreading_factor)
+
+
+def _check_region_file(dialect: Dialect, path: Path | None, rx2_spreading_factor: int) -> list[Finding]:
+    if dialect == Dialect.TTS:
+        if path:
+            raise CommandError("--region-file applies only to ChirpStack")
+        return []
+    try:
+        return check_region_file(path, rx2_spreading_factor)
+    except ValueError as error:
+        raise CommandError(f"{path} is not a ChirpStack region configuration: {error}") from None
+
+
+def _report_findings(findings: list[Finding], as_json: bool) -> None:
+    if as_json:
+        print_json(findings)
+    else:
+        print_table(
+            ["Setting", "Status", "Value", "Advice"],
+            ([item.setting, item.status, item.value, item.advice] for item in findings),
+        )
+    if any(finding.status == "change" for finding in findings):
+        raise typer.Exit(EXIT_FAILURE)
+
+
+def _build_registration(device: Device, default_herd_id: str | None) -> CollarRegistration:
+    herd_id = device.attributes.get("herd") or default_herd_id
+    if herd_id is None:
+        raise CommandError(f"device {device.dev_eui} has no `herd` attribute: set one, or pass --herd")
+    try:
+        return CollarRegistration(
+            dev_eui=device.dev_eui, herd_id=herd_id, animal_id=device.attributes.get("ear-tag") or None
+        )
+    except ValidationError as error:
+        raise CommandError(
+            f"device {device.dev_eui}: {summarize_errors(convert_validation_errors(error.errors()))}"
+        ) from None

@@ -1,0 +1,122 @@
+"""`cuesta serve`: runs one backend node. Each option can also be given as a `CUESTA_*` variable."""
+
+from typing import Annotated, Any
+
+import msgspec
+import typer
+import uvloop
+
+from cuesta.cli.common.errors import CommandError
+from cuesta.integrations.dialect import Dialect
+from cuesta.lorawan.duty_cycle import DutyCycleModel
+from cuesta.lorawan.regions import RegionName
+from cuesta.reconciler.settings import DeliverySettings, EncodingName, SchedulerName
+from cuesta.server.http.runner import NodeServer
+from cuesta.server.node import Node
+from cuesta.server.observability.logs import LogLevel, configure_logging
+from cuesta.server.settings import NodeSettings, format_address, parse_key
+from cuesta.storage.errors import SchemaError
+
+_DEFAULTS = DeliverySettings()
+
+
+def _option(variable: str, description: str, **limits: Any) -> Any:
+    return typer.Option(envvar=f"CUESTA_{variable}", help=description, **limits)
+
+
+def serve(
+    database_url: Annotated[str, _option("DATABASE_URL", "postgresql://USER:PASSWORD@HOST:PORT,.../NAME")],
+    admin_token: Annotated[str, _option("ADMIN_TOKEN", "Grants access to the whole API.")],
+    webhook_token: Annotated[str, _option("WEBHOOK_TOKEN", "Authenticates the network server.")],
+    node_token: Annotated[str, _option("NODE_TOKEN", "Authenticates the other nodes.")],
+    fleet_key: Annotated[str, _option("FLEET_KEY", "Derives collar keys; 64 hexadecimal digits.")],
+    signing_key: Annotated[str, _option("SIGNING_KEY", "Signs proofs of arrival; 64 hexadecimal digits.")],
+    host: Annotated[str, _option("HOST", "The address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, _option("PORT", "The port to listen on.", min=1, max=65535)] = 8000,
+    node_address: Annotated[
+        str | None, _option("NODE_ADDRESS", "HOST:PORT as in nginx's upstream; default: the listen address.")
+    ] = None,
+    network_server: Annotated[Dialect, _option("NETWORK_SERVER", "The server's dialect.")] = Dialect.TTS,
+    network_server_url: Annotated[
+        str | None, _option("NETWORK_SERVER_URL", "The downlink API. It may contain {ranch_id}.")
+    ] = None,
+    network_server_urls: Annotated[
+        str, _option("NETWORK_SERVER_URLS", "A JSON object of other downlink APIs, by ranch id.")
+    ] = "{}",
+    network_server_key: Annotated[str, _option("NETWORK_SERVER_KEY", "The key of the downlink API.")] = "",
+    region: Annotated[RegionName, _option("REGION", "The LoRaWAN region.")] = _DEFAULTS.region,
+    rx2_spreading_factor: Annotated[
+        int, _option("RX2_SPREADING_FACTOR", "As configured in the network server.", min=7, max=12)
+    ] = _DEFAULTS.rx2_spreading_factor,
+    max_downlinks_per_minute: Annotated[
+        int, _option("MAX_DOWNLINKS_PER_MINUTE", "A gateway's limit; 0 for none.", min=0)
+    ] = _DEFAULTS.max_downlinks_per_minute,
+    duty_cycle_model: Annotated[
+        DutyCycleModel, _option("DUTY_CYCLE_MODEL", "How gateways account for their duty cycle.")
+    ] = _DEFAULTS.duty_cycle_model,
+    network_enforces_duty_cycle: Annotated[
+        bool | None, _option("NETWORK_ENFORCES_DUTY_CYCLE", "Default: true for tts, false for chirpstack.")
+    ] = None,
+    scheduler: Annotated[SchedulerName, _option("SCHEDULER", "The downlink policy.")] = _DEFAULTS.scheduler,
+    encoding: Annotated[EncodingName, _option("ENCODING", "The fence encoding.")] = _DEFAULTS.encoding,
+    poll_hints: Annotated[
+        bool, _option("POLL_HINTS", "Tell collars when to report next.")
+    ] = _DEFAULTS.poll_hints,
+    large_fragments: Annotated[
+        bool, _option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")
+    ] = _DEFAULTS.large_fragments,
+    tile_url: Annotated[str | None, _option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")] = None,
+    tile_attribution: Annotated[str, _option("TILE_ATTRIBUTION", "The credit shown on the map.")] = "",
+    log_level: Annotated[LogLevel, _option("LOG_LEVEL", "The lowest level to log.")] = LogLevel.INFO,
+) -> None:
+    """Run one backend node against any PostgreSQL.
+
+    Give secrets as variables: other users of the machine can read a command line.
+    """
+    delivery = DeliverySettings(
+        network_server=network_server.value,
+        region=region,
+        rx2_spreading_factor=rx2_spreading_factor,
+        max_downlinks_per_minute=max_downlinks_per_minute,
+        duty_cycle_model=duty_cycle_model,
+        network_enforces_duty_cycle=network_enforces_duty_cycle,
+        scheduler=scheduler,
+        encoding=encoding,
+        poll_hints=poll_hints,
+        large_fragments=large_fragments,
+    )
+    try:
+        settings = NodeSettings(
+            host=host,
+            port=port,
+            node_address=node_address or format_address(host, port),
+            database_url=database_url,
+            admin_token=admin_token,
+            webhook_token=webhook_token,
+            node_token=node_token,
+            fleet_key=parse_key("CUESTA_FLEET_KEY", fleet_key),
+            signing_key=parse_key("CUESTA_SIGNING_KEY", signing_key),
+            network_server_url=network_server_url,
+            network_server_urls=_parse_ranch_urls(network_server_urls),
+            network_server_key=network_server_key,
+            delivery=delivery,
+            tile_url=tile_url,
+            tile_attribution=tile_attribution,
+        )
+        server = NodeServer(Node(settings))
+    except ValueError as error:
+        raise CommandError(str(error)) from None
+    except OSError as error:
+        raise CommandError(f"cannot listen on {format_address(host, port)}: {error.strerror}") from None
+    configure_logging(log_level)
+    try:
+        uvloop.run(server.run_node())
+    except SchemaError as error:
+        raise CommandError(str(error)) from None
+
+
+def _parse_ranch_urls(text: str) -> dict[str, str]:
+    try:
+        return msgspec.json.decode(text, type=dict[str, str])
+    except ValueError as error:
+        raise ValueError(f"CUESTA_NETWORK_SERVER_URLS must be a JSON object of URLs: {error}") from None

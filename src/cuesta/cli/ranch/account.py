@@ -1,0 +1,81 @@
+"""``cuesta init``, ``cuesta login`` and ``cuesta tokens``."""
+
+import os
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from cuesta.cli.common.logins import get_logins_path, save_login
+from cuesta.cli.common.output import print_warning
+from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.ranch.settings import RanchNameOption, TimeZoneOption
+from cuesta.schema.ranches import RanchRequest, Token
+
+tokens_app = typer.Typer()
+
+_TOKEN_COLUMNS: Columns[Token] = {
+    "Id": lambda token: token.id,
+    "Name": lambda token: token.name,
+    "Created": lambda token: token.created_at,
+    "Revoked": lambda token: token.revoked_at,
+}
+
+
+@api_command
+async def initialize_ranch(
+    session: Session,
+    ranch_id: Annotated[str, typer.Argument(help="Letters, digits, '.', '_' and '-'.")],
+    name: RanchNameOption = None,
+    time_zone: TimeZoneOption = None,
+    author: Annotated[str, typer.Option(help="The name of the new token, recorded in its edits.")] = "farmer",
+) -> None:
+    """Create a ranch and a token for it, and log in with that token. Requires the administrator."""
+    existing_names = {ranch.id: ranch.name async for ranch in session.client.list_ranches()}
+    ranch = session.client.select_ranch(ranch_id)
+    request = RanchRequest(name=name or existing_names.get(ranch_id, ranch_id), time_zone=time_zone)
+    result = await ranch.put_ranch(request)
+    await _save_session(session, (await ranch.create_token(author)).token, ranch_id)
+    session.print_result(result, f"Logged in to ranch {ranch_id} ({result.time_zone}) as {author}.")
+
+
+@api_command
+async def log_in(session: Session) -> None:
+    """Check a token, and save it for later commands together with the deployment's proof key."""
+    identity = await session.client.get_identity()
+    await _save_session(session, session.login.token, identity.ranch_id)
+    scope = f"ranch {identity.ranch_id}" if identity.ranch_id else "all ranches"
+    session.print_result(identity, f"Logged in to {scope} as {identity.name}. Saved in {get_logins_path()}.")
+
+
+@tokens_app.command("create")
+@api_command
+async def create_token(
+    session: Session, name: Annotated[str, typer.Argument(help="Recorded as the author of its edits.")]
+) -> None:
+    """Create a token for one ranch and print its secret, which cannot be shown again."""
+    token = await (await session.select_ranch()).create_token(name)
+    session.print_result(token, token.token)
+
+
+@tokens_app.command("list")
+@api_command
+async def list_tokens(session: Session) -> None:
+    """List a ranch's tokens."""
+    ranch = await session.select_ranch()
+    await session.print_items(ranch.list_tokens(), _TOKEN_COLUMNS, ranch)
+
+
+@tokens_app.command("revoke")
+@api_command
+async def revoke_token(session: Session, token_id: str) -> None:
+    """Revoke a token, with immediate effect on every node."""
+    await (await session.select_ranch()).revoke_token(token_id)
+    session.print_result({"revoked": token_id}, f"Revoked token {token_id}.")
+
+
+async def _save_session(session: Session, token: str, ranch_id: str | None) -> None:
+    public_key = await session.client.get_public_key()
+    save_login(replace(session.login, token=token, ranch_id=ranch_id, public_key=public_key))
+    if token != session.login.token and os.environ.keys() & {"CUESTA_URL", "CUESTA_TOKEN", "CUESTA_DATA_DIR"}:
+        print_warning("to use this login, unset CUESTA_URL, CUESTA_TOKEN and CUESTA_DATA_DIR")

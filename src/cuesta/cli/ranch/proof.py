@@ -1,0 +1,113 @@
+"""``cuesta proof``: export and offline verification."""
+
+import re
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
+from cuesta.cli.common.files import read_json_object, write_output
+from cuesta.cli.common.logins import load_logins
+from cuesta.cli.common.output import JsonOption, print_json
+from cuesta.cli.common.session import Session, api_command
+from cuesta.proof.page import render_page
+from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
+from cuesta.protocol.tags import KEY_BYTES
+from cuesta.schema.proof import ProofSubject, Statement
+
+app = typer.Typer()
+
+_PUBLIC_KEY_BYTES = 32
+
+
+@app.command("export")
+@api_command
+async def export_proof(
+    session: Session,
+    file: Annotated[Path, typer.Argument(help="The JSON file to write.")],
+    edit: Annotated[str | None, typer.Option(metavar="ID", help="Prove this edit.")] = None,
+    collar: Annotated[str | None, typer.Option(metavar="DEV_EUI", help="Prove this collar's fences.")] = None,
+    date: Annotated[
+        datetime | None, typer.Option(formats=["%Y-%m-%d"], help="The day for --collar, in the ranch's zone.")
+    ] = None,
+) -> None:
+    """Write the signed proof of an edit, or of a collar on a date."""
+    subject = ProofSubject(edit_id=edit, dev_eui=collar, date=date.date() if date else None)
+    write_output(file, await (await session.select_ranch()).export_proof(subject))
+    session.print_result({"path": file}, f"Wrote {file}.")
+
+
+@app.command("key")
+@api_command
+async def print_public_key(session: Session) -> None:
+    """Print the deployment's public key, which others need to verify its proofs."""
+    public_key = await session.client.get_public_key()
+    session.print_result({"public_key": public_key}, public_key)
+
+
+@app.command("verify")
+def verify_proof(
+    file: Annotated[Path, typer.Argument(help="The proof.")],
+    public_key: Annotated[
+        str | None,
+        typer.Option(
+            envvar="CUESTA_PUBLIC_KEY", help="The trusted key. By default, that of the latest login."
+        ),
+    ] = None,
+    collar_keys: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Also check the receipt tags; see `cuesta collars keys`."),
+    ] = None,
+    html: Annotated[Path | None, typer.Option(metavar="FILE", help="Write the printable page.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Verify a proof offline. The exit status is 1 if any field was altered."""
+    trusted_key = _parse_key(public_key or _get_saved_public_key(), _PUBLIC_KEY_BYTES, "--public-key")
+    keys = None if collar_keys is None else _read_collar_keys(collar_keys)
+    try:
+        proof = verify_signature(file.read_bytes(), trusted_key)
+        tag_count = None if keys is None else verify_receipts(proof.statement, keys)
+    except InvalidProofError as error:
+        raise CommandError(f"{file} is not valid: {error}", EXIT_FAILURE) from None
+    if html is not None:
+        write_output(html, render_page(proof).encode())
+    if as_json:
+        print_json({"valid": True, "verified_tag_count": tag_count, "statement": proof.statement})
+    else:
+        _print_statement(proof.statement, tag_count)
+
+
+def _print_statement(statement: Statement, tag_count: int | None) -> None:
+    print(f"Valid signature: ranch {statement.ranch_id}, issued {statement.issued_at:%Y-%m-%d %H:%M %Z}.")
+    for edit in statement.edits:
+        print(
+            f"Version {edit.version}, saved by {edit.author} at {edit.created_at:%Y-%m-%d %H:%M %Z}: "
+            f"{edit.confirmed_count} of {edit.collar_count} collars confirmed."
+        )
+    print(
+        "Receipt tags not checked (no --collar-keys)."
+        if tag_count is None
+        else f"{tag_count} valid receipt tags."
+    )
+
+
+def _get_saved_public_key() -> str:
+    for login in load_logins():
+        if login.public_key is not None:
+            return login.public_key
+    raise CommandError("no trusted key: pass --public-key with the issuer's output of `cuesta proof key`")
+
+
+def _read_collar_keys(path: Path) -> dict[str, bytes]:
+    return {
+        dev_eui.upper(): _parse_key(key, KEY_BYTES, f"{path}: the key of {dev_eui!r}")
+        for dev_eui, key in read_json_object(path).items()
+    }
+
+
+def _parse_key(text: object, byte_count: int, label: str) -> bytes:
+    if not isinstance(text, str) or not re.fullmatch(f"[0-9A-Fa-f]{{{2 * byte_count}}}", text):
+        raise CommandError(f"{label} must be {2 * byte_count} hexadecimal digits")
+    return bytes.fromhex(text)

@@ -1,0 +1,1 @@
+"""Commands that simulate, load and check a cluster."""

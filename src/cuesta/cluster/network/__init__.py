@@ -1,0 +1,1 @@
+"""Loopback addresses for services, and partitions between them."""

@@ -1,0 +1,142 @@
+"""A TCP proxy process that emulates network partitions without privileges.
+
+While the two ends of a connection are on different sides of a partition, nothing is relayed in either
+direction, not even a close. Pending data arrives when the partition heals, as after TCP retransmission.
+Unlike in a real partition, the handshake of a new connection completes; the peer then stays silent.
+
+The destination of a connection is known from its port, and the source from the process that owns the
+client's socket. Standard input is a socket on which each line is a ProxyState, acknowledged by a newline.
+"""
+
+import asyncio
+import contextlib
+import functools
+import resource
+import socket
+import sys
+
+import msgspec
+import uvloop
+
+from cuesta.cluster.network.ports import LOOPBACK_HOST
+from cuesta.cluster.network.socket_owners import find_socket_name, list_open_files
+
+CHUNK_BYTES = 65536
+MAX_STATE_BYTES = 2**24
+LISTEN_BACKLOG = 4096
+MAJORITY_SIDE = -1  # The side of everything that is in no partition, such as external clients.
+
+
+class Route(msgspec.Struct, frozen=True):
+    port: int
+    target_port: int
+    service_name: str
+
+
+class ProxyState(msgspec.Struct):
+    routes: list[Route]
+    partitions: list[dict[str, int | None]]
+    """For each isolated side, the reaper pids of its services by service name."""
+
+
+class Connection:
+    def __init__(self, route: Route, client_port: int) -> None:
+        self.route = route
+        self.client_port = client_port
+        self.client_service_name: str | None = None
+        """Known once the client has been isolated, and retained after the client closes its socket."""
+        self.unblocked = asyncio.Event()
+        self._task = asyncio.current_task()  # The event loop references tasks only weakly.
+
+    async def relay_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            while chunk := await reader.read(CHUNK_BYTES):
+                await self.unblocked.wait()
+                writer.write(chunk)
+                await writer.drain()
+            await self.unblocked.wait()
+            writer.write_eof()
+        except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
+            await self.unblocked.wait()
+            writer.close()
+
+
+class Proxy:
+    def __init__(self) -> None:
+        self._state = ProxyState(routes=[], partitions=[])
+        self._servers: dict[Route, asyncio.Server] = {}
+        self._connections: set[Connection] = set()
+        self._unclassified: set[Connection] = set()
+
+    async def apply_state(self, state: ProxyState) -> None:
+        self._state = state
+        for route in set(state.routes) - self._servers.keys():
+            handler = functools.partial(self._handle_connection, route)
+            self._servers[route] = await asyncio.start_server(
+                handler, LOOPBACK_HOST, route.port, backlog=LISTEN_BACKLOG
+            )
+        self._unclassified |= self._connections
+        self._classify_connections()
+
+    def _classify_connections(self) -> None:
+        """Block or unblock each unclassified connection. They share one scan of the isolated processes."""
+        connections, self._unclassified = self._unclassified, set()
+        if connections and self._state.partitions:
+            self._identify_isolated_clients(connections)
+        sides: dict[str | None, int] = {
+            name: index for index, side in enumerate(self._state.partitions) for name in side
+        }
+        for connection in connections:
+            client_side = sides.get(connection.client_service_name, MAJORITY_SIDE)
+            if client_side == sides.get(connection.route.service_name, MAJORITY_SIDE):
+                connection.unblocked.set()
+            else:
+                connection.unblocked.clear()
+
+    def _identify_isolated_clients(self, connections: set[Connection]) -> None:
+        owners: dict[str | None, str] = {
+            file_name: service_name
+            for side in self._state.partitions
+            for service_name, reaper_pid in side.items()
+            if reaper_pid
+            for file_name in list_open_files(reaper_pid)
+        }
+        for connection in connections:
+            if owner := owners.get(find_socket_name(connection.client_port, connection.route.port)):
+                connection.client_service_name = owner
+
+    async def _handle_connection(
+        self, route: Route, client_reader: asyncio.StreamReader, client_writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.ExitStack() as cleanup, contextlib.suppress(ConnectionError):
+            cleanup.callback(client_writer.close)
+            if not (client_address := client_writer.get_extra_info("peername")):
+                return
+            connection = Connection(route, client_port=client_address[1])
+            self._connections.add(connection)
+            cleanup.callback(self._connections.remove, connection)
+            self._unclassified.add(connection)
+            asyncio.get_running_loop().call_soon(self._classify_connections)
+            await connection.unblocked.wait()
+            server_reader, server_writer = await asyncio.open_connection(LOOPBACK_HOST, route.target_port)
+            cleanup.callback(server_writer.close)
+            await asyncio.gather(
+                connection.relay_stream(client_reader, server_writer),
+                connection.relay_stream(server_reader, client_writer),
+            )
+
+
+async def main() -> None:
+    # Every connection attempt holds a descriptor until the partition heals.
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    control_socket = socket.socket(fileno=sys.stdin.fileno())
+    reader, writer = await asyncio.open_unix_connection(sock=control_socket, limit=MAX_STATE_BYTES)
+    proxy = Proxy()
+    async for line in reader:
+        await proxy.apply_state(msgspec.json.decode(line, type=ProxyState))
+        writer.write(b"\n")
+
+
+if __name__ == "__main__":
+    uvloop.run(main())

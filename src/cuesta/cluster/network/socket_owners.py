@@ -1,0 +1,53 @@
+"""Finds the process tree that owns the client end of a loopback TCP connection."""
+
+import contextlib
+import os
+import socket
+import struct
+from pathlib import Path
+
+from cuesta.cluster.network.ports import LOOPBACK_HOST
+
+# See sock_diag(7). Reading /proc/net/tcp instead takes time in proportion to all sockets of the machine.
+NETLINK_SOCK_DIAG = 4
+SOCK_DIAG_BY_FAMILY = 20
+NLM_F_REQUEST = 1
+ALL_STATES = 2**32 - 1
+NO_COOKIE = 2**64 - 1
+MESSAGE_HEADER = struct.Struct("=IHH8x")  # nlmsghdr: length, type, flags
+REQUEST_BODY = struct.Struct("=BB2xI36s4xQ")  # inet_diag_req_v2: family, protocol, states, addresses, cookie
+ADDRESSES = struct.Struct("!HH16s16s")
+RESPONSE_BODY = struct.Struct("=68xI")  # inet_diag_msg: inode
+MAX_RESPONSE_BYTES = 8192
+
+
+def find_socket_name(local_port: int, remote_port: int) -> str | None:
+    """Return the name that the socket has in /proc/PID/fd, or None if there is no such socket."""
+    host = socket.inet_aton(LOOPBACK_HOST)
+    addresses = ADDRESSES.pack(local_port, remote_port, host, host)
+    body = REQUEST_BODY.pack(socket.AF_INET, socket.IPPROTO_TCP, ALL_STATES, addresses, NO_COOKIE)
+    header = MESSAGE_HEADER.pack(MESSAGE_HEADER.size + len(body), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(header + body)
+        response = netlink.recv(MAX_RESPONSE_BYTES)
+    if MESSAGE_HEADER.unpack_from(response)[1] != SOCK_DIAG_BY_FAMILY:
+        return None
+    return f"socket:[{RESPONSE_BODY.unpack_from(response, MESSAGE_HEADER.size)[0]}]"
+
+
+def list_open_files(root_pid: int) -> set[str]:
+    """Return the names of the files that a process and its descendants have open."""
+    names = set()
+    pids = [str(root_pid)]
+    while pids:
+        process_directory = Path("/proc", pids.pop())
+        # A process or thread may exit, and a descriptor may be closed, during the scan.
+        ignore_exit = contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError)
+        with ignore_exit, os.scandir(process_directory / "fd") as descriptors:
+            for descriptor in descriptors:
+                with ignore_exit:
+                    names.add(os.readlink(descriptor))  # noqa: PTH115 - pathlib is several times slower.
+            for thread_directory in (process_directory / "task").iterdir():
+                with ignore_exit:
+                    pids += (thread_directory / "children").read_text().split()
+    return names

@@ -1,0 +1,1 @@
+"""The supervised server processes of a local cluster."""

@@ -1,0 +1,37 @@
+"""Renders the configuration files that local clusters and production hosts share."""
+
+from collections.abc import Iterable
+
+import jinja2
+
+_templates = jinja2.Environment(
+    loader=jinja2.PackageLoader("cuesta.deploy"),
+    undefined=jinja2.StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+    keep_trailing_newline=True,
+)
+
+REPLICATED_NODE_COUNT = 3  # The smallest etcd cluster that survives the loss of a member.
+
+POSTGRESQL_PARAMETERS = {
+    "unix_socket_directories": "",  # Socket paths are limited to 107 bytes; every client uses TCP.
+    "max_connections": "300",
+    "shared_buffers": "256MB",
+    "jit": "off",  # Compilation takes longer than the backend's queries do.
+    "random_page_cost": "1.1",  # Solid-state storage.
+    # The locks of a client that lost power or its network are released after about 10 s.
+    "tcp_keepalives_idle": "4",
+    "tcp_keepalives_interval": "2",
+    "tcp_keepalives_count": "3",
+}
+
+
+def render_template(name: str, /, **variables: object) -> str:
+    """Render templates/`name`.j2. The comment at the top of a template lists its variables."""
+    return _templates.get_template(f"{name}.j2").render(variables)
+
+
+def format_database_url(addresses: Iterable[str], role: str, password: str) -> str:
+    """Return a multi-host URL of the database that is named after `role`."""
+    return f"postgresql://{role}:{password}@{','.join(addresses)}/{role}"

@@ -1,0 +1,117 @@
+"""The generated secrets of a cluster."""
+
+import datetime
+import ipaddress
+import secrets
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from cuesta.deploy.files import load_state
+
+CERTIFICATE_VALIDITY = datetime.timedelta(days=3650)
+CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
+BACKEND_VARIABLES = {
+    f"CUESTA_{name.upper()}": name
+    for name in ("admin_token", "webhook_token", "node_token", "fleet_key", "signing_key")
+}
+
+
+class Secrets(msgspec.Struct, frozen=True):
+    """Tokens, keys and passwords; each is generated as 32 random bytes in hexadecimal."""
+
+    admin_token: str
+    webhook_token: str
+    node_token: str
+    fleet_key: str
+    signing_key: str
+    database_password: str
+    superuser_password: str
+    replication_password: str
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(*(secrets.token_hex(32) for _ in cls.__struct_fields__))
+
+    def to_environment(self) -> dict[str, str]:
+        """Return the variables of `cuesta serve`."""
+        return {variable: getattr(self, name) for variable, name in BACKEND_VARIABLES.items()}
+
+    def apply_overrides(self, environment: Mapping[str, str]) -> Self:
+        """Return a copy with the values that `environment` sets for `cuesta serve`."""
+        variables = BACKEND_VARIABLES.keys() & environment.keys()
+        overrides = {BACKEND_VARIABLES[variable]: environment[variable] for variable in variables}
+        return msgspec.structs.replace(self, **overrides)
+
+
+class TlsIdentity(msgspec.Struct, frozen=True):
+    """The PEM certificate with which etcd and Patroni members authenticate each other (mutual TLS).
+
+    The authority's private key is discarded after signing it, so no other certificate is ever trusted.
+    """
+
+    authority: str
+    certificate: str
+    private_key: str
+
+    @classmethod
+    def generate(cls, ip_addresses: Iterable[str]) -> Self:
+        authority_key, member_key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
+        issuer = x509.Name.from_rfc4514_string("O=cuesta cluster authority")
+        now = datetime.datetime.now(datetime.UTC)
+
+        def sign(subject: x509.Name, key: ec.EllipticCurvePrivateKey, extension: x509.ExtensionType) -> str:
+            builder = x509.CertificateBuilder(
+                issuer_name=issuer,
+                subject_name=subject,
+                public_key=key.public_key(),
+                serial_number=x509.random_serial_number(),
+                not_valid_before=now - CLOCK_SKEW_MARGIN,
+                not_valid_after=now + CERTIFICATE_VALIDITY,
+            ).add_extension(x509.BasicConstraints(ca=key is authority_key, path_length=None), critical=True)
+            for value in (
+                extension,
+                x509.SubjectKeyIdentifier.from_public_key(key.public_key()),
+                x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()),
+            ):
+                builder = builder.add_extension(value, critical=False)
+            return builder.sign(authority_key, hashes.SHA256()).public_bytes(Encoding.PEM).decode()
+
+        certificate_signing = x509.KeyUsage(
+            digital_signature=False,
+            content_commitment=False,
+            key_encipherment=False,
+            data_encipherment=False,
+            key_agreement=False,
+            key_cert_sign=True,
+            crl_sign=False,
+            encipher_only=False,
+            decipher_only=False,
+        )
+        names = x509.SubjectAlternativeName(x509.IPAddress(ipaddress.ip_address(ip)) for ip in ip_addresses)
+        return cls(
+            authority=sign(issuer, authority_key, certificate_signing),
+            certificate=sign(x509.Name.from_rfc4514_string("O=cuesta cluster member"), member_key, names),
+            private_key=member_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()).decode(),
+        )
+
+    def to_files(self) -> dict[str, str]:
+        return {
+            "authority.crt": self.authority,
+            "member.crt": self.certificate,
+            "member.key": self.private_key,
+        }
+
+
+def load_credentials(directory: Path, ip_addresses: Iterable[str]) -> tuple[Secrets, TlsIdentity]:
+    """Read the credentials in `directory`, which are generated on first use."""
+    return (
+        load_state(directory / "secrets.json", Secrets, Secrets.generate),
+        load_state(directory / "tls.json", TlsIdentity, lambda: TlsIdentity.generate(ip_addresses)),
+    )

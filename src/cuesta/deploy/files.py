@@ -1,0 +1,67 @@
+"""Private files and directories, and the account that owns those of a service.
+
+PostgreSQL refuses to run as root. Under root, it and the other third-party programs run as `nobody`.
+"""
+
+import os
+import pwd
+import tempfile
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from cuesta.deploy.errors import ClusterError
+
+State = TypeVar("State")
+
+
+def get_service_account() -> pwd.struct_passwd | None:
+    """Return the account that services switch to, or None if the current user is unprivileged."""
+    return pwd.getpwnam("nobody") if os.geteuid() == 0 else None
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the directory's entries durable."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def write_private_file(path: Path, content: str) -> None:
+    """Replace `path` atomically and durably with a file of mode 0600, or 0700 if it is a script."""
+    with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
+        if content.startswith("#!"):
+            os.fchmod(file.fileno(), 0o700)
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    Path(file.name).replace(path)
+    sync_directory(path.parent)
+
+
+def write_service_files(directory: Path, files: Mapping[str, str]) -> None:
+    """Create `directory` with `files` (name to content), accessible to the service account only."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for name, content in files.items():
+        write_private_file(directory / name, content)
+    if account := get_service_account():
+        for name in [".", *files]:
+            os.chown(directory / name, account.pw_uid, account.pw_gid, follow_symlinks=False)
+
+
+def load_state(path: Path, state_type: type[State], create: Callable[[], State]) -> State:
+    """Read a JSON state file, after writing the result of `create` to it if it does not exist."""
+    if not path.exists():
+        write_private_file(path, msgspec.json.format(msgspec.json.encode(create())).decode())
+    return read_state(path, state_type)
+
+
+def read_state(path: Path, state_type: type[State]) -> State:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=state_type)
+    except msgspec.DecodeError as error:
+        raise ClusterError(f"{path} is corrupt: {error}") from None

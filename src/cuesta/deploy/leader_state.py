@@ -1,0 +1,66 @@
+"""The etcd keys from which Patroni decides which database node may be promoted."""
+
+import base64
+import json
+from dataclasses import dataclass
+from typing import Any, Literal, get_args
+
+from pyreqwest.client import Client
+
+from cuesta.deploy.probes import fetch_json
+
+KEY_PREFIX = "/service/cuesta/"  # Patroni's default namespace, and the scope in patroni.yml.
+
+Key = Literal["leader", "sync", "failover"]
+Changes = dict[Key, dict[str, Any] | None]  # None deletes the key.
+
+
+@dataclass(frozen=True)
+class LeaderState:
+    """One linearizable read of all keys. An absent key has the value "" and the revision 0."""
+
+    transaction_url: str
+    values: dict[Key, str]
+    revisions: dict[Key, int]
+
+    def get_object(self, key: Key) -> dict[str, Any]:
+        return dict(json.loads(self.values[key] or "{}"))
+
+    async def compare_and_set(self, client: Client, changes: Changes) -> bool:
+        """Apply `changes` atomically, unless any key has changed since the read."""
+        comparisons = [
+            {"key": _encode_key(key), "target": "MOD", "mod_revision": revision}
+            for key, revision in self.revisions.items()
+        ]
+        requests = [
+            {"request_delete_range": {"key": _encode_key(key)}}
+            if value is None
+            else {"request_put": {"key": _encode_key(key), "value": _encode_text(json.dumps(value))}}
+            for key, value in changes.items()
+        ]
+        result = await fetch_json(client, self.transaction_url, {"compare": comparisons, "success": requests})
+        return bool(result.get("succeeded"))
+
+
+async def fetch_leader_state(client: Client, etcd_addresses: list[str]) -> LeaderState | None:
+    """Try each etcd member in turn. Return None if none has a quorum."""
+    keys = get_args(Key)
+    requests = [{"request_range": {"key": _encode_key(key)}} for key in keys]
+    for address in etcd_addresses:
+        url = f"https://{address}/v3/kv/txn"
+        if result := await fetch_json(client, url, {"success": requests}):
+            values, revisions = {}, {}
+            for key, response in zip(keys, result["responses"], strict=True):
+                [entry] = response["response_range"].get("kvs", [{}])
+                values[key] = base64.b64decode(entry.get("value", "")).decode()
+                revisions[key] = int(entry.get("mod_revision", 0))
+            return LeaderState(url, values, revisions)
+    return None
+
+
+def _encode_key(key: Key) -> str:
+    return _encode_text(KEY_PREFIX + key)
+
+
+def _encode_text(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()

@@ -1,0 +1,59 @@
+"""How much WAL a database node has, whether it is stopped or a running standby."""
+
+import re
+import subprocess
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from pyreqwest.client import Client
+
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.probes import fetch_json, query_condition
+
+SEGMENT_NAME_PATTERN = "[0-9A-F]" * 24  # The first 8 digits are the timeline.
+RECORD_LSN_PATTERN = re.compile(rb"^rmgr: .*? lsn: (\w+)/(\w+),", re.MULTILINE)
+# The startup process waits for this interval only when neither pg_wal nor a primary has more WAL.
+HAS_REPLAYED_ALL_WAL = "SELECT true FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval'"
+
+
+class WalPosition(NamedTuple):
+    timeline: int
+    lsn: int
+
+
+EMPTY_DISK = WalPosition(0, 0)
+
+
+class Peer(msgspec.Struct, frozen=True):
+    """Another database node."""
+
+    api_address: str
+    superuser_url: str
+
+
+def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosition:
+    """Return the start of a stopped server's last WAL record."""
+    segments = sorted((data_directory / "pg_wal").glob(SEGMENT_NAME_PATTERN), reverse=True)
+    if not segments:
+        return EMPTY_DISK
+    last_segments: dict[int, Path] = {}
+    for segment in segments:  # Recycled segments have the highest names, and no valid record.
+        timeline = int(segment.name[:8], 16)
+        # A record can end in a later segment. The exit status is 1 also at the regular end of the WAL.
+        command = [pg_waldump, str(segment), str(last_segments.setdefault(timeline, segment))]
+        result = subprocess.run(command, capture_output=True, check=False)
+        if records := RECORD_LSN_PATTERN.findall(result.stdout):
+            high, low = records[-1]
+            return WalPosition(timeline, int(high, 16) << 32 | int(low, 16))
+    raise ClusterError(f"{data_directory} has no readable WAL record: {result.stderr.decode().strip()}")
+
+
+async def fetch_final_position(client: Client, peer: Peer) -> WalPosition | None:
+    """Return the end of a standby's last WAL record, or None if it is unreachable or still replaying."""
+    is_replayed = await query_condition(peer.superuser_url, HAS_REPLAYED_ALL_WAL)
+    status = await fetch_json(client, f"https://{peer.api_address}/patroni")
+    if status.get("role") == "uninitialized":
+        return EMPTY_DISK
+    timeline, lsn = status.get("timeline"), status.get("xlog", {}).get("replayed_location")
+    return WalPosition(timeline, lsn) if is_replayed and timeline and lsn else None

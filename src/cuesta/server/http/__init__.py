@@ -1,0 +1,1 @@
+"""The node's HTTP server and its ASGI application."""

@@ -1,0 +1,81 @@
+"""Runs a node under uvicorn until SIGTERM or SIGINT."""
+
+import asyncio
+import resource
+import signal
+import socket
+from functools import partial
+from typing import cast
+
+import uvicorn
+
+from cuesta.server.http.app import NodeApp
+from cuesta.server.http.protocol import NodeProtocol
+from cuesta.server.node import Node
+from cuesta.server.observability.logs import logger
+from cuesta.server.runtime.garbage_collection import limit_collection_pauses
+
+KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
+LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
+GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
+# libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
+# connection to an overloaded node waited about 10 s.
+LISTENER_COUNT = 64
+LISTEN_QUEUE_LENGTH = 4096  # Above the webhooks that the load balancers admit.
+
+
+class NodeServer(uvicorn.Server):
+    """Construction binds the port, so that an unusable one is reported at once, but does not listen on it."""
+
+    def __init__(self, node: Node) -> None:
+        config = uvicorn.Config(
+            NodeApp(node),
+            http=cast(type[NodeProtocol], partial(NodeProtocol, node.webhook_endpoint)),
+            ws="none",
+            backlog=LISTEN_QUEUE_LENGTH,
+            lifespan="off",
+            log_config=None,
+            access_log=False,
+            proxy_headers=False,
+            server_header=False,
+            date_header=False,
+            timeout_keep_alive=KEEP_ALIVE_TIMEOUT_S,
+            timeout_lame_duck=LAME_DUCK_S,
+            timeout_graceful_shutdown=GRACEFUL_SHUTDOWN_TIMEOUT_S,
+        )
+        super().__init__(config)
+        self._node = node
+        self._socket = socket.socket(socket.AF_INET6 if ":" in node.settings.host else socket.AF_INET)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._socket.bind((node.settings.host, node.settings.port))
+
+    async def run_node(self) -> None:
+        # Each queued webhook holds a connection, and the usual soft limit is 1,024.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        limit_collection_pauses()
+        preparation = asyncio.create_task(self._node.prepare())
+
+        def request_exit() -> None:
+            preparation.cancel()
+            self.should_exit = True
+
+        # uvicorn replaces these handlers while it serves, and calls them afterwards instead of the default
+        # ones, which would end the process before `aclose`.
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, request_exit)
+        try:
+            await asyncio.wait([preparation])
+            if not self.should_exit:
+                preparation.result()
+                await self.serve([self._socket, *(self._socket.dup() for _ in range(LISTENER_COUNT - 1))])
+        finally:
+            await self._node.aclose()
+        logger.info("node_stopped")
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        await self._node.join_cluster()
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        await self._node.leave_cluster()
+        await super().shutdown(sockets)

@@ -1,0 +1,60 @@
+"""Gauges that are computed from the node's state when Prometheus scrapes it."""
+
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from cuesta.server.membership.peers import Peers
+from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.loop_monitor import LoopMonitor
+
+# Each maps a metric name to a field of GatewayLoad and a description.
+_GATEWAY_GAUGES = {
+    "pending_fragments": ("pending_fragment_count", "Fragments to deliver through this gateway."),
+    "utilization_ratio": ("utilization", "Used fraction of the gateway's tightest downlink limit."),
+    "uplink_delivery_ratio": ("uplink_delivery_ratio", "Fraction of its collars' uplinks that are heard."),
+    "last_seen_timestamp_seconds": ("last_seen_at", "Time of the latest uplink through this gateway."),
+}
+
+
+@dataclass(eq=False)
+class StateCollector(Collector):
+    ranches: Ranches
+    peers: Peers
+    loop_monitor: LoopMonitor
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        owned = self.ranches.list_owned()
+        for name, description, value in [
+            ("store_available", "1 if the database answers.", self.ranches.is_store_available),
+            ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),
+            ("queued_webhooks", "Mean length of the admission queue.", self.loop_monitor.mean_queue_length),
+            ("overloaded", "1 while the node defers contact writes.", self.loop_monitor.is_overloaded),
+            ("owned_ranches", "Ranches that this node owns.", len(owned)),
+            ("owned_collars", "Collars of the owned ranches.", sum(r.reconciler.collar_count for r in owned)),
+        ]:
+            yield GaugeMetricFamily(f"cuesta_{name}", description, value)
+        peers = GaugeMetricFamily("cuesta_peer_up", "1 if this node reaches the peer.", labels=["peer"])
+        for address, status in self.peers.get_statuses().items():
+            peers.add_metric([address], status is not None)
+        yield peers
+        pending = GaugeMetricFamily("cuesta_pending_collars", "Collars that await a fence.", labels=["ranch"])
+        for ranch in owned:
+            pending.add_metric([ranch.ranch_id], ranch.reconciler.pending_count)
+        yield pending
+        yield from self._collect_gateways()
+
+    def _collect_gateways(self) -> Iterator[GaugeMetricFamily]:
+        loads = [
+            (ranch.ranch_id, load)
+            for ranch in self.ranches.list_owned()
+            for load in ranch.reconciler.get_gateway_loads(time.time())
+        ]
+        for name, (field_name, description) in _GATEWAY_GAUGES.items():
+            family = GaugeMetricFamily(f"cuesta_gateway_{name}", description, labels=["ranch", "gateway"])
+            for ranch_id, load in loads:
+                family.add_metric([ranch_id, load.gateway_id], getattr(load, field_name))
+            yield family

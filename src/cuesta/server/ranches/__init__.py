@@ -1,0 +1,1 @@
+"""The ranches that a node holds in memory."""

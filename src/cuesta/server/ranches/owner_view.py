@@ -1,0 +1,75 @@
+"""Implements the API's `LiveView` by asking each ranch's owner."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+
+from cuesta.server.membership.ownership import Ownership
+from cuesta.server.membership.peers import NodeStatus, PeerError, Peers
+from cuesta.server.ranches.live_view import LIVE_VIEW_TIMEOUT_S, NodeView, RanchView
+from cuesta.server.ranches.registry import Ranches
+
+RANCH_VIEW_PATH = "/internal/ranch-view"
+
+
+class RanchQuery(Struct, frozen=True):
+    ranch_id: str
+    min_version: int  # The owner loads this version before it answers.
+    versions: list[int]  # Those to estimate.
+
+
+class OwnerView:
+    def __init__(
+        self, ownership: Ownership, ranches: Ranches, peers: Peers, get_own_status: Callable[[], NodeStatus]
+    ) -> None:
+        self._ownership = ownership
+        self._ranches = ranches
+        self._peers = peers
+        self._get_own_status = get_own_status
+
+    async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
+        return await self._ask_owner(RanchQuery(ranch_id, max(versions, default=0), list(versions)))
+
+    async def wait_for_version(self, ranch_id: str, version: int) -> None:
+        await self._ask_owner(RanchQuery(ranch_id, version, []))
+
+    async def _ask_owner(self, query: RanchQuery) -> RanchView | None:
+        self._ownership.add_ranch(query.ranch_id)  # It may have been created since the last poll.
+        owner = self._ownership.get_owner(query.ranch_id)
+        if owner is None or owner == self._ownership.own_address:
+            return await self.build_ranch_view(query)
+        try:
+            return await self._peers.call(owner, RANCH_VIEW_PATH, query, RanchView, LIVE_VIEW_TIMEOUT_S)
+        except PeerError:
+            return None
+
+    def get_nodes(self) -> list[NodeView]:
+        statuses = {**self._peers.get_statuses(), self._ownership.own_address: self._get_own_status()}
+        return [
+            NodeView(address, status.is_serving, status.ranch_count, status.collar_count)
+            if status
+            else NodeView(address, False, 0, 0)
+            for address, status in sorted(statuses.items())
+        ]
+
+    async def build_ranch_view(self, query: RanchQuery) -> RanchView | None:
+        """Answer from this node's memory, or return None if the ranch cannot be loaded in time."""
+        ranch = self._ranches.activate(query.ranch_id)
+        if ranch.is_stale or query.min_version > ranch.loaded_version:
+            done, _ = await asyncio.wait([self._ranches.start_load(ranch)], timeout=LIVE_VIEW_TIMEOUT_S)
+            if not done or ranch.revision is None:
+                return None
+            if self._ranches.is_store_available:
+                ranch.loaded_version = max(ranch.loaded_version, query.min_version)
+        reconciler, now = ranch.reconciler, time.time()
+        ranch_time = ranch.get_time(now)
+        clock_difference_s = ranch_time - reconciler.get_time(now)
+        estimates = {version: reconciler.estimate_completion(version, now) for version in query.versions}
+        return RanchView(
+            owner=self._ownership.own_address,
+            time=ranch_time,
+            completion_times={key: value and value + clock_difference_s for key, value in estimates.items()},
+            gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
+        )

@@ -1,0 +1,87 @@
+"""Periodic writes of data that may be late: contacts, ranch clocks and rollout events.
+
+A write that fails is repeated by the next call. A reconciler keeps only each collar's latest contact, so the
+backlog during an outage or an overload is bounded by the number of collars.
+"""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from cuesta.server.observability.logs import logger
+from cuesta.server.ranches.registry import LoadedRanch, Ranches
+from cuesta.server.runtime.loop_monitor import LoopMonitor
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.ranches.ranch_records import rewind_ranch_time, set_ranch_times
+
+WRITE_INTERVAL_S = 0.5
+ROLLOUT_INTERVAL_S = 2.0
+CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
+MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
+CLOCK_TOLERANCE_S = 1.0
+
+
+class PeriodicWrites:
+    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor) -> None:
+        self._database = database
+        self._ranches = ranches
+        self._loop_monitor = loop_monitor
+        self._contacts_written_at = time.monotonic()
+
+    async def write_contacts_unless_overloaded(self) -> None:
+        """Writing its contact is the only cost of an idle report that a node can shed."""
+        deferral_s = time.monotonic() - self._contacts_written_at
+        if not self._loop_monitor.is_overloaded or deferral_s > MAX_CONTACT_DEFERRAL_S:
+            await self.write_contacts()
+
+    async def write_contacts(self) -> None:
+        with suppress(StoreUnavailableError):
+            for ranch in self._ranches.list_all():
+                self._ranches.drain_contacts(ranch)
+                await self._write_contact_batches(CONTACT_BATCH_SIZE)
+            await self._write_contact_batches(1)
+            self._contacts_written_at = time.monotonic()
+
+    async def write_clocks(self) -> None:
+        for ranch in self._ranches.list_owned():
+            if ranch.reconciler.needs_clock_rewind and not ranch.is_stale:
+                await self._rewind_clock(ranch)
+        now = time.time()
+        times = {
+            ranch: ranch_time
+            for ranch in self._ranches.list_owned()
+            if not ranch.is_stale
+            and abs((ranch_time := ranch.get_time(now)) - now - ranch.clock_offset_s) > CLOCK_TOLERANCE_S
+        }
+        if times:
+            with suppress(StoreUnavailableError):
+                await set_ranch_times(self._database, {ranch.ranch_id: times[ranch] for ranch in times})
+                for ranch, ranch_time in times.items():
+                    ranch.clock_offset_s = ranch_time - now
+
+    async def write_rollout_events(self) -> None:
+        with suppress(StoreUnavailableError):
+            await check_rollouts(self._database, [ranch.ranch_id for ranch in self._ranches.list_owned()])
+
+    async def _rewind_clock(self, ranch: LoadedRanch) -> None:
+        """Correct the stored times, unwritten contacts included, and then reload the ranch from them."""
+        await self.write_contacts()
+        with suppress(StoreUnavailableError):
+            now = time.time()
+            await rewind_ranch_time(self._database, ranch.ranch_id, now)
+            logger.warning("ranch_clock_rewound", ranch_id=ranch.ranch_id, lead_s=ranch.get_time(now) - now)
+            ranch.invalidate()
+
+    async def _write_contact_batches(self, min_batch_size: int) -> None:
+        contacts = self._ranches.unwritten_contacts
+        while len(contacts) >= min_batch_size:
+            batch = [contacts.popitem()[1] for _ in range(min(len(contacts), CONTACT_BATCH_SIZE))]
+            try:
+                await write_contacts(self._database, batch)
+            except (StoreUnavailableError, asyncio.CancelledError):
+                for contact in batch:
+                    contacts.setdefault(contact.dev_eui, contact)
+                raise

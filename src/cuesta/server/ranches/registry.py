@@ -1,0 +1,226 @@
+"""The ranches that this node holds in memory, and how they follow the database.
+
+- A change notification loads a ranch's changed collars at once. Polling repairs a missed notification.
+- A copy is stale if another node may have handled the ranch's uplinks since its last complete load: when a
+  standby takes over, and after this node was paused or partitioned. It is reloaded before it is used.
+- If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
+  that the database confirmed, and a collar ignores a version older than its own.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.protocol.records import CollarRecord, Contact
+from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.server.membership.ownership import Ownership
+from cuesta.server.observability.logs import logger
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.settings import NodeSettings
+from cuesta.storage.collars.changes import RanchChanges, list_revisions, load_ranch
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import NotFoundError, StoreUnavailableError
+
+POLL_INTERVAL_S = 1.0
+CATCH_UP_TIMEOUT_S = 1.0
+MAX_CONCURRENT_LOADS = 3
+# A peer with another view of the ring can send the uplinks of a ranch that this node does not own.
+UNOWNED_IDLE_TIMEOUT_S = 5.0
+
+
+@dataclass(slots=True, eq=False)
+class LoadedRanch:
+    ranch_id: str
+    reconciler: RanchReconciler
+    # Changes loaded while inactive, by DevEUI. A record takes a third of the memory of its reconciler state.
+    standby_records: dict[str, CollarRecord] = field(default_factory=dict)
+    revision: int | None = None  # None until the first load.
+    loaded_version: int = 0  # Every assignment up to this version is known to be loaded.
+    is_active: bool = False  # This node handles the ranch's uplinks. False on the standby.
+    is_stale: bool = True
+    invalidation_count: int = 0
+    catch_up_deadline: float | None = None
+    used_at: float = 0.0
+    clock_offset_s: float = 0.0  # The stored ranch clock minus this node's.
+    waiting_webhook_count: int = 0
+    load_task: asyncio.Task[None] | None = None
+    is_load_requested: bool = False
+
+    def get_time(self, wall_time: float) -> float:
+        """Return the time that is stored for the API. It decides which scheduled moves are in the past."""
+        return self.reconciler.get_corroborated_time(wall_time) or wall_time + self.clock_offset_s
+
+    def invalidate(self) -> None:
+        self.is_stale = True
+        self.invalidation_count += 1
+        self.catch_up_deadline = None
+
+    def set_active(self, is_active: bool) -> None:
+        if is_active != self.is_active:
+            self.is_active = is_active
+            self.invalidate()
+            for record in self.standby_records.values():
+                self.reconciler.update_collar(record)
+            self.standby_records = {}
+
+    def has_collar(self, dev_eui: str) -> bool:
+        return dev_eui in self.standby_records or self.reconciler.has_collar(dev_eui)
+
+
+class Ranches:
+    def __init__(
+        self,
+        settings: NodeSettings,
+        database: Database,
+        ownership: Ownership,
+        tasks: BackgroundTasks,
+        send_removals: Callable[[str, list[QueueUpdate]], None],
+    ) -> None:
+        self.is_store_available = True
+        self.owned_counts = (0, 0)  # Ranches and collars, as of the latest poll.
+        self.unwritten_contacts: dict[str, Contact] = {}  # Drained from reconcilers, by DevEUI.
+        self._settings = settings
+        self._database = database
+        self._ownership = ownership
+        self._tasks = tasks
+        self._send_removals = send_removals
+        self._ranches: dict[str, LoadedRanch] = {}
+        self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
+        database.add_change_listener(self._handle_notification)
+
+    def list_all(self) -> list[LoadedRanch]:
+        return list(self._ranches.values())
+
+    def list_owned(self) -> list[LoadedRanch]:
+        return [ranch for ranch in self._ranches.values() if self._ownership.is_owned(ranch.ranch_id)]
+
+    def activate(self, ranch_id: str) -> LoadedRanch:
+        """Return the ranch for handling uplinks. If it is stale, call `catch_up` first."""
+        ranch = self._get_or_add(ranch_id)
+        ranch.set_active(True)
+        return ranch
+
+    async def catch_up(self, ranch: LoadedRanch) -> None:
+        """Wait until `ranch` is reloaded. Callers share one deadline, so an outage delays them only once."""
+        deadline = ranch.catch_up_deadline = ranch.catch_up_deadline or time.monotonic() + CATCH_UP_TIMEOUT_S
+        while ranch.is_stale and (remaining_s := deadline - time.monotonic()) > 0:
+            await asyncio.wait([ranch.load_task or self.start_load(ranch)], timeout=remaining_s)
+
+    def start_load(self, ranch: LoadedRanch) -> asyncio.Task[None]:
+        """Return a task that ends after an attempt to load all changes committed before this call."""
+        ranch.is_load_requested = True
+        if ranch.load_task is None:
+            ranch.load_task = self._tasks.start(self._run_requested_loads(ranch))
+        return ranch.load_task
+
+    def invalidate_all(self) -> None:
+        for ranch in self._ranches.values():
+            if ranch.is_active:
+                ranch.invalidate()
+
+    def set_nodes(self, addresses: list[str]) -> None:
+        """Apply a new ring. A ranch that this node gains or loses is reloaded before its next use."""
+        previously_owned = set(self.list_owned())
+        self._ownership.set_nodes(addresses)
+        for ranch in previously_owned.symmetric_difference(self.list_owned()):
+            ranch.set_active(False)
+
+    async def poll_store(self) -> None:
+        """Load, one at a time, each held ranch that is behind the database, and release the other ranches."""
+        try:
+            revisions = await list_revisions(self._database)
+        except StoreUnavailableError as error:
+            self._set_store_error(error)
+            return
+        self._set_store_error(None)
+        self._ownership.add_ranches(revisions.keys())
+        self._release_unowned()
+        for ranch_id in self._ownership.list_held():
+            if not self.is_store_available or not self._ownership.is_held(ranch_id):
+                continue
+            is_owned = self._ownership.is_owned(ranch_id)
+            ranch = self.activate(ranch_id) if is_owned else self._get_or_add(ranch_id)
+            if ranch.is_stale or ranch.revision != revisions.get(ranch_id):
+                await asyncio.wait([ranch.load_task or self.start_load(ranch)])
+        owned = self.list_owned()
+        self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
+
+    def _get_or_add(self, ranch_id: str) -> LoadedRanch:
+        ranch = self._ranches.get(ranch_id)
+        if ranch is None:
+            ranch = self._ranches[ranch_id] = LoadedRanch(ranch_id, RanchReconciler(self._settings.delivery))
+        return ranch
+
+    def _release_unowned(self) -> None:
+        idle_since = time.monotonic() - UNOWNED_IDLE_TIMEOUT_S
+        for ranch in self.list_all():
+            if ranch.used_at < idle_since and not self._ownership.is_owned(ranch.ranch_id):
+                ranch.set_active(False)
+                if not self._ownership.is_held(ranch.ranch_id):
+                    self.drain_contacts(ranch)
+                    del self._ranches[ranch.ranch_id]
+
+    def drain_contacts(self, ranch: LoadedRanch) -> None:
+        self.unwritten_contacts.update({each.dev_eui: each for each in ranch.reconciler.drain_contacts()})
+
+    def _handle_notification(self, ranch_id: str) -> None:
+        self._ownership.add_ranch(ranch_id)
+        if ranch_id in self._ranches or self._ownership.is_held(ranch_id):
+            self.start_load(self._get_or_add(ranch_id))
+
+    async def _run_requested_loads(self, ranch: LoadedRanch) -> None:
+        try:
+            while ranch.is_load_requested:
+                async with self._load_slots:
+                    ranch.is_load_requested = False
+                    await self._load_changes(ranch)
+        except StoreUnavailableError as error:
+            self._set_store_error(error)
+        except NotFoundError:  # The database was restored from a backup without this ranch.
+            ranch.is_stale = False
+            self._ownership.remove_ranch(ranch.ranch_id)
+            self._ranches.pop(ranch.ranch_id, None)
+        finally:
+            ranch.load_task = None
+
+    async def _load_changes(self, ranch: LoadedRanch) -> None:
+        invalidation_count = ranch.invalidation_count
+        since_revision = 0 if ranch.is_stale else ranch.revision or 0
+        changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
+        if not changes.is_complete:  # A complete load is atomic, or a webhook could find its collar missing.
+            async for collars in iterate_batches(changes.collars):
+                self._apply_changes(ranch, replace(changes, collars=collars, removed_dev_euis=[]))
+            changes = replace(changes, collars=[])
+        self._apply_changes(ranch, changes)
+        # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
+        ranch.is_stale = ranch.invalidation_count != invalidation_count
+
+    def _apply_changes(self, ranch: LoadedRanch, changes: RanchChanges) -> None:
+        if changes.is_complete:
+            self.drain_contacts(ranch)
+            ranch.reconciler = RanchReconciler(self._settings.delivery)
+            ranch.standby_records = {}
+            ranch.clock_offset_s = changes.now - time.time()
+        ranch.revision = changes.revision
+        if not ranch.is_active:
+            ranch.standby_records.update({record.dev_eui: record for record in changes.collars})
+            for dev_eui in changes.removed_dev_euis:
+                ranch.standby_records.pop(dev_eui, None)
+                ranch.reconciler.remove_collar(dev_eui)
+            return
+        updates = [
+            *map(ranch.reconciler.update_collar, changes.collars),
+            *map(ranch.reconciler.remove_collar, changes.removed_dev_euis),
+        ]
+        if removals := list(filter(None, updates)):
+            self._send_removals(ranch.ranch_id, removals)
+
+    def _set_store_error(self, error: StoreUnavailableError | None) -> None:
+        if error and self.is_store_available:
+            logger.error("store_unavailable", reason=str(error))
+        elif not error and not self.is_store_available:
+            logger.info("store_available")
+        self.is_store_available = error is None

@@ -1,0 +1,1 @@
+"""Tasks, batching and supervision of the node's event loop."""

@@ -1,0 +1,64 @@
+"""Lets concurrent callers share one call of a batch function, as in a group commit.
+
+One batch runs at a time, and the items that arrive meanwhile form the next. An idle node therefore adds no
+delay, and a busy one sends larger batches.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from itertools import islice, zip_longest
+from typing import Generic, TypeVar
+
+from cuesta.server.runtime.tasks import BackgroundTasks
+
+MAX_BATCH_SIZE = 1000
+MAX_QUEUE_LENGTH = 4000
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+class Batcher(Generic[Item, Result]):
+    """`process_batch` returns one result per item, or an empty sequence if it failed."""
+
+    def __init__(
+        self,
+        process_batch: Callable[[list[Item]], Awaitable[Sequence[Result | None]]],
+        tasks: BackgroundTasks,
+        min_interval_s: float,
+    ) -> None:
+        self._process_batch = process_batch
+        self._tasks = tasks
+        self._min_interval_s = min_interval_s
+        self._queue: dict[Hashable, tuple[Item, asyncio.Future[Result | None]]] = {}
+        self._next_start_time = 0.0
+
+    def submit(self, key: Hashable, item: Item) -> asyncio.Future[Result | None]:
+        """Return the future result: None if the queue is full or the batch fails.
+
+        Callers with equal keys share one future until it is done, so they must not cancel it.
+        """
+        if entry := self._queue.get(key):
+            return entry[1]
+        future: asyncio.Future[Result | None] = asyncio.Future()
+        if len(self._queue) >= MAX_QUEUE_LENGTH:
+            future.set_result(None)
+            return future
+        if not self._queue:
+            self._tasks.start(self._run_batch())
+        self._queue[key] = item, future
+        return future
+
+    async def _run_batch(self) -> None:
+        await asyncio.sleep(self._next_start_time - time.monotonic())
+        self._next_start_time = time.monotonic() + self._min_interval_s
+        keys = list(islice(self._queue, MAX_BATCH_SIZE))
+        results: Sequence[Result | None] = ()
+        try:
+            results = await self._process_batch([self._queue[key][0] for key in keys])
+        finally:
+            for key, result in zip_longest(keys, results):
+                self._queue.pop(key)[1].set_result(result)
+            if self._queue:
+                self._tasks.start(self._run_batch())

@@ -1,0 +1,68 @@
+"""Finds the ranch of a collar whose webhook does not name it.
+
+The database is authoritative. While it is unavailable, the ranches in the live nodes' memory stand in for it.
+"""
+
+import asyncio
+import sys
+from collections.abc import Sequence
+from contextlib import suppress
+
+from cuesta.server.membership.peers import PeerError, Peers
+from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.batching import Batcher
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.storage.collars.collar_states import find_ranch_ids
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import StoreUnavailableError
+
+LOOKUP_PATH = "/internal/collars"
+LOOKUP_TIMEOUT_S = 0.5  # For the database, and again for the peers.
+MIN_LOOKUP_INTERVAL_S = 0.01
+NOT_REGISTERED = ""
+
+
+class Directory:
+    def __init__(self, database: Database, ranches: Ranches, peers: Peers, tasks: BackgroundTasks) -> None:
+        self._database = database
+        self._ranches = ranches
+        self._peers = peers
+        self._lookups = Batcher(self._look_up_batch, tasks, MIN_LOOKUP_INTERVAL_S)
+        self._cache: dict[str, str] = {}
+
+    def get_cached(self, dev_eui: str) -> str | None:
+        return self._cache.get(dev_eui)
+
+    async def look_up(self, dev_eui: str) -> str | None:
+        """Return the collar's ranch id, `NOT_REGISTERED`, or None if that cannot be determined now."""
+        ranch_id = await asyncio.shield(self._lookups.submit(dev_eui, dev_eui))
+        if ranch_id:
+            self._cache[dev_eui] = sys.intern(ranch_id)
+        else:
+            self._cache.pop(dev_eui, None)
+        return ranch_id
+
+    def find_in_memory(self, dev_euis: Sequence[str]) -> dict[str, str]:
+        return {
+            dev_eui: ranch.ranch_id
+            for ranch in self._ranches.list_all()
+            for dev_eui in filter(ranch.has_collar, dev_euis)
+        }
+
+    async def _look_up_batch(self, dev_euis: list[str]) -> Sequence[str | None]:
+        if self._ranches.is_store_available:
+            with suppress(StoreUnavailableError, TimeoutError):
+                found = await asyncio.wait_for(find_ranch_ids(self._database, dev_euis), LOOKUP_TIMEOUT_S)
+                return [found.get(dev_eui, NOT_REGISTERED) for dev_eui in dev_euis]
+        found = self.find_in_memory(dev_euis)
+
+        async def ask_peer(address: str) -> None:
+            with suppress(PeerError):
+                reply = await self._peers.call(
+                    address, LOOKUP_PATH, dev_euis, dict[str, str], LOOKUP_TIMEOUT_S
+                )
+                found.update(reply)
+
+        if len(found) < len(dev_euis):
+            await asyncio.gather(*map(ask_peer, self._peers.get_live_addresses()))
+        return [found.get(dev_eui) for dev_eui in dev_euis]

@@ -1,0 +1,57 @@
+"""Sends the reconciler's queue updates to the network server. The next uplink repairs a failed one."""
+
+from collections.abc import Iterator
+
+from cuesta.integrations.dialect import Dialect
+from cuesta.integrations.errors import NetworkServerError
+from cuesta.integrations.queue_client import QueueClient
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.server.observability.logs import ThrottledWarning
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.settings import NodeSettings
+
+# Both servers abandon a webhook after 5 s, and its response waits for the update.
+ENQUEUE_TIMEOUT_S = 1.0
+MAX_CONCURRENT_REMOVALS = 8  # Per edit, so that a redraw of a large herd leaves connections for enqueues.
+
+
+class Downlinks:
+    def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
+        self._client = QueueClient(
+            Dialect(settings.delivery.network_server),
+            settings.network_server_url,
+            settings.network_server_urls,
+            settings.network_server_key,
+            ENQUEUE_TIMEOUT_S,
+        )
+        self._tasks = tasks
+        self._enqueued_counter = metrics.queue_updates.labels("enqueued")
+        self._removed_counter = metrics.queue_updates.labels("removed")
+        self._failed_counter = metrics.queue_updates.labels("failed")
+        self._failure_warning = ThrottledWarning("queue_update_failed")
+
+    async def update_queue(self, ranch_id: str, update: QueueUpdate) -> bool:
+        """Return whether the network server accepted `update` within `ENQUEUE_TIMEOUT_S`."""
+        try:
+            await self._client.update_queue(ranch_id, update)
+        except NetworkServerError as error:
+            self._failed_counter.inc()
+            self._failure_warning.log(ranch_id=ranch_id, reason=str(error))
+            return False
+        (self._removed_counter if update.payload is None else self._enqueued_counter).inc()
+        return True
+
+    def send_removals(self, ranch_id: str, removals: list[QueueUpdate]) -> None:
+        """Remove superseded fragments from their queues in the background."""
+
+        async def send_each(shared_removals: Iterator[QueueUpdate]) -> None:
+            for removal in shared_removals:
+                await self.update_queue(ranch_id, removal)
+
+        iterator = iter(removals)
+        for _ in range(min(len(removals), MAX_CONCURRENT_REMOVALS)):
+            self._tasks.start(send_each(iterator))
+
+    async def aclose(self) -> None:
+        await self._client.aclose()

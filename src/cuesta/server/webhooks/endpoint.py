@@ -1,0 +1,126 @@
+"""The webhook route: `POST /v1/webhooks/{dialect}[/{ranch_id}]`.
+
+The network server presents the webhook token, and a peer that forwards a webhook presents the node token.
+Most webhooks cause no I/O, and are answered within their batch. Only the others get a task.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import cache
+from hmac import compare_digest
+from http import HTTPStatus
+
+from starlette.types import Receive, Scope, Send
+
+from cuesta.integrations.dialect import Dialect, load_adapter
+from cuesta.integrations.errors import WebhookError
+from cuesta.server.http.asgi import HttpError, read_body, send_no_content, send_problem
+from cuesta.server.observability.logs import ThrottledWarning, logger
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.settings import NodeSettings
+from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
+from cuesta.server.webhooks.forwarding import WebhookRouter
+from cuesta.server.webhooks.ingestion import Outcome
+
+WEBHOOK_PREFIX = "/v1/webhooks/"
+MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
+
+
+class WebhookEndpoint:
+    def __init__(
+        self, settings: NodeSettings, router: WebhookRouter, tasks: BackgroundTasks, metrics: Metrics
+    ) -> None:
+        self.queue = AdmissionQueue(self._handle_batch)
+        self._router = router
+        self._tasks = tasks
+        self._get_counter = cache(metrics.webhooks.labels)
+        self._dialect = settings.delivery.network_server
+        self._parse_webhook = load_adapter(Dialect(self._dialect)).parse_webhook
+        self._webhook_credentials = f"Bearer {settings.webhook_token}".encode()
+        self._node_credentials = f"Bearer {settings.node_token}".encode()
+        self._refusal_warning = ThrottledWarning("webhook_refused")
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        response: asyncio.Future[HttpError | None] = asyncio.Future()
+        try:
+            if scope["method"] != "POST":
+                raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
+            headers = dict(scope["headers"])
+            self.submit_webhook(
+                scope["path"],
+                scope["query_string"],
+                headers.get(b"authorization", b""),
+                headers.get(b"content-type", b""),
+                await read_body(receive, MAX_WEBHOOK_BYTES),
+                response.set_result,
+            )
+        except HttpError as refusal:
+            response.set_result(self._record_failure(refusal))
+        error = await asyncio.shield(response)
+        await (send_problem(send, error) if error else send_no_content(send))
+
+    def submit_webhook(
+        self,
+        path: str,
+        query: bytes,
+        credentials: bytes,
+        content_type: bytes,
+        body: bytes,
+        respond: Callable[[HttpError | None], None],
+    ) -> None:
+        """Call `respond` once, now or later, with the error to answer with, or with None for 204."""
+        try:
+            is_forwarded = not compare_digest(credentials, self._webhook_credentials)
+            if is_forwarded and not compare_digest(credentials, self._node_credentials):
+                detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
+                raise HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
+            dialect, _, ranch_id = path.removeprefix(WEBHOOK_PREFIX).partition("/")
+            if dialect != self._dialect:
+                detail = (
+                    f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {self._router.path}"
+                )
+                raise HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
+            self.queue.add_webhook(Webhook(ranch_id, query, content_type, body, is_forwarded, respond))
+        except HttpError as refusal:
+            respond(self._record_failure(refusal))
+
+    def _handle_batch(self, batch: list[Webhook]) -> None:
+        finished: list[Webhook] = []
+        outcomes: list[Outcome] = []
+        for webhook in batch:
+            try:
+                event = self._parse_webhook(webhook.body, webhook.content_type, webhook.query)
+                outcome = self._router.route_webhook(webhook, event) if event else "ignored"
+            except Exception as error:
+                webhook.respond(self._record_failure(error))
+                continue
+            if isinstance(outcome, str):
+                finished.append(webhook)
+                outcomes.append(outcome)
+            else:
+                self._tasks.start(self._finish_webhook(webhook, outcome))
+        for outcome in set(outcomes):
+            self._get_counter(outcome).inc(outcomes.count(outcome))
+        for webhook in finished:  # Last, because each response is a system call.
+            webhook.respond(None)
+
+    async def _finish_webhook(self, webhook: Webhook, outcome: Awaitable[Outcome]) -> None:
+        try:
+            self._get_counter(await outcome).inc()
+        except Exception as error:
+            webhook.respond(self._record_failure(error))
+        else:
+            webhook.respond(None)
+
+    def _record_failure(self, error: Exception) -> HttpError:
+        if isinstance(error, WebhookError):
+            error = HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error))
+        elif not isinstance(error, HttpError):
+            logger.error("webhook_failed", exc_info=error)
+            error = HttpError(
+                HTTPStatus.INTERNAL_SERVER_ERROR, "internal_error", "the node's log has the cause"
+            )
+        self._get_counter(error.code).inc()
+        self._refusal_warning.log(status=error.status.value, code=error.code, reason=str(error))
+        return error.with_traceback(None)  # Its frames would form a reference cycle with the caller's.

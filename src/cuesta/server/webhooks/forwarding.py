@@ -1,0 +1,79 @@
+"""Takes a webhook to the owner of its collar's ranch.
+
+The ranch in a webhook's URL only saves a lookup: a collar that is not in that ranch is looked up by DevEUI.
+A forwarded webhook is handled by the node that receives it, so nodes that disagree cannot form a loop.
+"""
+
+from collections.abc import Awaitable
+from http import HTTPStatus
+
+from cuesta.lorawan.events import NetworkEvent
+from cuesta.server.http.asgi import HttpError
+from cuesta.server.membership.ownership import Ownership
+from cuesta.server.membership.peers import PeerError, Peers
+from cuesta.server.webhooks.admission import Webhook
+from cuesta.server.webhooks.directory import NOT_REGISTERED, Directory
+from cuesta.server.webhooks.ingestion import Ingestion, Outcome, build_store_error
+
+FORWARD_TIMEOUT_S = 2.0
+
+
+class WebhookRouter:
+    def __init__(
+        self, path: str, ownership: Ownership, ingestion: Ingestion, directory: Directory, peers: Peers
+    ) -> None:
+        self.path = path
+        self._ownership = ownership
+        self._ingestion = ingestion
+        self._directory = directory
+        self._peers = peers
+
+    def route_webhook(self, webhook: Webhook, event: NetworkEvent) -> Outcome | Awaitable[Outcome]:
+        """Return an awaitable only if the webhook causes I/O."""
+        if self._ownership.is_owned(webhook.ranch_id) and (
+            outcome := self._ingestion.ingest_if_current(webhook.ranch_id, event, webhook.is_late)
+        ):
+            return outcome
+        return (self._accept_forwarded if webhook.is_forwarded else self._find_ranch_and_send)(webhook, event)
+
+    async def _find_ranch_and_send(self, webhook: Webhook, event: NetworkEvent) -> Outcome:
+        ranch_id = self._directory.get_cached(event.dev_eui) or webhook.ranch_id
+        if outcome := await self._send_to_owner(ranch_id, webhook, event):
+            return outcome
+        found_ranch_id = await self._directory.look_up(event.dev_eui)
+        if found_ranch_id == NOT_REGISTERED:
+            return "unknown_collar"
+        if found_ranch_id and (outcome := await self._send_to_owner(found_ranch_id, webhook, event)):
+            return outcome
+        raise build_store_error(f"collar {event.dev_eui} is not loaded")
+
+    async def _accept_forwarded(self, webhook: Webhook, event: NetworkEvent) -> Outcome:
+        if self._ownership.get_owner(webhook.ranch_id) and (
+            outcome := await self._ingestion.ingest_event(webhook.ranch_id, event, webhook.is_late)
+        ):
+            return outcome
+        raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
+
+    async def _send_to_owner(self, ranch_id: str, webhook: Webhook, event: NetworkEvent) -> Outcome | None:
+        """Return None if there is no such ranch, or no such collar in it."""
+        while owner := self._ownership.get_owner(ranch_id):
+            if owner == self._ownership.own_address:
+                return await self._ingestion.ingest_event(ranch_id, event, webhook.is_late)
+            try:
+                return await self._forward_webhook(owner, ranch_id, webhook)
+            except PeerError as error:
+                if self._ownership.get_owner(ranch_id) == owner:
+                    raise HttpError(
+                        HTTPStatus.SERVICE_UNAVAILABLE, "owner_unavailable", str(error)
+                    ) from error
+        return None
+
+    async def _forward_webhook(self, owner: str, ranch_id: str, webhook: Webhook) -> Outcome | None:
+        target = f"{self.path}/{ranch_id}?{webhook.query.decode('latin-1')}"
+        content_type = webhook.content_type.decode("ascii", errors="ignore")
+        status, _ = await self._peers.post(owner, target, webhook.body, content_type, FORWARD_TIMEOUT_S)
+        if status == HTTPStatus.NO_CONTENT:
+            return "forwarded"
+        if status == HTTPStatus.MISDIRECTED_REQUEST:
+            return None
+        raise PeerError(f"{owner}, the owner of ranch {ranch_id!r}, returned {status}")

@@ -1,0 +1,70 @@
+"""Commits what collars acknowledge. A reconciler learns of a receipt only after it is durable."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+from cuesta.protocol.records import ClaimResult, ReceiptClaim, StorageLoss
+from cuesta.reconciler.ranch import Commands
+from cuesta.server.observability.logs import ThrottledWarning, logger
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.ranches.registry import LoadedRanch
+from cuesta.server.runtime.batching import Batcher
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.storage.collars.claims import record_claims, record_storage_loss
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import StoreUnavailableError
+
+# A transaction costs the node and the database as much as tens of claims.
+MIN_COMMIT_INTERVAL_S = 0.02
+
+
+class Receipts:
+    def __init__(
+        self, database: Database, fleet_key: bytes, tasks: BackgroundTasks, metrics: Metrics
+    ) -> None:
+        self._database = database
+        self._fleet_key = fleet_key
+        self._metrics = metrics
+        self._result_counters = {
+            result: metrics.receipt_claims.labels(result.value) for result in ClaimResult
+        }
+        self._claims = Batcher(self._commit_claims, tasks, MIN_COMMIT_INTERVAL_S)
+        self._losses = Batcher(self._commit_losses, tasks, MIN_COMMIT_INTERVAL_S)
+        self._refusal_warning = ThrottledWarning("receipt_refused")
+
+    def start_commits(self, ranch: LoadedRanch, commands: Commands) -> list[asyncio.Future[Any]]:
+        """Return a shared future for each write in `commands`. Its result is None unless it is durable."""
+        commits: list[asyncio.Future[Any]] = [
+            self._claims.submit((claim.dev_eui, claim.kind, claim.version, claim.tag), (ranch, claim))
+            for claim in commands.claims
+        ]
+        if loss := commands.storage_loss:
+            commits.append(self._losses.submit(loss, (ranch, loss)))
+        return commits
+
+    async def _commit_claims(self, batch: list[tuple[LoadedRanch, ReceiptClaim]]) -> Sequence[ClaimResult]:
+        try:
+            with self._metrics.commit_duration.time():
+                results = await record_claims(self._database, [claim for _, claim in batch], self._fleet_key)
+        except StoreUnavailableError:
+            self._metrics.receipt_claims.labels("failed").inc(len(batch))
+            return ()
+        for (ranch, claim), result in zip(batch, results, strict=True):
+            ranch.reconciler.resolve_claim(claim, result)
+            self._result_counters[result].inc()
+            if result is not ClaimResult.RECORDED:
+                self._refusal_warning.log(
+                    ranch_id=ranch.ranch_id, dev_eui=claim.dev_eui, version=claim.version, reason=result.value
+                )
+        return results
+
+    async def _commit_losses(self, batch: list[tuple[LoadedRanch, StorageLoss]]) -> Sequence[bool]:
+        try:
+            for ranch, loss in batch:
+                await record_storage_loss(self._database, ranch.ranch_id, loss)
+                ranch.reconciler.resolve_storage_loss(loss)
+                logger.warning("collar_storage_lost", ranch_id=ranch.ranch_id, dev_eui=loss.dev_eui)
+        except StoreUnavailableError:
+            return ()
+        return [True] * len(batch)

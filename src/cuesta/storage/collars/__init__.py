@@ -1,0 +1,1 @@
+"""Collars: their registration, state, contacts and receipts."""

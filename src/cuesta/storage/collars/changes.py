@@ -1,0 +1,117 @@
+"""Loads the state that a ranch's owner delivers from.
+
+A ranch's revision rises, under the ranch lock, with every assignment and registration, but not with receipts
+or contacts: the owner learns those from uplinks. Polling `list_revisions` repairs a missed notification.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cache
+
+from asyncpg import Record
+
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.records import KNOWN_FENCE_COUNT, CollarRecord
+from cuesta.storage.collars.collar_states import resolve_key
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits.assignments import fetch_assignments
+from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+
+_Versions = tuple[int, ...]
+
+_SELECT_COLLARS = """
+    SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, live_versions,
+        held_versions
+    FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
+"""
+
+
+@dataclass(frozen=True, slots=True)
+class RanchChanges:
+    revision: int
+    # True for the first load, and after a restore: `collars` then replaces all that is known of the ranch.
+    is_complete: bool
+    collars: list[CollarRecord]
+    removed_dev_euis: list[str]
+    now: float  # The stored ranch clock.
+
+
+async def list_revisions(database: Database) -> dict[str, int]:
+    """Return the revision of every ranch, by ranch id."""
+    return {row[0]: row[1] for row in await database.fetch("SELECT ranch_id, revision FROM ranches")}
+
+
+async def load_ranch(
+    database: Database, ranch_id: str, fleet_key: bytes, since_revision: int = 0
+) -> RanchChanges:
+    """Return what has changed after `since_revision`, which is 0 or an earlier result's `revision`."""
+    async with database.read() as connection:
+        ranch = await connection.fetchrow(
+            """
+            SELECT revision, now, $2 <= counter_floor AS is_complete, ARRAY(
+                SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
+            ) AS departed
+            FROM ranches JOIN ranch_times USING (ranch_id), installation WHERE ranch_id = $1
+            """,
+            ranch_id,
+            since_revision,
+        )
+        if ranch is None:
+            raise RanchNotFoundError(ranch_id)
+        rows = await connection.fetch(
+            _SELECT_COLLARS, ranch_id, 0 if ranch["is_complete"] else since_revision
+        )
+        selected = [
+            (row, *_select_versions(row))
+            async for batch in iterate_batches(rows)
+            for row in batch
+            if row["retired_at"] is None
+        ]
+        version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
+        keys = {(ranch_id, version) for versions in version_lists for version in versions}
+        assignments = {each.version: each for each in (await fetch_assignments(connection, keys)).values()}
+
+    collars = await _build_records(selected, assignments, fleet_key)
+    removed = {*ranch["departed"], *(row["dev_eui"] for row in rows if row["retired_at"] is not None)}
+    removed.difference_update(each.dev_eui for each in collars)
+    return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed), ranch["now"])
+
+
+def _select_versions(row: Record) -> tuple[_Versions, _Versions]:
+    """Return the versions that a collar has yet to confirm and, if there are any, those that it holds."""
+    pending = tuple(version for version in row["live_versions"] if version > row["confirmed_version"])
+    return pending, tuple(row["held_versions"]) if pending else ()
+
+
+async def _build_records(
+    selected: list[tuple[Record, _Versions, _Versions]],
+    assignments: Mapping[int, Assignment],
+    fleet_key: bytes,
+) -> list[CollarRecord]:
+    """Build records in which the collars of a herd share their tuples."""
+
+    @cache
+    def get_assignments(versions: _Versions) -> tuple[Assignment, ...]:
+        return tuple(assignments[version] for version in versions)
+
+    @cache
+    def get_held_fences(versions: _Versions) -> tuple[Fence, ...]:
+        # Data retention can have deleted a version.
+        fences = dict.fromkeys(assignments[version].fence for version in versions if version in assignments)
+        return tuple(fence for fence in fences if fence.rings)[:KNOWN_FENCE_COUNT]
+
+    return [
+        CollarRecord(
+            dev_eui=row["dev_eui"],
+            key=resolve_key(row["key"], fleet_key, row["dev_eui"]),
+            confirmed_version=row["confirmed_version"],
+            confirmed_at=row["confirmed_at"] or 0.0,
+            stored_version=row["stored_version"],
+            last_seen_at=row["seen_at"] or 0.0,
+            assignments=get_assignments(pending),
+            held_fences=get_held_fences(held),
+        )
+        async for batch in iterate_batches(selected)
+        for row, pending, held in batch
+    ]

@@ -1,0 +1,163 @@
+"""Transactions on a PostgreSQL cluster whose primary can change.
+
+PostgreSQL can show a commit that is not yet replicated: after its wait was cancelled, or after a crash. A
+former primary can also answer with stale rows. So no result leaves this module before the standby has
+acknowledged a later commit on the same server. That includes a `RequestError`, which reveals what was read.
+Callers must not act on a row before its `read` or `write` block has ended.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, nullcontext
+from typing import Self
+from weakref import WeakValueDictionary
+
+import asyncpg
+
+from cuesta.storage.connection.primary import (
+    SERVER_ERRORS,
+    WRITE_WAL,
+    Connection,
+    Primary,
+    describe_error,
+    execute_commit,
+    find_primary,
+    split_hosts,
+)
+from cuesta.storage.errors import InvalidInputError, OutcomeUnknownError, RequestError, StoreUnavailableError
+
+__all__ = ["BULK_TIMEOUT_S", "Connection", "Database"]
+
+TIMEOUT_S = 5.0  # For a whole transaction, including the wait for a connection.
+BULK_TIMEOUT_S = 60.0  # For transactions whose size is that of a ranch.
+RECONNECT_INTERVAL_S = 0.25
+
+_TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
+_DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
+
+
+class Database:
+    """Connects on first use, and again after a failure. `url` may name several hosts, separated by commas.
+
+    Every method raises `StoreUnavailableError` when its timeout expires or the server fails.
+    """
+
+    def __init__(self, url: str, pool_size: int = 8) -> None:
+        self._urls = split_hosts(url)
+        self._pool_size = pool_size
+        self._primary: Primary | None = None
+        self._discovery: asyncio.Task[Primary] | None = None
+        self._next_discovery_time = 0.0
+        self._write_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._change_listeners: list[Callable[[str], None]] = []
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def add_change_listener(self, listener: Callable[[str], None]) -> None:
+        """Call `listener(ranch_id)` after a ranch's revision rises. Calls are missed while disconnected."""
+        self._change_listeners.append(listener)
+
+    async def close(self) -> None:
+        if self._discovery:
+            self._discovery.cancel()
+            await asyncio.wait([self._discovery])
+        if self._primary:
+            self._primary.close()
+
+    async def fetch(self, query: str, *arguments: object) -> list[asyncpg.Record]:
+        """Run one read-only statement."""
+        async with self._use_primary(TIMEOUT_S) as primary:
+            async with primary.acquire() as connection:
+                rows = await connection.fetch(query, *arguments)
+            await primary.wait_for_replication()
+        return rows
+
+    @asynccontextmanager
+    async def read(self, timeout_s: float | None = TIMEOUT_S) -> AsyncIterator[Connection]:
+        """Run read-only statements on one snapshot."""
+        async with self._use_primary(timeout_s) as primary:
+            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s) as connection:
+                yield connection
+                await connection.execute("COMMIT")
+            await primary.wait_for_replication()
+
+    @asynccontextmanager
+    async def write(
+        self, timeout_s: float | None = TIMEOUT_S, lock_key: str | None = None
+    ) -> AsyncIterator[Connection]:
+        """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent.
+
+        Transactions with the same `lock_key` wait for each other without a connection, so that contention
+        for one row cannot exhaust the pool.
+        """
+        lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else nullcontext()
+        is_commit_sent = False
+        try:
+            async with (
+                self._use_primary(timeout_s) as primary,
+                lock,
+                _begin(primary, "READ COMMITTED", timeout_s) as connection,
+            ):
+                yield connection
+                is_commit_sent = True
+                await execute_commit(connection, f"{WRITE_WAL}; COMMIT")
+        except StoreUnavailableError as error:
+            if is_commit_sent:
+                raise OutcomeUnknownError(f"the outcome of the write is unknown: {error}") from error
+            raise
+
+    @asynccontextmanager
+    async def _use_primary(self, timeout_s: float | None) -> AsyncIterator[Primary]:
+        try:
+            async with asyncio.timeout(timeout_s):
+                yield await self._get_primary()
+        except asyncpg.DataError as error:
+            raise InvalidInputError(f"the database cannot store a value: {error}") from error
+        except SERVER_ERRORS as error:
+            raise StoreUnavailableError(f"the database is unavailable: {describe_error(error)}") from error
+
+    async def _get_primary(self) -> Primary:
+        if self._primary and self._primary.is_open:
+            return self._primary
+        if self._discovery is None or self._discovery.done():
+            self._discovery = asyncio.create_task(self._replace_primary())
+            # Retrieve the exception even if every caller has timed out, so that asyncio does not log it.
+            self._discovery.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return await asyncio.shield(self._discovery)
+
+    async def _replace_primary(self) -> Primary:
+        if self._primary:
+            self._primary.close()
+        await asyncio.sleep(max(0.0, self._next_discovery_time - time.monotonic()))
+        self._next_discovery_time = time.monotonic() + RECONNECT_INTERVAL_S
+        self._primary = await find_primary(self._urls, self._pool_size, self._notify_listeners)
+        return self._primary
+
+    def _notify_listeners(self, ranch_id: str) -> None:
+        for listener in self._change_listeners:
+            listener(ranch_id)
+
+
+@asynccontextmanager
+async def _begin(primary: Primary, isolation: str, timeout_s: float | None) -> AsyncIterator[Connection]:
+    """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
+    async with primary.acquire() as connection:
+        settings = "" if timeout_s else _DISABLE_TIMEOUTS
+        if timeout_s and connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
+            # No other timeout ends the session of a node that is suspended between Parse and Bind.
+            settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'"
+        await connection.execute(f"BEGIN ISOLATION LEVEL {isolation}; {settings}")
+        try:
+            yield connection
+        except RequestError as error:
+            refusal = error
+            await connection.execute("ROLLBACK")
+        else:
+            return
+    await primary.wait_for_replication()
+    raise refusal

@@ -1,0 +1,1 @@
+"""Edits, plans and their rollouts."""

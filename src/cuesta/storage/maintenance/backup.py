@@ -1,0 +1,155 @@
+"""Backup and restore. A backup is one snapshot: a ZIP archive of a manifest and a COPY file per table."""
+
+import os
+import tempfile
+import zlib
+from datetime import datetime
+from graphlib import TopologicalSorter
+from pathlib import Path
+from typing import BinaryIO, cast
+from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
+
+import asyncpg
+import msgspec
+
+from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.edits.versions import VERSION_CEILING
+from cuesta.storage.errors import BackupError, SchemaError
+from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
+
+_MANIFEST_NAME = "manifest.json"
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    schema_version: int
+    taken_at: datetime
+    row_counts: dict[str, int]
+
+
+async def write_backup(database: Database, path: Path) -> Manifest:
+    """Write a backup with mode 0600. `path` appears only when the backup is complete and on disk."""
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
+        partial_path = Path(directory) / path.name
+        partial_path.touch(mode=0o600)
+        with partial_path.open("wb") as file:
+            with ZipFile(file, "w", ZIP_DEFLATED, compresslevel=1) as archive:
+                manifest = await _dump_tables(database, archive)
+                archive.writestr(_MANIFEST_NAME, msgspec.json.encode(manifest))
+            file.flush()
+            os.fsync(file.fileno())
+        partial_path.replace(path)
+    return manifest
+
+
+async def restore_backup(database: Database, path: Path, *, replace: bool) -> Manifest:
+    """Restore in one transaction, and advance all counters beyond any value issued since the backup.
+
+    A database that contains a ranch is overwritten only if `replace` is true.
+    """
+    try:
+        with ZipFile(path) as archive:
+            manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
+            async with database.write(timeout_s=None) as connection:
+                await _create_schema(connection, manifest.schema_version)
+                await _replace_tables(connection, archive, manifest, replace)
+                await apply_migrations(connection, read_migrations())
+    except (
+        BadZipFile,
+        KeyError,
+        zlib.error,
+        msgspec.DecodeError,
+        asyncpg.IntegrityConstraintViolationError,
+    ) as error:
+        raise BackupError(f"{path} is not a valid backup: {error}") from error
+    return manifest
+
+
+async def _dump_tables(database: Database, archive: ZipFile) -> Manifest:
+    row_counts = {}
+    async with database.read(timeout_s=None) as connection:
+        for table in await _list_tables(connection):
+            try:
+                with archive.open(f"{table}.tsv", "w", force_zip64=True) as member:
+                    status = await connection.copy_from_table(table, output=cast(BinaryIO, member))
+            except (ConnectionError, TimeoutError):
+                raise
+            except OSError as error:
+                raise BackupError(f"cannot write the backup: {error.strerror}") from error
+            row_counts[table] = int(status.removeprefix("COPY "))
+        if not row_counts:
+            raise BackupError("the database contains no Cuesta tables")
+        return Manifest(
+            await get_schema_version(connection), await connection.fetchval("SELECT now()"), row_counts
+        )
+
+
+async def _list_tables(connection: Connection) -> dict[str, list[str]]:
+    """Return the tables to copy, in order of creation, each with the tables that it references."""
+    rows = await connection.fetch(
+        """
+        SELECT relname, ARRAY(
+            SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'
+        ) FROM pg_class c
+        WHERE relnamespace = to_regnamespace(current_schema()) AND relkind = 'r'
+            AND relname NOT IN ('schema_migrations', 'nodes')
+        ORDER BY oid
+        """
+    )
+    return {row[0]: row[1] for row in rows}
+
+
+async def _create_schema(connection: Connection, schema_version: int) -> None:
+    migrations = read_migrations()
+    if schema_version > len(migrations):
+        raise BackupError(f"the backup has schema version {schema_version}; upgrade cuesta to restore it")
+    try:
+        await apply_migrations(connection, migrations[:schema_version])
+    except SchemaError:
+        raise BackupError(
+            "the database has a newer schema than the backup; restore into a new database"
+        ) from None
+
+
+async def _replace_tables(
+    connection: Connection, archive: ZipFile, manifest: Manifest, replace: bool
+) -> None:
+    references = await _list_tables(connection)
+    await connection.execute(f"LOCK {', '.join(references)} IN EXCLUSIVE MODE")
+    issued_version = await connection.fetchval("SELECT max(last_version) FROM ranches")
+    if issued_version is not None and not replace:
+        raise BackupError("the database already contains ranches; pass --replace to discard them")
+
+    tables = list(TopologicalSorter(references).static_order())
+    for table in reversed(tables):
+        await connection.execute(f"DELETE FROM {table}")  # TRUNCATE would empty the snapshots of readers.
+    for table in tables:
+        with archive.open(f"{table}.tsv") as member:
+            await connection.copy_to_table(table, source=cast(BinaryIO, member))
+    await _advance_counters(connection, manifest.taken_at, issued_version or 0)
+    await connection.execute(f"ANALYZE {', '.join(tables)}")
+
+
+async def _advance_counters(connection: Connection, taken_at: datetime, issued_version: int) -> None:
+    """Raise versions to their ceiling, and other counters to the time in microseconds, which outruns them."""
+    [(version_floor, now)] = await connection.fetch(
+        f"""
+        UPDATE installation SET version_floor = {VERSION_CEILING},
+            counter_floor = date_part('epoch', clock_timestamp()) * 1e6
+        RETURNING version_floor, clock_timestamp()
+        """
+    )
+    if now < taken_at:
+        raise BackupError(
+            f"the database's clock ({now}) is behind the backup's ({taken_at}); correct it first"
+        )
+    if issued_version > version_floor:
+        raise BackupError(
+            f"the database has issued version {issued_version}, above the ceiling of {version_floor}; "
+            "the backup belongs to another installation"
+        )
+    await connection.execute(
+        """
+        UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;
+        UPDATE event_counters SET last_sequence = counter_floor FROM installation
+        """
+    )

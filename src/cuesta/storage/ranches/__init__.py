@@ -1,0 +1,1 @@
+"""Ranches, with their map features, tokens and events."""
