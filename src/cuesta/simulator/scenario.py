@@ -19,7 +19,7 @@ from cuesta.simulator.scenario_overrides import apply_override
 
 MAX_FILE_BYTES = 1 << 20  # Several hundred times the size of the largest packaged scenario.
 PACKAGED_SCENARIOS = files("cuesta.simulator") / "scenarios"
-REQUIRED_FENCE_COUNTS = {"new": 0, "strip": 1, "return": 2}  # The earlier fences that each shape needs.
+REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "strip": 1, "return": 2}  # Earlier fences, by shape.
 
 # Every float has an upper bound, which also refuses TOML's inf and nan.
 Fraction = Annotated[float, Meta(ge=0, le=1)]
@@ -170,11 +170,14 @@ class EditWave(_Table, frozen=True):
     spread_s: Seconds = 1800.0
     herd_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5
     candidates: Literal["all", "previous"] = "all"
-    shape: Literal["new", "strip", "return"] = "new"
+    shape: Literal["new", "strip", "return", "rotate"] = "new"
+    paddock_count: Annotated[int, Meta(ge=2, le=1000)] = 20
     corner_count: tuple[CornerCount, CornerCount] = (32, 32)
     area_ha: tuple[Hectares, Hectares] = (2.0, 200.0)
     urgent: bool = False
     activate_at_s: Seconds | None = None
+    repeat_count: Annotated[int, Meta(ge=1, le=1000)] = 1
+    repeat_interval_s: Annotated[float, Meta(ge=1, le=1e8)] = 86_400.0
     measured: bool = True
 
     def __post_init__(self) -> None:
@@ -216,6 +219,9 @@ class Scenario(_Table, frozen=True):
 
     def _check_wave(self, index: int, wave: EditWave) -> None:
         self._check_time(f"edits[{index}].start_s", wave.start_s)
+        if wave.activate_at_s is None:
+            last_start_s = wave.start_s + (wave.repeat_count - 1) * wave.repeat_interval_s
+            self._check_time(f"the start of the last repeat of edits[{index}]", last_start_s)
         if index == 0 and wave.candidates == "previous":
             raise ValueError('edits[0]: candidates "previous" requires a preceding wave')
         if index < (required_count := REQUIRED_FENCE_COUNTS[wave.shape]):

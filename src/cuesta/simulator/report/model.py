@@ -66,6 +66,7 @@ class Report(Struct, frozen=True):
     uplink_delivery_ratio: float | None
     max_downlink_payload_bytes: int
     refused_edit_count: int
+    unfenced_animal_s: float
     faults: list[FaultResult]
     violations: list[Any]
     wall_time_s: float

@@ -62,6 +62,7 @@ def build_report(
         uplink_delivery_ratio=compute_ratio(uplink_count - lost_uplink_count, uplink_count),
         max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
         refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
+        unfenced_animal_s=round(sum(cell.unfenced_animal_s for cell in cells), 3),
         faults=list(faults),
         violations=list(violations),
         wall_time_s=round(wall_time_s, 3),

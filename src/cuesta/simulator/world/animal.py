@@ -1,20 +1,24 @@
-"""An animal's movement: a random walk while grazing, and a drift into a fence that it is outside of."""
+"""An animal's true movement: a random walk while grazing, and a walk into a fence that it is outside of."""
 
 from functools import lru_cache
 from math import dist, sqrt
 from random import Random
+from typing import NamedTuple
 
-from shapely import Polygon
+from shapely import LineString, Polygon
 
-from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Fence
-from cuesta.protocol.report import Containment
+from cuesta.simulator.world.paddock_loop import Paddock
 from cuesta.simulator.world.projection import Position, Projection
 
-# These three values are assumptions. They affect path loss and the reported containment only.
+# These values are assumptions. They affect path loss and containment only.
 GRAZING_STEP_M = 1.5  # The largest step per axis in one second. It grows with the square root of time.
 DRIFT_SPEED_M_PER_S = 0.1
 ESCAPE_PROBABILITY = 0.02  # The animal crosses the fence despite the collar's stimulus.
+WALK_SPEED_M_PER_S = 0.7
+# With one report interval, these two keep a walk within an hour of the change of fence.
+MAX_DEPARTURE_DELAY_S = 1800.0
+MAX_WALK_DURATION_S = 1500.0
 
 
 class Animal:
@@ -27,25 +31,90 @@ class Animal:
         self._stream = stream
         self._time_s = 0.0
 
-    def advance_time(self, time_s: float, collar: Collar) -> None:
-        """Take one step, which covers the time since the previous call."""
+    def advance_time(self, time_s: float, fence: Fence) -> None:
+        """Take one step, which covers the time since the previous call. `fence` is the active fence."""
         elapsed_s, self._time_s = time_s - self._time_s, time_s
-        containment = collar.observe_position(self.point)
+        is_contained = fence.contains(self.point)
         step_m = GRAZING_STEP_M * sqrt(elapsed_s)
         x, y = self.position
         position = x + self._stream.uniform(-step_m, step_m), y + self._stream.uniform(-step_m, step_m)
-        if containment is Containment.NO_FENCE:
+        if not fence.rings:
             if dist(position, self._home) > self._range_m:
                 position = _move_towards(position, self._home, DRIFT_SPEED_M_PER_S * elapsed_s)
-        elif containment is not Containment.CONTAINED:
-            target = _find_interior_position(collar.flash.active.fence, self._projection)
+        elif not is_contained:
+            target = _find_interior_position(fence, self._projection)
             position = _move_towards(position, target, DRIFT_SPEED_M_PER_S * elapsed_s)
         point = self._projection.to_point(position)
-        is_stimulated = (
-            containment is Containment.CONTAINED and collar.observe_position(point) is Containment.ESCAPED
-        )
+        is_stimulated = is_contained and not fence.contains(point)
         if not is_stimulated or self._stream.random() < ESCAPE_PROBABILITY:
             self.position, self.point = position, point
+
+
+class _Walk(NamedTuple):
+    route: LineString
+    start_s: float
+    speed_m_per_s: float
+
+
+class RotatingAnimal(Animal):
+    """Starts in the first paddock of `loop`, and walks through the openings to the one that is fenced."""
+
+    def __init__(
+        self, loop: tuple[Paddock, ...], range_m: float, projection: Projection, stream: Random
+    ) -> None:
+        super().__init__(_draw_grazing_position(loop[0], stream), range_m, projection, stream)
+        self._loop = loop
+        self._paddock_index = 0  # During a walk, its destination.
+        self._followed_fence: Fence | None = None
+        self._walk: _Walk | None = None
+
+    @property
+    def is_walking(self) -> bool:
+        return self._walk is not None and self._time_s > self._walk.start_s
+
+    def advance_time(self, time_s: float, fence: Fence) -> None:
+        if self._walk is None and fence is not self._followed_fence:
+            self._followed_fence = fence
+            self._start_walk(time_s, fence)
+        if self._walk is None:
+            super().advance_time(
+                time_s, fence if fence.rings else Fence((self._loop[self._paddock_index].ring,))
+            )
+            return
+        route, start_s, speed_m_per_s = self._walk
+        self._time_s = time_s
+        if (distance_m := speed_m_per_s * (time_s - start_s)) > 0:
+            position = route.interpolate(distance_m)
+            self.position = position.x, position.y
+            self.point = self._projection.to_point(self.position)
+            if distance_m >= route.length:
+                self._walk = None
+
+    def _start_walk(self, time_s: float, fence: Fence) -> None:
+        """Head for the nearest paddock ahead whose centre is in `fence`, if that is not the present one."""
+        waypoints = [self.position]
+        for step_count in range(len(self._loop)):
+            index = (self._paddock_index + step_count) % len(self._loop)
+            paddock = self._loop[index]
+            if not fence.contains(self._projection.to_point(paddock.center)):
+                waypoints += paddock.center, paddock.opening
+                continue
+            if step_count:
+                route = LineString(
+                    [*waypoints, paddock.center, _draw_grazing_position(paddock, self._stream)]
+                )
+                start_s = time_s + self._stream.uniform(0, MAX_DEPARTURE_DELAY_S)
+                self._walk = _Walk(
+                    route, start_s, max(WALK_SPEED_M_PER_S, route.length / MAX_WALK_DURATION_S)
+                )
+                self._paddock_index = index
+            return
+
+
+def _draw_grazing_position(paddock: Paddock, stream: Random) -> Position:
+    return _move_towards(
+        paddock.center, paddock.opening, stream.uniform(0, dist(paddock.center, paddock.opening) / 2)
+    )
 
 
 def _move_towards(position: Position, target: Position, max_distance_m: float) -> Position:

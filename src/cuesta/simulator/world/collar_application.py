@@ -13,7 +13,6 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.report import MAX_REPORT_BYTES, decode_report
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.simulator.world.animal import Animal
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
 from cuesta.simulator.world.layout import CollarLayout
@@ -43,9 +42,7 @@ class CollarApplication:
         self._next_rejoin_s = self._draw_fault_time(self._settings.rejoins_per_day)
         self._last_fragment_version = 0
         self._reported_state: ReportedState | None = None
-        self.animal = Animal(
-            layout.position, context.scenario.fleet.herd_radius_m, context.layout.projection, stream
-        )
+        self.animal = context.create_animal(layout, stream)
 
     def prepare_uplink(self) -> bool:
         """Bring the collar and its animal up to the current time. Return whether the collar must rejoin."""
@@ -53,7 +50,8 @@ class CollarApplication:
         must_rejoin = self._apply_due_faults(time_s)
         self._collar.advance_time(self._context.epoch + time_s)
         self._observe_enforcement()
-        self.animal.advance_time(time_s, self._collar)
+        self._collar.observe_position(self.animal.point)
+        self.animal.advance_time(time_s, self._collar.flash.active.fence)
         return must_rejoin
 
     def build_payload(self, max_payload_bytes: int) -> ApplicationPayload | None:
@@ -66,6 +64,7 @@ class CollarApplication:
         if faulty_payload := draw_faulty_payload(settings, unconfirmed_version, self._stream):
             return faulty_payload
         data = collar.build_report(self.animal.point, self._battery_percent, max_payload_bytes)
+        self._observe_enforcement()
         state = self._get_reported_state(data, max_payload_bytes)
         self._reported_state = state if any(state) else None
         return ApplicationPayload(PORT, data)
@@ -114,6 +113,9 @@ class CollarApplication:
 
     def _observe_enforcement(self) -> None:
         active = self._collar.flash.active
+        self._context.rollout.containment.record_state(
+            self._dev_eui, active.version, is_enforcing=self._collar.flash.has_entered
+        )
         if active is self._enforced:
             return
         self._enforced = active

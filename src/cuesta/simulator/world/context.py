@@ -4,9 +4,10 @@ from random import Random
 
 from cuesta.lorawan.regions import REGIONS
 from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.animal import Animal, RotatingAnimal
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
-from cuesta.simulator.world.layout import CellLayout
+from cuesta.simulator.world.layout import CellLayout, CollarLayout
 from cuesta.simulator.world.randomness import create_stream
 from cuesta.simulator.world.rollout import RolloutTracker
 
@@ -24,6 +25,20 @@ class CellContext:
         self.region = REGIONS[scenario.radio.region]
         self.events = EventQueue()
         self.rollout = RolloutTracker(layout, edits, self.events)
+        loops_by_herd = {(edit.ranch_id, edit.herd_id): edit.loop for edit in edits if edit.loop}
+        self._loops_by_animal_id = {
+            collar.animal_id: loop
+            for ranch in layout.ranches
+            for herd in ranch.herds
+            if (loop := loops_by_herd.get((ranch.ranch_id, herd.herd_id)))
+            for collar in herd.collars
+        }
+
+    def create_animal(self, collar: CollarLayout, stream: Random) -> Animal:
+        range_m, projection = self.scenario.fleet.herd_radius_m, self.layout.projection
+        if loop := self._loops_by_animal_id.get(collar.animal_id):
+            return RotatingAnimal(loop, range_m, projection, stream)
+        return Animal(collar.position, range_m, projection, stream)
 
     def create_stream(self, *labels: str) -> Random:
         return create_stream(self.scenario.seed, self.layout.ranches[0].ranch_id, *labels)

@@ -5,7 +5,10 @@ times. It is drawn for the whole fleet, and then restricted to `fleet.only_ranch
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import cycle
+from statistics import fmean
 from typing import Any
 
 from msgspec import Struct
@@ -14,8 +17,9 @@ from msgspec.structs import replace
 from cuesta.protocol.fence import Ring, convert_to_degrees
 from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, Scenario, ScenarioError
 from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_strip_ring
-from cuesta.simulator.world.layout import HerdLayout, build_layout
-from cuesta.simulator.world.projection import Projection
+from cuesta.simulator.world.layout import HerdLayout, RanchLayout, build_layout
+from cuesta.simulator.world.paddock_loop import Paddock, draw_loop
+from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream
 
 
@@ -29,6 +33,7 @@ class PlannedEdit(Struct, frozen=True):
     urgent: bool
     activate_at_s: float | None
     measured: bool
+    loop: tuple[Paddock, ...] = ()  # Set on the first edit of the herd that has shape "rotate".
 
     def to_geojson(self) -> dict[str, Any]:
         coordinates = [list(convert_to_degrees(corner)) for corner in (*self.ring, self.ring[0])]
@@ -40,14 +45,16 @@ class _HerdPlan:
     ranch_id: str
     layout: HerdLayout
     projection: Projection
-    calls: list[tuple[float, int]] = field(default_factory=list)  # Time and wave index.
+    ranch_center: Position
+    calls: list[tuple[float, int, int]] = field(default_factory=list)  # Time, wave index and repeat index.
 
 
 def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
     """Return the edits in order of time. Raise ScenarioError if a wave has no eligible herd."""
-    all_cells = build_layout(replace(scenario, fleet=replace(scenario.fleet, only_ranches=())))
+    whole_fleet = replace(scenario.fleet, only_ranches=(), extra_gateways={})
+    all_cells = build_layout(replace(scenario, fleet=whole_fleet))
     herds = [
-        _HerdPlan(ranch.ranch_id, herd, cell.projection)
+        _HerdPlan(ranch.ranch_id, herd, cell.projection, _find_center(ranch))
         for cell in all_cells
         for ranch in cell.ranches
         for herd in ranch.herds
@@ -70,23 +77,32 @@ def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
     return [replace(edit, index=index) for index, edit in enumerate(edits)]
 
 
+def _find_center(ranch: RanchLayout) -> Position:
+    eastings, northings = zip(*(gateway.position for gateway in ranch.gateways), strict=True)
+    return fmean(eastings), fmean(northings)
+
+
 def _schedule_wave(
     scenario: Scenario, wave_index: int, candidates: list[_HerdPlan], excluded: set[_HerdPlan]
 ) -> list[_HerdPlan]:
-    """Add one call to each herd that the wave selects, and return those herds."""
+    """Add one call per repeat to each herd that the wave selects, and return those herds."""
     wave = scenario.edits[wave_index]
     stream = create_stream(scenario.seed, "wave", wave_index)
+    # The moves of a plan are all saved at once.
+    call_interval_s = wave.repeat_interval_s if wave.activate_at_s is None else 0.0
     remaining_collar_count = wave.herd_fraction * sum(len(herd.layout.collars) for herd in candidates)
     selected: list[_HerdPlan] = []
     for herd in stream.sample(candidates, len(candidates)):
         at_s = wave.start_s + stream.uniform(0, wave.spread_s)
-        fence_count = sum(time_s <= at_s for time_s, _ in herd.calls)
+        fence_count = sum(time_s <= at_s for time_s, _, _ in herd.calls)
         if herd in excluded or fence_count < REQUIRED_FENCE_COUNTS[wave.shape]:
             continue
         remaining_collar_count -= len(herd.layout.collars)
         if selected and remaining_collar_count < 0:
             break
-        herd.calls.append((at_s, wave_index))
+        herd.calls += [
+            (at_s + index * call_interval_s, wave_index, index) for index in range(wave.repeat_count)
+        ]
         selected.append(herd)
     if not selected:
         raise ScenarioError(
@@ -98,10 +114,20 @@ def _schedule_wave(
 
 def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> list[PlannedEdit]:
     edits: list[PlannedEdit] = []
-    for at_s, wave_index in sorted(herd.calls):
-        wave = scenario.edits[wave_index]
-        stream = create_stream(scenario.seed, "shape", wave_index, herd.ranch_id, herd.layout.herd_id)
-        if wave.shape == "new":
+    streams = {
+        wave_index: create_stream(scenario.seed, "shape", wave_index, herd.ranch_id, herd.layout.herd_id)
+        for _, wave_index, _ in herd.calls
+    }
+    paddocks: Iterator[Paddock] | None = None
+    for at_s, wave_index, repeat_index in sorted(herd.calls):
+        wave, stream = scenario.edits[wave_index], streams[wave_index]
+        loop: tuple[Paddock, ...] = ()
+        if wave.shape == "rotate":
+            if paddocks is None:
+                loop = draw_loop(wave, herd.layout.center, herd.ranch_center, herd.projection, stream)
+                paddocks = cycle(loop)
+            ring = next(paddocks).ring
+        elif wave.shape == "new":
             ring = draw_new_ring(wave, herd.layout.center, herd.projection, stream)
         elif wave.shape == "strip":
             ring = draw_strip_ring(edits[-1].ring, herd.projection, stream)
@@ -116,8 +142,10 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
                 at_s=at_s,
                 ring=ring,
                 urgent=wave.urgent,
-                activate_at_s=wave.activate_at_s,
+                activate_at_s=wave.activate_at_s
+                and wave.activate_at_s + repeat_index * wave.repeat_interval_s,
                 measured=wave.measured,
+                loop=loop,
             )
         )
     return edits

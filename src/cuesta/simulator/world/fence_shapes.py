@@ -14,10 +14,14 @@ STRIP_ADVANCE_RANGE_M = (10.0, 50.0)
 SQUARE_METRES_PER_HECTARE = 10_000
 
 
+def draw_area_m2(wave: EditWave, stream: Random) -> float:
+    return SQUARE_METRES_PER_HECTARE * exp(stream.uniform(log(wave.area_ha[0]), log(wave.area_ha[1])))
+
+
 def draw_new_ring(wave: EditWave, center: Position, projection: Projection, stream: Random) -> Ring:
     """Draw sorted uniform angles and independent radii around `center`, scaled to a log-uniform area."""
     corner_count = stream.randint(*wave.corner_count)
-    area_m2 = SQUARE_METRES_PER_HECTARE * exp(stream.uniform(log(wave.area_ha[0]), log(wave.area_ha[1])))
+    area_m2 = draw_area_m2(wave, stream)
     while True:
         angles = sorted(stream.uniform(0, tau) for _ in range(corner_count))
         radii = [stream.uniform(*RELATIVE_RADIUS_RANGE) for _ in angles]
@@ -29,7 +33,7 @@ def draw_new_ring(wave: EditWave, center: Position, projection: Projection, stre
             continue
         scale = sqrt(area_m2 / outline.area)
         ring = tuple(projection.to_point((center[0] + scale * x, center[1] + scale * y)) for x, y in offsets)
-        if _is_simple(ring):
+        if is_simple_ring(ring):
             return ring
 
 
@@ -44,10 +48,10 @@ def draw_strip_ring(previous: Ring, projection: Projection, stream: Random) -> R
             x, y = positions[index]
             ratio = stream.uniform(*STRIP_ADVANCE_RANGE_M) / dist((x, y), (centroid.x, centroid.y))
             corners[index] = projection.to_point((x + ratio * (x - centroid.x), y + ratio * (y - centroid.y)))
-        if _is_simple(ring := tuple(corners)):
+        if is_simple_ring(ring := tuple(corners)):
             return ring
 
 
-def _is_simple(ring: Ring) -> bool:
+def is_simple_ring(ring: Ring) -> bool:
     offsets = [subtract_points(corner, ring[0]) for corner in ring]
     return len(set(ring)) == len(ring) and Polygon(offsets).is_valid

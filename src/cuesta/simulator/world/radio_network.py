@@ -77,6 +77,7 @@ class RadioNetwork:
             edits=self._context.rollout.get_edit_results(spreading_factors),
             gateways=[gateway.result for gateway in self.gateways.values()],
             traffic=self._context.rollout.traffic,
+            unfenced_animal_s=self._context.rollout.sum_unfenced_time_s(),
         )
 
     def _create_devices(

@@ -59,3 +59,4 @@ class CellResult(Struct, frozen=True):
     edits: list[EditResult]
     gateways: list[GatewayResult]
     traffic: TrafficCounts
+    unfenced_animal_s: float = 0.0

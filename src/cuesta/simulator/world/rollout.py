@@ -4,9 +4,11 @@ An assignment is pending from the farmer's first attempt until the backend has a
 collar's genuine acknowledgement of that version or a later one. Methods record at the cell's current time.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
 
+from cuesta.simulator.world.containment_log import ContainmentLog
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
 from cuesta.simulator.world.layout import CellLayout, CollarLayout, Replacement
@@ -60,6 +62,7 @@ class _EditProgress:
 class RolloutTracker:
     def __init__(self, layout: CellLayout, edits: list[PlannedEdit], events: EventQueue) -> None:
         self.traffic = TrafficCounts()
+        self.containment = ContainmentLog(events)
         self.confirmed_count = 0  # Assignments of reachable collars, measured or not.
         self._events = events
         self._herds = {
@@ -129,6 +132,7 @@ class RolloutTracker:
 
     def record_storage_loss(self, dev_eui: str) -> None:
         collar = self._collars[dev_eui]
+        self.containment.record_storage_loss(dev_eui)
         collar.has_lost_fence = collar.enforced.version > 0
         self._awaited_dev_euis.discard(dev_eui)
         self._update_pending(collar)
@@ -169,6 +173,25 @@ class RolloutTracker:
             )
             for progress in self._edits.values()
         ]
+
+    def sum_unfenced_time_s(self) -> float:
+        """Return the time for which measured edits left animals that had been contained without a fence."""
+        edits_by_dev_eui = defaultdict(list)
+        for progress in sorted(self._edits.values(), key=lambda progress: progress.version, reverse=True):
+            for collar in progress.collars:
+                edits_by_dev_eui[collar.layout.dev_eui].append(progress)
+        return sum(
+            gap.duration_s
+            for gap in self.containment.list_gaps()
+            if next(
+                (
+                    cause.edit.measured
+                    for cause in edits_by_dev_eui[gap.dev_eui]
+                    if cause.version <= gap.version
+                ),
+                False,
+            )
+        )
 
     def _start_edit(self, progress: _EditProgress) -> None:
         progress.collars = list(progress.collars)

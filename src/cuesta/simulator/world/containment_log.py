@@ -1,0 +1,42 @@
+"""Records the gaps in which a change of fence leaves a contained animal with no fence enforced."""
+
+from typing import NamedTuple
+
+from cuesta.simulator.world.event_queue import EventQueue
+
+
+class Gap(NamedTuple):
+    dev_eui: str
+    version: int  # The version whose activation started the gap.
+    duration_s: float
+
+
+class ContainmentLog:
+    def __init__(self, events: EventQueue) -> None:
+        self._events = events
+        self._enforcing_dev_euis: set[str] = set()
+        self._open_gaps: dict[str, tuple[int, float]] = {}  # Version and start time, by DevEUI.
+        self._closed_gaps: list[Gap] = []
+
+    def record_state(self, dev_eui: str, active_version: int, is_enforcing: bool) -> None:
+        """`is_enforcing` means that the collar would stimulate an animal that left its permitted area."""
+        if is_enforcing:
+            self._enforcing_dev_euis.add(dev_eui)
+            if dev_eui in self._open_gaps:
+                self._closed_gaps.append(self._measure_open_gap(dev_eui))
+                del self._open_gaps[dev_eui]
+        elif dev_eui in self._enforcing_dev_euis:
+            self._enforcing_dev_euis.remove(dev_eui)
+            self._open_gaps[dev_eui] = active_version, self._events.time_s
+
+    def record_storage_loss(self, dev_eui: str) -> None:
+        """A loss of storage starts no gap, because no change of fence causes it."""
+        self._enforcing_dev_euis.discard(dev_eui)
+
+    def list_gaps(self) -> list[Gap]:
+        """Return all gaps. One that is still open ends at the current time."""
+        return [*self._closed_gaps, *map(self._measure_open_gap, self._open_gaps)]
+
+    def _measure_open_gap(self, dev_eui: str) -> Gap:
+        version, start_s = self._open_gaps[dev_eui]
+        return Gap(dev_eui, version, self._events.time_s - start_s)
