@@ -7,11 +7,15 @@ MAX_QUOTED_LENGTH = 60
 
 
 class InputError(ValueError):
-    """Invalid geometry or file content. `code` is a stable identifier of the cause."""
+    """Invalid geometry or file content.
 
-    def __init__(self, code: str, message: str) -> None:
+    `code` is a stable identifier of the cause. `parameters` are JSON values for a client's own text.
+    """
+
+    def __init__(self, code: str, message: str, **parameters: object) -> None:
         super().__init__(message)
         self.code = code
+        self.parameters = parameters
 
 
 class InputTooLargeError(InputError):

@@ -66,7 +66,7 @@ def build_polygon(rings: Sequence[Coordinates], units_per_degree: int = 1) -> Po
     if problem:
         code, cause = _CAUSES_BY_GEOS_REASON.get(problem["reason"], _SELF_INTERSECTION)
         position = (float(problem["x"]) / units_per_degree, float(problem["y"]) / units_per_degree)
-        raise InputError(code, f"{cause} at {format_position(position)}")
+        raise InputError(code, f"{cause} at {format_position(position)}", locations=[position])
     return polygon
 
 
@@ -111,6 +111,7 @@ def snap_polygon(polygon: Polygon) -> Fence:
             "too_many_corners",
             f"too many corners: the fence has {corner_count}, and a collar holds {MAX_CORNERS} "
             "including those of exclusion zones",
+            limit=MAX_CORNERS,
         )
     with prefix_errors("after snapping to the grid of 0.00001 degrees (about 1 m)"):
         # Grid units are exact in floating point, so this checks what a collar will compute with.

@@ -36,6 +36,7 @@ class FenceWarning:
     message: str
     locations: list[Position] = field(default_factory=list)
     dev_euis: list[str] = field(default_factory=list)
+    parameters: dict[str, object] = field(default_factory=dict)
 
 
 def find_warnings(
@@ -79,6 +80,7 @@ def _check_herd_distance(
         "far_from_herd",
         f"The centre of the fence is {distance_km:,.0f} km from where the animals were last seen. "
         "Check that longitude and latitude are not swapped.",
+        parameters={"distance_km": round(float(distance_km))},
     )
 
 
@@ -113,7 +115,7 @@ def _check_hazards(
     if not names:
         return None
     message = f"The fence overlaps or comes within {HAZARD_MARGIN_M:g} m of a hazard: {_join_items(names)}."
-    return FenceWarning("hazard_overlap", message, locations)
+    return FenceWarning("hazard_overlap", message, locations, parameters={"names": names})
 
 
 def _check_water(

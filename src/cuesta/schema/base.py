@@ -138,11 +138,12 @@ def _format_message(error: Mapping[str, Any]) -> str:
 
 
 class Problem(ResponseModel):
-    """RFC 9457 problem details, with the extension members ``code`` and ``errors``."""
+    """RFC 9457 problem details, with the extension members ``code``, ``parameters`` and ``errors``."""
 
     type: str = "about:blank"
     title: str
     status: int
     detail: str
     code: str = Field(description="A stable name of the cause, such as `stale_version` or `queue_full`.")
+    parameters: dict[str, Any] = Field(default={}, description="Values for a client's own text for `code`.")
     errors: list[FieldError] = []

@@ -85,6 +85,7 @@ class TransitMoveRequest(EditRequest):
 class EditWarning(ResponseModel):
     code: str
     message: str
+    parameters: dict[str, Any] = Field(default={}, description="Values for a client's own text for `code`.")
     dev_euis: list[str] = Field(default=[], description="The collars that the warning is about.")
     locations: list[tuple[float, float]] = Field(default=[], description="(longitude, latitude) to mark.")
 

@@ -2,7 +2,11 @@
 
 
 class RequestError(Exception):
-    """The request was refused, and changed nothing."""
+    """The request was refused, and changed nothing. `parameters` are JSON values for a client's own text."""
+
+    def __init__(self, message: str, **parameters: object) -> None:
+        super().__init__(message)
+        self.parameters = parameters
 
 
 class NotFoundError(RequestError):

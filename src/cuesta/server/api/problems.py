@@ -45,11 +45,17 @@ class ProblemError(HTTPException):
         detail: str,
         headers: Mapping[str, str] | None = None,
         field_errors: Sequence[FieldError] = (),
+        parameters: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__(status, detail, headers)
         title = HTTPStatus(status).phrase
         self.problem = Problem(
-            title=title, status=status, detail=detail, code=code, errors=list(field_errors)
+            title=title,
+            status=status,
+            detail=detail,
+            code=code,
+            parameters=dict(parameters or {}),
+            errors=list(field_errors),
         )
 
 
@@ -87,14 +93,19 @@ def _convert_error(error: Exception) -> ProblemError:
             field_errors = convert_validation_errors(error.errors())
             return ProblemError(422, "invalid_request", summarize_errors(field_errors), None, field_errors)
         case InputError():
-            return ProblemError(413 if isinstance(error, InputTooLargeError) else 422, error.code, str(error))
+            status = 413 if isinstance(error, InputTooLargeError) else 422
+            return ProblemError(status, error.code, str(error), parameters=error.parameters)
         case errors.StoreUnavailableError():
             return _convert_outage(error)
-    headers = {"Retry-After": str(error.retry_after_s)} if isinstance(error, errors.BackpressureError) else {}
-    for error_type in type(error).__mro__:
-        if error_type in _STORAGE_PROBLEMS:
-            return ProblemError(*_STORAGE_PROBLEMS[error_type], str(error), headers)
+        case errors.RequestError():
+            return _convert_refusal(error)
     return ProblemError(500, "internal_error", "the request failed unexpectedly; see the node's log")
+
+
+def _convert_refusal(error: errors.RequestError) -> ProblemError:
+    status, code = next(_STORAGE_PROBLEMS[base] for base in type(error).__mro__ if base in _STORAGE_PROBLEMS)
+    headers = {"Retry-After": str(error.retry_after_s)} if isinstance(error, errors.BackpressureError) else {}
+    return ProblemError(status, code, str(error), headers, parameters=error.parameters)
 
 
 def _convert_outage(error: errors.StoreUnavailableError) -> ProblemError:
