@@ -3,6 +3,7 @@
 import asyncio
 
 from cuesta.server.node import Node
+from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.settings import NodeSettings
 from cuesta.server.webhooks import admission
 from tests.support.node_harness import start_harness
@@ -26,7 +27,8 @@ async def test_a_late_uplink_is_refused_unless_it_acknowledges_a_fence(tmp_path,
                 node_token="n" * 16,
                 fleet_key=bytes(32),
                 signing_key=bytes(32),
-            )
+            ),
+            SystemClock(),
         )
         await node.prepare()
 

@@ -28,6 +28,7 @@ from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.api.app import create_app
 from cuesta.server.ranches.live_view import NodeView, RanchView
+from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
@@ -101,7 +102,7 @@ async def open_database(url):
 
 
 @contextlib.asynccontextmanager
-async def serve_api(database_url):
+async def serve_api(database_url, clock=None):
     database = Database(database_url)
     # asyncio sets TCP_NODELAY only if the protocol is explicit.
     with socket.socket(proto=socket.IPPROTO_TCP) as listener:
@@ -119,7 +120,7 @@ async def serve_api(database_url):
             fleet_key=FLEET_KEY,
             signing_key=SIGNING_KEY,
         )
-        app = create_app(database, settings, ConstantLiveView())
+        app = create_app(database, settings, ConstantLiveView(), clock or SystemClock())
         server = uvicorn.Server(uvicorn.Config(app, log_config=None, timeout_graceful_shutdown=1))
         task = asyncio.create_task(server.serve([listener]))
         try:

@@ -8,6 +8,7 @@ import asyncio
 from contextlib import suppress
 from math import nan
 
+from cuesta.domain.clock import Clock
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, Peers
 from cuesta.server.observability.gauges import StateCollector
@@ -43,8 +44,9 @@ DELIVERY_POOL_SIZE = MAX_CONCURRENT_LOADS + 3
 class Node:
     """Construction performs no I/O, and raises ValueError for an invalid setting."""
 
-    def __init__(self, settings: NodeSettings) -> None:
+    def __init__(self, settings: NodeSettings, clock: Clock) -> None:
         self.settings = settings
+        self.clock = clock
         self.is_serving = False
         self.api_database = Database(settings.database_url)
         self.metrics = metrics = Metrics()

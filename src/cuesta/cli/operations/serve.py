@@ -14,6 +14,7 @@ from cuesta.reconciler.settings import DeliverySettings, EncodingName, Scheduler
 from cuesta.server.http.runner import NodeServer
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import LogLevel, configure_logging
+from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.settings import NodeSettings, format_address, parse_key
 from cuesta.storage.errors import SchemaError
 
@@ -25,6 +26,7 @@ def _option(variable: str, description: str, **limits: Any) -> Any:
 
 
 def serve(
+    context: typer.Context,  # A program that embeds this command can supply a `Clock` as its `obj`.
     database_url: Annotated[str, _option("DATABASE_URL", "postgresql://USER:PASSWORD@HOST:PORT,.../NAME")],
     admin_token: Annotated[str, _option("ADMIN_TOKEN", "Grants access to the whole API.")],
     webhook_token: Annotated[str, _option("WEBHOOK_TOKEN", "Authenticates the network server.")],
@@ -103,7 +105,7 @@ def serve(
             tile_url=tile_url,
             tile_attribution=tile_attribution,
         )
-        server = NodeServer(Node(settings))
+        server = NodeServer(Node(settings, context.obj or SystemClock()))
     except ValueError as error:
         raise CommandError(str(error)) from None
     except OSError as error:

@@ -9,6 +9,7 @@ from fastapi.security import HTTPBearer
 from pydantic.json_schema import models_json_schema
 
 from cuesta.console.app import create_console_app
+from cuesta.domain.clock import Clock
 from cuesta.schema.base import Problem
 from cuesta.schema.features import COLLECTION_PATHS
 from cuesta.server.api import collars, edits, events, exports, imports, progress, proofs, ranches, tokens
@@ -35,7 +36,7 @@ class _Application(FastAPI):
         return document
 
 
-def create_app(database: Database, settings: NodeSettings, live_view: LiveView) -> FastAPI:
+def create_app(database: Database, settings: NodeSettings, live_view: LiveView, clock: Clock) -> FastAPI:
     app = _Application(
         title="Cuesta",
         version=version("cuesta"),
@@ -48,7 +49,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView) 
         strict_content_type=False,
         generate_unique_id_function=lambda route: route.name,
     )
-    app.state.context = ApiContext(database, settings, live_view)
+    app.state.context = ApiContext(database, settings, live_view, clock)
     add_problem_handlers(app)
     modules = (ranches, tokens, collars, edits, progress, imports, exports, events, proofs)
     routers = [*(module.router for module in modules), collars.bulk_router]

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from fastapi import Depends, Request
 
+from cuesta.domain.clock import Clock
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import Database
@@ -19,6 +20,7 @@ class ApiContext:
     database: Database
     settings: NodeSettings
     live_view: LiveView
+    clock: Clock
     import_semaphore: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_IMPORTS)
     )

@@ -27,7 +27,7 @@ class NodeApp:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._node_credentials = f"Bearer {node.settings.node_token}".encode()
-        self._api: ASGIApp = create_app(node.api_database, node.settings, node.live_view)
+        self._api: ASGIApp = create_app(node.api_database, node.settings, node.live_view, node.clock)
         self._routes: dict[str, Callable[[Scope, Receive], Awaitable[Response]]] = {
             "/healthz": self._get_health,
             "/readyz": self._get_readiness,
