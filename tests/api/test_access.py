@@ -9,7 +9,16 @@ from cuesta.schema.features import COLLECTION_PATHS, FeatureRequest
 from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, assert_problem, collect_items
 from tests.support.paddock_files import make_geojson
 
-SHARED_PATHS = {"/v1/identity", "/v1/proof-key"}
+SHARED_PATH_STATUSES = {"/v1/identity": 200, "/v1/proof-key": 200, "/v1/invitation/accept": 401}
+# By operation id. Every other operation needs a viewer if its method is GET, and otherwise a farmer.
+OWNER_OPERATIONS = {"create_token", "create_invitation", "list_tokens", "revoke_token"}
+ADMINISTRATOR_OPERATIONS = {
+    "list_ranches",
+    "list_gateways",
+    "list_nodes",
+    "list_collar_keys",
+    "transfer_collar",
+}
 PRIVATE_NAME = "Private name"
 
 
@@ -43,12 +52,14 @@ async def other_ids(other_ranch):
     }
 
 
-def build_requests(operation, template, ids):
+def build_requests(operation, template, ids, is_stream_read=False):
     """Return (path, body) pairs that name the other ranch's objects. One or more fit the operation."""
     dev_eui = ids["dev_eui"]
     queries, bodies = [""], [None]
     if template.endswith(("/proof", "/proof.html")):
         queries = [f"?edit_id={ids['edit_id']}", f"?dev_eui={dev_eui}&date=2090-01-01"]
+    elif template.endswith("/stream") and not is_stream_read:
+        queries = ["?after=-1"]  # Refused after authorization. A stream lasts 30 s.
     elif template.endswith("/imports/paddocks"):
         queries, bodies = ["?filename=a.geojson&replace=true"], [make_geojson({"f": EAST_PADDOCK})]
     elif template.endswith("/imports/collars"):
@@ -88,20 +99,22 @@ async def test_every_operation_requires_a_valid_token(server, operations, other_
         assert reply.headers["WWW-Authenticate"] == "Bearer"
 
 
+@pytest.mark.parametrize("role", ["viewer", "farmer", "owner"])
 async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
-    server, operations, ranch, other_ranch, other_ids
+    server, operations, ranch, other_ranch, other_ids, role
 ):
+    token = (await ranch.admin.create_token("Ana", role)).token
     rows_before = await dump_ranch(other_ranch)
     assert all(rows_before[table] for table in ("collars", "edits", "receipts", "map_features", "events"))
     for (method, template), operation in operations.items():
-        for path, body in build_requests(operation, template, other_ids):
-            reply = await server.send_request(method, path, body, token=ranch.token)
-            assert reply.status == (200 if template in SHARED_PATHS else 403), (method, path)
+        for path, body in build_requests(operation, template, other_ids, is_stream_read=role == "owner"):
+            reply = await server.send_request(method, path, body, token=token)
+            assert reply.status == SHARED_PATH_STATUSES.get(template, 403), (method, path)
 
             # The other ranch's ids under the token's own ranch, and in the body for its own collar.
             own_path = path.replace(f"/{other_ranch.id}", f"/{ranch.id}")
             for variant in {own_path, own_path.replace(f"/{other_ids['dev_eui']}", f"/{ranch.dev_euis[0]}")}:
-                reply = await server.send_request(method, variant, body, token=ranch.token)
+                reply = await server.send_request(method, variant, body, token=token)
                 assert reply.status < 500
                 assert PRIVATE_NAME not in reply.text
                 for name in ("edit_id", "dev_eui", "token_id"):
@@ -112,10 +125,28 @@ async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
     assert await dump_ranch(other_ranch) == rows_before
 
 
+@pytest.mark.parametrize("role", ["viewer", "farmer", "owner"])
+async def test_each_operation_is_open_to_exactly_the_roles_that_need_it(
+    server, operations, other_ranch, other_ids, role
+):
+    token = (await other_ranch.admin.create_token("Ana", role)).token
+    rows_before = await dump_ranch(other_ranch)
+    closed_ids = ADMINISTRATOR_OPERATIONS | (set() if role == "owner" else OWNER_OPERATIONS)
+    del operations["POST", "/v1/invitation/accept"]
+    for (method, template), operation in operations.items():
+        is_closed = operation["operationId"] in closed_ids or (role == "viewer" and method != "GET")
+        for path, body in build_requests(operation, template, other_ids):
+            reply = await server.send_request(method, path, body, token=token)
+            assert reply.status < 500 and (reply.status == 403) == is_closed, (
+                operation["operationId"],
+                reply,
+            )
+    assert (await dump_ranch(other_ranch) == rows_before) == (role == "viewer")
+
+
 async def test_a_ranch_token_cannot_administer_its_own_ranch(ranch):
     for method, path, body in [
         ("PUT", "", {"name": "La Loma", "queue_limit": 99_999}),
-        ("POST", "/tokens", {"name": "another"}),
         ("GET", "/collar-keys", None),
     ]:
         assert_problem(await ranch.send_request(method, path, body), 403, "forbidden", "administrator")
@@ -128,15 +159,3 @@ async def test_a_token_is_stored_hashed_and_fails_once_revoked(ranch):
     (token,) = await collect_items(ranch.admin.list_tokens())
     await ranch.admin.revoke_token(token.id)
     assert_problem(await ranch.send_request("GET", ""), 401, "unauthorized", "revoked")
-
-
-async def test_only_a_retry_returns_the_same_token(server, ranch):
-    async def create_token(headers):
-        reply = await server.send_request(
-            "POST", f"/v1/ranches/{ranch.id}/tokens", {"name": "B"}, headers=headers
-        )
-        assert reply.status == 201
-        return reply.json["token"]
-
-    assert await create_token({"Idempotency-Key": "a"}) == await create_token({"Idempotency-Key": "a"})
-    assert await create_token(None) != await create_token(None)

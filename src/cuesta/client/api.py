@@ -14,8 +14,9 @@ from cuesta.client.ranch import RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, RetryPolicy, Transport
 from cuesta.schema.base import Page
+from cuesta.schema.people import CreatedToken, Identity
 from cuesta.schema.proof import PublicKey
-from cuesta.schema.ranches import GatewayLoad, Identity, Node, Ranch
+from cuesta.schema.ranches import GatewayLoad, Node, Ranch
 
 
 class CuestaClient:
@@ -48,6 +49,10 @@ class CuestaClient:
 
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)
+
+    async def accept_invitation(self) -> CreatedToken:
+        """Exchange the invitation code, which this client has as its token, for a token."""
+        return await (self._root / "invitation" / "accept").write("POST", None, CreatedToken)
 
     async def get_public_key(self) -> str:
         """Return the key that verifies the deployment's proofs, in hexadecimal."""

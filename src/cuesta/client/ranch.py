@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable
+from datetime import datetime
 
 from cuesta.client.resource import Resource
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
@@ -36,16 +37,14 @@ from cuesta.schema.features import (
     ImportResult,
 )
 from cuesta.schema.herds import Herd
+from cuesta.schema.people import CreatedToken, Invitation, RanchRole, Token, TokenRequest
 from cuesta.schema.proof import ProofSubject
 from cuesta.schema.ranches import (
-    CreatedToken,
     Event,
     GatewayLoad,
     Ranch,
     RanchDetail,
     RanchRequest,
-    Token,
-    TokenRequest,
 )
 
 POLL_INTERVAL_S = 1.0
@@ -69,8 +68,17 @@ class RanchClient:
 
     # Tokens
 
-    async def create_token(self, name: str) -> CreatedToken:
-        return await (self._root / "tokens").write("POST", TokenRequest(name=name), CreatedToken)
+    async def create_token(
+        self, name: str, role: RanchRole = "farmer", expires_at: datetime | None = None
+    ) -> CreatedToken:
+        request = TokenRequest(name=name, role=role, expires_at=expires_at)
+        return await (self._root / "tokens").write("POST", request, CreatedToken)
+
+    async def create_invitation(
+        self, name: str, role: RanchRole = "farmer", expires_at: datetime | None = None
+    ) -> Invitation:
+        request = TokenRequest(name=name, role=role, expires_at=expires_at)
+        return await (self._root / "invitations").write("POST", request, Invitation)
 
     def list_tokens(self) -> AsyncIterator[Token]:
         return (self._root / "tokens").iterate(Page[Token])

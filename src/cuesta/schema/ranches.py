@@ -42,28 +42,6 @@ class RanchDetail(Ranch):
     owner: str | None = Field(description="The node that delivers the ranch's fences, if it answered.")
 
 
-class TokenRequest(RequestModel):
-    name: Name = Field(description="Recorded as the author of every edit saved with the token.")
-
-
-class Token(ResponseModel):
-    id: str
-    name: str
-    created_at: datetime
-    revoked_at: datetime | None
-
-
-class CreatedToken(Token):
-    token: str = Field(description="The secret. The server stores only its hash.")
-
-
-class Identity(ResponseModel):
-    """The holder of a token."""
-
-    name: str
-    ranch_id: str | None = Field(description="Null for the administrator, who may access every ranch.")
-
-
 class Event(ResponseModel):
     sequence: int = Field(description="Increases within a ranch. Pass it as `after` to resume.")
     type: Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]

@@ -1,4 +1,4 @@
-"""``cuesta init``, ``cuesta login`` and ``cuesta tokens``."""
+"""``cuesta init`` and ``cuesta login``."""
 
 import os
 from typing import Annotated
@@ -8,18 +8,9 @@ from msgspec.structs import replace
 
 from cuesta.cli.common.logins import get_logins_path, save_login
 from cuesta.cli.common.output import print_warning
-from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.common.session import Session, api_command
 from cuesta.cli.ranch.settings import RanchNameOption, TimeZoneOption
-from cuesta.schema.ranches import RanchRequest, Token
-
-tokens_app = typer.Typer()
-
-_TOKEN_COLUMNS: Columns[Token] = {
-    "Id": lambda token: token.id,
-    "Name": lambda token: token.name,
-    "Created": lambda token: token.created_at,
-    "Revoked": lambda token: token.revoked_at,
-}
+from cuesta.schema.ranches import RanchRequest
 
 
 @api_command
@@ -46,32 +37,6 @@ async def log_in(session: Session) -> None:
     await _save_session(session, session.login.token, identity.ranch_id)
     scope = f"ranch {identity.ranch_id}" if identity.ranch_id else "all ranches"
     session.print_result(identity, f"Logged in to {scope} as {identity.name}. Saved in {get_logins_path()}.")
-
-
-@tokens_app.command("create")
-@api_command
-async def create_token(
-    session: Session, name: Annotated[str, typer.Argument(help="Recorded as the author of its edits.")]
-) -> None:
-    """Create a token for one ranch and print its secret, which cannot be shown again."""
-    token = await (await session.select_ranch()).create_token(name)
-    session.print_result(token, token.token)
-
-
-@tokens_app.command("list")
-@api_command
-async def list_tokens(session: Session) -> None:
-    """List a ranch's tokens."""
-    ranch = await session.select_ranch()
-    await session.print_items(ranch.list_tokens(), _TOKEN_COLUMNS, ranch)
-
-
-@tokens_app.command("revoke")
-@api_command
-async def revoke_token(session: Session, token_id: str) -> None:
-    """Revoke a token, with immediate effect on every node."""
-    await (await session.select_ranch()).revoke_token(token_id)
-    session.print_result({"revoked": token_id}, f"Revoked token {token_id}.")
 
 
 async def _save_session(session: Session, token: str, ranch_id: str | None) -> None:

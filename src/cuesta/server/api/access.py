@@ -1,23 +1,31 @@
-"""Authentication and ranch isolation.
+"""Authentication, roles and ranch isolation.
 
 The administrator's token comes from the settings. A ranch token is looked up by its hash on every request,
-so that a revocation takes effect at once on every node.
+so that a revocation takes effect at once on every node. Every method but GET requires at least a farmer, so a
+new route is closed to viewers by default.
 """
 
 import hashlib
 import hmac
-from typing import Annotated
+from typing import Annotated, get_args
 
-from fastapi import Depends, Request
+from fastapi import Depends, Request, params
 
-from cuesta.schema.ranches import Identity
+from cuesta.schema.people import Identity, Role
 from cuesta.server.api.context import get_context
 from cuesta.server.api.problems import ProblemError
-from cuesta.storage.ranches.tokens import find_valid_token
+from cuesta.storage.ranches.tokens import find_token
 
 TOKEN_PREFIX = "cuesta_"
 
-_ADMINISTRATOR = Identity(name="administrator", ranch_id=None)
+_ADMINISTRATOR = Identity(
+    name="administrator", role="administrator", ranch_id=None, token_id=None, expires_at=None
+)
+
+
+class UnauthorizedError(ProblemError):
+    def __init__(self, detail: str, code: str = "unauthorized") -> None:
+        super().__init__(401, code, detail, {"WWW-Authenticate": "Bearer"})
 
 
 def hash_token(token: str) -> bytes:
@@ -25,28 +33,46 @@ def hash_token(token: str) -> bytes:
     return hashlib.sha256(token.encode()).digest()
 
 
+def read_bearer_token(request: Request) -> str:
+    match request.headers.get("Authorization", "").split(maxsplit=1):
+        case [scheme, token] if scheme.lower() == "bearer":
+            return token
+    raise UnauthorizedError("the header 'Authorization: Bearer TOKEN' is required")
+
+
 async def authorize_request(request: Request) -> None:
     """Identify the caller, and refuse a ranch token on any path that names another ranch."""
     caller = await _authenticate(request)
     if caller.ranch_id not in (None, request.path_params.get("ranch_id", caller.ranch_id)):
         raise ProblemError(403, "forbidden", f"the token is valid only for ranch {caller.ranch_id!r}")
+    if request.method != "GET":
+        _check_role(caller, "farmer")
     request.state.caller = caller
 
 
 async def _authenticate(request: Request) -> Identity:
-    context = await get_context(request)
-    match request.headers.get("Authorization", "").split(maxsplit=1):
-        case [scheme, token] if scheme.lower() == "bearer":
-            if hmac.compare_digest(token.encode(), context.settings.admin_token.encode()):
-                return _ADMINISTRATOR
-            if token.startswith(TOKEN_PREFIX) and (
-                record := await find_valid_token(context.database, hash_token(token))
-            ):
-                return Identity(name=record.name, ranch_id=record.ranch_id)
-            detail = "the token is unknown or revoked"
-        case _:
-            detail = "the header 'Authorization: Bearer TOKEN' is required"
-    raise ProblemError(401, "unauthorized", detail, {"WWW-Authenticate": "Bearer"})
+    context, token = await get_context(request), read_bearer_token(request)
+    if hmac.compare_digest(token.encode(), context.settings.admin_token.encode()):
+        return _ADMINISTRATOR
+    record = await find_token(context.database, hash_token(token)) if token.startswith(TOKEN_PREFIX) else None
+    if record is None or record.status == "revoked":
+        raise UnauthorizedError("the token is unknown or revoked")
+    if record.status == "expired":
+        raise UnauthorizedError(f"the token expired at {record.expires_at}", "token_expired")
+    return Identity(
+        name=record.name,
+        role=record.role,
+        ranch_id=record.ranch_id,
+        token_id=record.id,
+        expires_at=record.expires_at,
+    )
+
+
+def _check_role(caller: Identity, required_role: Role) -> None:
+    roles = get_args(Role)
+    if roles.index(caller.role) < roles.index(required_role):
+        detail = f"this operation requires the role {required_role}, but the token's role is {caller.role}"
+        raise ProblemError(403, "forbidden", detail)
 
 
 async def _get_caller(request: Request) -> Identity:
@@ -57,9 +83,12 @@ async def _get_caller(request: Request) -> Identity:
 Caller = Annotated[Identity, Depends(_get_caller)]
 
 
-async def _require_administrator(caller: Caller) -> None:
-    if caller.ranch_id is not None:
-        raise ProblemError(403, "forbidden", "this operation requires the administrator's token")
+def _require_role(role: Role) -> list[params.Depends]:
+    async def check_caller(caller: Caller) -> None:
+        _check_role(caller, role)
+
+    return [Depends(check_caller)]
 
 
-ADMINISTRATOR_ONLY = [Depends(_require_administrator)]
+OWNER_ONLY = _require_role("owner")
+ADMINISTRATOR_ONLY = _require_role("administrator")

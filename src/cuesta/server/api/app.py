@@ -52,7 +52,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     app.state.context = ApiContext(database, settings, live_view, clock)
     add_problem_handlers(app)
     modules = (ranches, tokens, collars, edits, progress, imports, exports, events, proofs)
-    routers = [*(module.router for module in modules), collars.bulk_router]
+    routers = [*(module.router for module in modules), collars.bulk_router, tokens.invitation_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(
             router,

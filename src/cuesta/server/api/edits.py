@@ -18,7 +18,7 @@ from cuesta.schema.edits import (
     TransitMovePreview,
     TransitMoveRequest,
 )
-from cuesta.schema.ranches import Identity
+from cuesta.schema.people import Identity
 from cuesta.server.api.access import Caller
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.drafts import prepare_drafts

@@ -7,7 +7,8 @@ from fastapi import Response
 from msgspec import structs
 
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
-from cuesta.schema.ranches import GatewayLoad, Identity, Node, Ranch, RanchDetail, RanchRequest
+from cuesta.schema.people import Identity
+from cuesta.schema.ranches import GatewayLoad, Node, Ranch, RanchDetail, RanchRequest
 from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page

@@ -1,13 +1,33 @@
-"""Ranch tokens. Only their hashes are stored, and a revoked token keeps its row."""
+"""Ranch tokens and invitations. Only hashes of secrets are stored, and a revoked token keeps its row."""
 
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
+from typing import Literal, NamedTuple
 
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import NotFoundError
+from cuesta.storage.errors import InvalidInputError, NotFoundError
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
-_COLUMNS = "token_id::text AS id, ranch_id, name, created_at, revoked_at"
+INVITATION_LIFETIME = timedelta(days=7)
+
+_STATUS = """CASE
+    WHEN revoked_at IS NOT NULL THEN 'revoked'
+    WHEN expires_at <= now() OR token_hash IS NULL AND invitation_expires_at <= now() THEN 'expired'
+    WHEN token_hash IS NULL THEN 'invited'
+    ELSE 'active'
+END"""
+_COLUMNS = f"""token_id::text AS id, ranch_id, name, role, {_STATUS}, created_at, expires_at,
+    invitation_expires_at, revoked_at"""
+
+_Role = Literal["viewer", "farmer", "owner"]
+
+
+class NewToken(NamedTuple):
+    ranch_id: str
+    name: str
+    role: _Role
+    expires_at: datetime | None
+    secret_hash: bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -15,27 +35,52 @@ class TokenRecord:
     id: str
     ranch_id: str
     name: str
+    role: _Role
+    status: Literal["active", "invited", "expired", "revoked"]
     created_at: datetime
+    expires_at: datetime | None
+    invitation_expires_at: datetime | None
     revoked_at: datetime | None
 
 
-async def save_token(database: Database, ranch_id: str, name: str, token_hash: bytes) -> TokenRecord:
-    """Save a token. Saving the same hash again returns the existing record."""
+async def save_token(database: Database, token: NewToken, *, is_invitation: bool = False) -> TokenRecord:
+    """Save a token or an invitation. Saving the same hash again returns the existing record."""
+    hash_column = "invitation_hash" if is_invitation else "token_hash"
     async with database.write() as connection:
-        await fetch_ranch(connection, ranch_id)
+        await fetch_ranch(connection, token.ranch_id)
         (row,) = await connection.fetch(
-            f"""INSERT INTO tokens (ranch_id, name, token_hash) VALUES ($1, $2, $3)
-            ON CONFLICT (token_hash) DO UPDATE SET name = tokens.name RETURNING {_COLUMNS}""",
-            ranch_id,
-            name,
+            f"""INSERT INTO tokens (ranch_id, name, role, expires_at, {hash_column}, invitation_expires_at)
+            VALUES ($1, $2, $3, $4, $5, now() + $6)
+            ON CONFLICT ({hash_column}) DO UPDATE SET name = tokens.name RETURNING {_COLUMNS}""",
+            *token,
+            INVITATION_LIFETIME if is_invitation else None,
+        )
+        record = TokenRecord(*row)
+        if record.status == "expired":
+            raise InvalidInputError(f"expires_at ({record.expires_at}) is in the past")
+    return record
+
+
+async def find_token(database: Database, token_hash: bytes) -> TokenRecord | None:
+    rows = await database.fetch(f"SELECT {_COLUMNS} FROM tokens WHERE token_hash = $1", token_hash)
+    return TokenRecord(*rows[0]) if rows else None
+
+
+async def find_invitation(database: Database, code_hash: bytes) -> TokenRecord | None:
+    rows = await database.fetch(f"SELECT {_COLUMNS} FROM tokens WHERE invitation_hash = $1", code_hash)
+    return TokenRecord(*rows[0]) if rows else None
+
+
+async def accept_invitation(database: Database, token_id: str, token_hash: bytes) -> TokenRecord | None:
+    """Give an invitation its token. Return None if it has another one, or is no longer valid."""
+    async with database.write() as connection:
+        rows = await connection.fetch(
+            f"""UPDATE tokens SET token_hash = $2
+            WHERE token_id = $1::text::uuid AND ({_STATUS} = 'invited' OR token_hash = $2)
+            RETURNING {_COLUMNS}""",
+            token_id,
             token_hash,
         )
-    return TokenRecord(*row)
-
-
-async def find_valid_token(database: Database, token_hash: bytes) -> TokenRecord | None:
-    query = f"SELECT {_COLUMNS} FROM tokens WHERE token_hash = $1 AND revoked_at IS NULL"
-    rows = await database.fetch(query, token_hash)
     return TokenRecord(*rows[0]) if rows else None
 
 
