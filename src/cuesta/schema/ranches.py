@@ -2,11 +2,12 @@
 
 from datetime import datetime
 from functools import cache
-from typing import Annotated, Literal
+from typing import Annotated, Any
 from zoneinfo import available_timezones
 
 from pydantic import AfterValidator, Field
 
+from cuesta.event_types import EventType
 from cuesta.schema.base import Name, RequestModel, ResponseModel
 
 _get_time_zone_names = cache(available_timezones)
@@ -44,10 +45,11 @@ class RanchDetail(Ranch):
 
 class Event(ResponseModel):
     sequence: int = Field(description="Increases within a ranch. Pass it as `after` to resume.")
-    type: Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]
+    type: EventType
     occurred_at: datetime
     dev_eui: str | None
     edit_id: str | None
+    details: dict[str, Any] = Field(description="Further facts, which depend on `type`.")
 
 
 class GatewayLoad(ResponseModel):

@@ -6,12 +6,11 @@ therefore become visible in order, and a reader that resumes after the last one 
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Any, NamedTuple
 
+from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.ranch_records import fetch_ranch
-
-EventType = Literal["edit_complete", "edit_superseded", "collar_overdue", "animal_outside"]
 
 
 class NewEvent(NamedTuple):
@@ -20,6 +19,7 @@ class NewEvent(NamedTuple):
     occurred_at: float
     dev_eui: str | None = None
     edit_id: str | None = None
+    details: dict[str, Any] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +29,7 @@ class Event:
     occurred_at: float
     dev_eui: str | None
     edit_id: str | None
+    details: dict[str, Any]
 
 
 async def append_events(connection: Connection, events: Sequence[NewEvent]) -> None:
@@ -38,8 +39,8 @@ async def append_events(connection: Connection, events: Sequence[NewEvent]) -> N
     await connection.execute(
         """
         WITH batch AS (
-            SELECT * FROM unnest($1::text[], $2::text[], $3::float8[], $4::text[], $5::text[])
-            WITH ORDINALITY AS batch (ranch_id, type, occurred_at, dev_eui, edit_id, index)
+            SELECT * FROM unnest($1::text[], $2::text[], $3::float8[], $4::text[], $5::text[], $6::jsonb[])
+            WITH ORDINALITY AS batch (ranch_id, type, occurred_at, dev_eui, edit_id, details, index)
         ), counters AS (
             INSERT INTO event_counters AS c SELECT ranch_id, count(*) FROM batch GROUP BY 1 ORDER BY 1
             ON CONFLICT (ranch_id) DO UPDATE SET last_sequence = c.last_sequence + excluded.last_sequence
@@ -47,7 +48,7 @@ async def append_events(connection: Connection, events: Sequence[NewEvent]) -> N
         )
         INSERT INTO events
         SELECT ranch_id, last_sequence + 1 - row_number() OVER (PARTITION BY ranch_id ORDER BY index DESC),
-            type, occurred_at, dev_eui, edit_id
+            type, occurred_at, dev_eui, edit_id, coalesce(details, '{}')
         FROM batch JOIN counters USING (ranch_id)
         """,
         *zip(*events, strict=True),
@@ -60,7 +61,7 @@ async def list_events(database: Database, ranch_id: str, after: int, limit: int)
         await fetch_ranch(connection, ranch_id)
         rows = await connection.fetch(
             """
-            SELECT sequence, type, occurred_at, dev_eui, edit_id FROM events
+            SELECT sequence, type, occurred_at, dev_eui, edit_id, details FROM events
             WHERE ranch_id = $1 AND sequence > $2 ORDER BY sequence LIMIT $3
             """,
             *(ranch_id, after, limit),

@@ -1,0 +1,17 @@
+"""The types of a ranch's events, which storage, the API and notifications share."""
+
+from typing import Literal
+
+# Notifications list their events in this order, the most urgent first.
+EventType = Literal[
+    "animal_outside",
+    "gateway_silent",
+    "collar_overdue",
+    "move_at_risk",
+    "animal_not_entered",
+    "collar_silent",
+    "battery_low",
+    "herd_ready",
+    "edit_complete",
+    "edit_superseded",
+]
