@@ -64,7 +64,17 @@ def test_tts_uplink_has_network_server_time_and_defaults_omitted_snr():
     reception = Reception("cuesta-sim-f0a771d5-026805ca06ad71ce", -100, 0)
     address = "cuesta-sim-f0a771d5/eui-02c0000100000000"
     assert parse_tts(TTS["uplink_message"]) == Uplink(
-        TTS_EUI, address, 1799377026.939837, 3, 10, b"report", 867_500_000, 9, 125_000, [reception]
+        TTS_EUI,
+        address,
+        1799377026.939837,
+        3,
+        10,
+        b"report",
+        867_500_000,
+        9,
+        125_000,
+        [reception],
+        TTS["uplink_message"]["end_device_ids"]["dev_addr"],
     )
 
 
@@ -113,7 +123,17 @@ def test_chirpstack_uplink_ignores_the_gateway_clock(parse_chirpstack):
     message = change_field(CHIRPSTACK["up"], "time", "2040-01-01T00:00:00Z")
     eui, receptions = CHIRPSTACK_EUI, [Reception("0280aaf01ba616c2", -100, 0)]
     assert parse_chirpstack("up", message) == Uplink(
-        eui, eui.lower(), 1799377508.787492, 1, 10, b"report", 867_500_000, 9, 125_000, receptions
+        eui,
+        eui.lower(),
+        1799377508.787492,
+        1,
+        10,
+        b"report",
+        867_500_000,
+        9,
+        125_000,
+        receptions,
+        message["devAddr"],
     )
     with pytest.raises(WebhookError, match="nsTime"):
         parse_chirpstack("up", change_field(message, "rxInfo.0.nsTime", None))

@@ -56,7 +56,7 @@ def test_scheduled_moves_are_delivered_in_order_without_displacing_an_earlier_on
 def test_timestamp_in_the_future_does_not_skip_the_fence_before_a_move():
     ranch = Ranch()
     collar = ranch.add_collar(FIRST, Assignment(2, create_paddock(2), int(START) + 600))
-    commands = ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=800), wall_time=START)
+    commands = ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=800), now=START)
     assert decode_fragment(commands.queue_update.payload).transfer.version == FIRST.version
 
 

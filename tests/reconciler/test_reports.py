@@ -71,6 +71,7 @@ def test_lost_storage_is_reported_until_it_is_resolved(ranch):
     ranch.run_transfer(collar)
     ranch.update_record(collar)  # A record that was read before the receipt.
     collar.erase_storage()
+    assert len(ranch.exchange_frames(collar)) == 5  # The probe.
     commands = ranch.handle_event(ranch.build_uplink(collar))
     assert (commands.storage_loss, commands.queue_update) == (StorageLoss(collar.dev_eui, 1, ranch.now), None)
     ranch.reconciler.resolve_storage_loss(commands.storage_loss)
@@ -78,14 +79,13 @@ def test_lost_storage_is_reported_until_it_is_resolved(ranch):
 
 
 @pytest.mark.parametrize("error_s", [-1e8, 1e4, 1e8])
-def test_one_wrong_timestamp_does_not_stall_the_ranch(ranch, error_s):
+def test_uplink_with_a_wrong_timestamp_is_answered(ranch, error_s):
     collar = ranch.add_collar(FIRST)
     ranch.exchange_frames(collar)
     wrong = structs.replace(ranch.build_uplink(collar), received_at=ranch.now + error_s)
-    ranch.handle_event(wrong)
-    ranch.handle_event(wrong)
-    assert (ranch.run_transfer(collar), collar.flash.active) == (1, FIRST)
-    assert ranch.reconciler.get_time(ranch.now) == ranch.now
+    collar.receive_downlink(ranch.handle_event(wrong).queue_update.payload, ranch.now)
+    assert ranch.handle_event(wrong) == NO_COMMANDS
+    assert (ranch.run_transfer(collar), collar.flash.active) == (0, FIRST)
 
 
 def test_receipt_with_an_early_timestamp_does_not_turn_a_duplicate_into_a_storage_loss(ranch):
@@ -97,61 +97,6 @@ def test_receipt_with_an_early_timestamp_does_not_turn_a_duplicate_into_a_storag
     [claim] = ranch.handle_event(acknowledgement).claims
     ranch.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
     assert ranch.handle_event(uplink) == NO_COMMANDS
-
-
-@pytest.mark.parametrize(
-    ("errors_s", "expected"),
-    [
-        ([800, 0, 0, 0], True),
-        ([1e7, 1e7, 0, -500, 0, 0], True),
-        ([1e7, 0, 0, 0], False),  # The clock did not follow.
-        ([1e7, 1e7, 0, 0, 500, 0, 0], False),  # A replay of a server whose clock is ahead.
-        ([1e7, 1e7, -60, -60, -60], False),
-    ],
-)
-def test_clock_needs_a_rewind_once_timestamps_match_the_node_again(ranch, errors_s, expected):
-    collar = ranch.add_collar()
-    for error_s in errors_s:
-        uplink = structs.replace(ranch.build_uplink(collar), received_at=ranch.now + error_s)
-        for _ in range(3):
-            ranch.handle_event(uplink)
-    assert ranch.reconciler.needs_clock_rewind is expected
-
-
-@pytest.mark.parametrize(
-    ("errors_s", "expected_lead_s"),
-    [([0, 800], 0), ([0, 800, 0, 0], 0), ([0, 20, 0], 0), ([0, 800, 800], 800), ([0, 200, 400, 600], 400)],
-)
-def test_corroborated_time_needs_two_uplinks_and_ignores_copies(ranch, errors_s, expected_lead_s):
-    collar = ranch.add_collar()
-    for error_s in errors_s:
-        uplink = ranch.build_uplink(collar)
-        for copy_delay_s in (0, 0.1, 0.2):
-            ranch.handle_event(structs.replace(uplink, received_at=ranch.now + error_s + copy_delay_s))
-    lead_s = ranch.reconciler.get_corroborated_time(ranch.now) - ranch.now
-    assert lead_s == pytest.approx(expected_lead_s, abs=0.5)
-
-
-def test_stored_contact_does_not_corroborate_a_time(ranch):
-    collar = ranch.add_collar()
-    ranch.update_record(collar, last_seen_at=ranch.now + 800)
-    ranch.handle_event(ranch.build_uplink(collar))
-    assert ranch.reconciler.get_corroborated_time(ranch.now) is None
-
-
-def test_clock_follows_a_step_that_two_uplinks_confirm(ranch):
-    collar = ranch.add_collar()
-    for _ in range(2):
-        ranch.handle_event(structs.replace(ranch.build_uplink(collar), received_at=ranch.now + 1e5))
-    assert ranch.reconciler.get_time(ranch.now) == ranch.now + 1e5
-
-
-def test_clock_follows_a_step_although_uplinks_are_under_a_second_apart(ranch):
-    collar = ranch.add_collar()
-    start = ranch.now + 1e5
-    for offset_s in (0, 0.5, 1, 1.5):
-        ranch.handle_event(structs.replace(ranch.build_uplink(collar), received_at=start + offset_s))
-    assert ranch.reconciler.get_time(ranch.now) == start + 1.5
 
 
 @pytest.mark.parametrize(

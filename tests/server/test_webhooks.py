@@ -81,7 +81,7 @@ async def test_timestamps_in_the_future_do_not_drop_a_kept_move(collar):
     for error_s in (0, 800, 810, 820):
         collar.timestamp = time.time() + error_s - UPLINK_INTERVAL_S
         await collar.send_uplink()
-    await asyncio.sleep(4 * WRITE_INTERVAL_S)  # The owner stores the ranch clock.
+    await asyncio.sleep(4 * WRITE_INTERVAL_S)
     await collar.ranch.save_edit(EditRequest(**fields, scheduled_moves="keep"))
     assert [edit.id for edit in (await collar.ranch.get_herd("herd")).scheduled_edits] == [move.id]
 

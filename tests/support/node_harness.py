@@ -138,14 +138,14 @@ class ScriptedCollar:
 
 
 @contextlib.asynccontextmanager
-async def start_harness(directory, node_count, partitionable=False):
+async def start_harness(directory, node_count, partitionable=False, clock=None, **options):
+    """With a `SharedClock`, `clock.set_time(ranch_id, now)` sets the time on every node."""
     harness = Harness()
     async with serve_queue_api("tts", QUEUE_KEY, harness.record_queue_request) as queue_url:
         environment = {"CUESTA_NETWORK_SERVER_URL": queue_url, "CUESTA_NETWORK_SERVER_KEY": QUEUE_KEY}
+        config = ClusterConfig(directory, node_count, 1, environment, partitionable, **options)
         async with (
-            LocalCluster(
-                ClusterConfig(directory, node_count, 1, environment, partitionable)
-            ) as harness.cluster,
+            LocalCluster(clock.configure_nodes(config) if clock else config) as harness.cluster,
             CuestaClient(harness.cluster.urls, harness.cluster.secrets.admin_token) as harness.client,
             ClientBuilder().build() as harness.http,
         ):

@@ -1,11 +1,11 @@
-"""`cuesta serve` with one planted defect: `python defective_node.py P1`."""
+"""The simulator's node with one planted defect: `python defective_node.py P1`."""
 
 import dataclasses
 import sys
 
 from msgspec import structs
 
-from cuesta.cli.main import main
+from cuesta.cli.simulation.node import run_node
 from cuesta.protocol.fence import Fence
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.storage.collars import claims
@@ -72,5 +72,4 @@ DEFECTS = {
 
 if __name__ == "__main__":
     DEFECTS[sys.argv[1]]()
-    sys.argv[1] = "serve"
-    main()
+    run_node()

@@ -12,7 +12,7 @@ from cuesta.simulator.world.event_queue import EventQueue
 
 @pytest.fixture
 async def clock():
-    return CellClock(EventQueue(), handle_output=print)
+    return CellClock(EventQueue(), handle_output=print, publish_time=lambda *_: None)
 
 
 async def test_accelerated_clock_skips_sleeps_but_not_requests(clock):
@@ -49,7 +49,7 @@ async def test_paced_clock_skips_nothing(clock):
 
 
 async def test_lockstep_does_not_multiply_latency_and_keeps_clocks_together(clock):
-    idle_clock = CellClock(EventQueue(), handle_output=print)
+    idle_clock = CellClock(EventQueue(), handle_output=print, publish_time=lambda *_: None)
     times_s = asyncio.get_running_loop().create_future()
 
     async def send_slow_request():

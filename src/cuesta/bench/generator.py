@@ -24,6 +24,7 @@ from cuesta.client.transport import ClientError
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 
 TICK_S = 0.001
@@ -58,7 +59,11 @@ def _create_result(started_at: float) -> GeneratorResult:
 
 
 class Generator:
-    def __init__(self, ranch_plans: list[RanchPlan], total_collar_count: int) -> None:
+    def __init__(
+        self, ranch_plans: list[RanchPlan], total_collar_count: int, node_clock: SharedClock | None
+    ) -> None:
+        """`node_clock` is None for a cluster on its system clock. The fleet then runs in real time."""
+        self._node_clock = node_clock
         gc.disable()  # A collection of the fleet's objects would be measured as the backend's latency.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self._stream = Random(ranch_plans[0].ranch_id)
@@ -91,7 +96,7 @@ class Generator:
             ranch: b"/v1/webhooks/tts" + (f"/{ranch.ranch_id}".encode() if load.has_ranch_in_url else b"")
             for ranch in self._fleet.ranches
         }
-        self._fleet_time = time.time() - MINUTE_S
+        self._fleet_time = time.time() - (0 if self._node_clock else MINUTE_S)
         self._expiry_task = asyncio.create_task(self._expire_requests())
         for ranch in self._stream.sample(self._fleet.ranches, len(self._fleet.ranches)):
             self._fleet_time += MINUTE_S / len(self._fleet.ranches)
@@ -131,7 +136,7 @@ class Generator:
     async def _run_phase(self, rate: float, scheduled_at: float, end_time: float) -> None:
         rate_per_collar = rate / self._total_collar_count
         uplink_rate = rate_per_collar * len(self._fleet.devices) / plan.COPY_COUNT
-        time_scale = rate_per_collar / plan.WEBHOOKS_PER_COLLAR_SECOND
+        time_scale = rate_per_collar / plan.WEBHOOKS_PER_COLLAR_SECOND if self._node_clock else 1.0
         while scheduled_at < end_time:
             await asyncio.sleep(TICK_S if scheduled_at > time.monotonic() else 0)
             due_time = min(time.monotonic(), end_time)
@@ -148,6 +153,8 @@ class Generator:
 
     def _send_uplink(self, device: Device, scheduled_at: float) -> None:
         device.uplink_scheduled_at = scheduled_at
+        if self._node_clock:
+            self._node_clock.set_time(device.herd.ranch.ranch_id, self._fleet_time, is_running=False)
         on_end = partial(self._record_copy, _Uplink(device, device.collar.flash.active.version))
         for body in device.transmit_uplink(self._fleet_time, self._stream):
             self._pool.post(self._paths[device.herd.ranch], body, scheduled_at, on_end)

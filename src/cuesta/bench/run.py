@@ -20,6 +20,7 @@ from cuesta.bench.usage import Usage, measure_usage
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.errors import translate_errors
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
 START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
@@ -66,7 +67,10 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
         stack.enter_context(translate_errors())
         show_progress("Starting", 0)
         os.sched_setaffinity(0, cpus[core_count:])  # Child processes inherit it.
-        factories = [partial(Generator, share, options.collar_count) for share in shares]
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cuesta-bench-")))
+        clock = SharedClock(directory / "clock")
+        node_clock = clock if isinstance(setup, LocalSetup) else None
+        factories = [partial(Generator, share, options.collar_count, node_clock) for share in shares]
         pool = await stack.enter_async_context(start_worker_pool(list(factories)))
         if isinstance(setup, RemoteSetup):
             await pool.call_all(Generator.start_queue_api, setup.queue_key, setup.queue_address)
@@ -77,10 +81,9 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
             ranch_urls = {
                 each.ranch_id: url for url, share in zip(urls, shares, strict=True) for each in share
             }
-            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cuesta-bench-")))
             os.sched_setaffinity(0, cpus[:core_count])
             cluster = await stack.enter_async_context(
-                _create_cluster(setup, options.load, directory, key, ranch_urls)
+                _create_cluster(setup, options.load, directory, key, ranch_urls, clock)
             )
             os.sched_setaffinity(0, cpus[core_count:])
             target = Target(cluster.urls, cluster.secrets.admin_token, cluster.secrets.webhook_token)
@@ -88,7 +91,12 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
 
 
 def _create_cluster(
-    setup: LocalSetup, load: LoadPlan, directory: Path, key: str, ranch_urls: dict[str, str]
+    setup: LocalSetup,
+    load: LoadPlan,
+    directory: Path,
+    key: str,
+    ranch_urls: dict[str, str],
+    clock: SharedClock,
 ) -> LocalCluster:
     environment = {
         "CUESTA_NETWORK_SERVER_KEY": key,
@@ -96,7 +104,7 @@ def _create_cluster(
     }
     config = ClusterConfig(directory, setup.node_count, setup.database_node_count, environment)
     worker_count = math.ceil(max(load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
-    return LocalCluster(replace(config, load_balancer_worker_count=worker_count))
+    return LocalCluster(replace(clock.configure_nodes(config), load_balancer_worker_count=worker_count))
 
 
 async def _measure_cluster(

@@ -37,6 +37,7 @@ class Uplink(Struct, frozen=True, gc=False, tag=True):
     spreading_factor: int
     bandwidth_hz: int
     receptions: list[Reception]
+    session_id: str = ""  # It changes with each join. Sessions have no order.
 
 
 class DownlinkSent(Struct, frozen=True, gc=False, tag=True):

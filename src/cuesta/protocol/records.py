@@ -1,6 +1,6 @@
 """What the backend knows about a collar: the values that storage and the reconciler exchange.
 
-Times are Unix seconds on the network server's clock.
+Times are Unix seconds on the backend's clock.
 """
 
 from enum import Enum
@@ -29,6 +29,9 @@ class CollarRecord(Struct, frozen=True, gc=False):
     assignments: tuple[Assignment, ...] = ()
     # The last `KNOWN_FENCE_COUNT` distinct fences with a receipt. Needed only if there are assignments.
     held_fences: tuple[Fence, ...] = ()
+    has_wrong_clock: bool = False  # It has activated a move at the wrong time, so it must not store one.
+    is_escaped: bool = False
+    uplink_order: bytes = b""  # Of its latest contact.
 
 
 class ReceiptClaim(Struct, frozen=True, gc=False):
@@ -49,7 +52,7 @@ class ClaimResult(Enum):
 
 
 class StorageLoss(Struct, frozen=True, gc=False):
-    """An uplink newer than the receipt of `confirmed_version` reported a lower version."""
+    """A report that answers a downlink sent after `confirmed_version` shows that the collar has lost it."""
 
     dev_eui: str
     confirmed_version: int
@@ -79,3 +82,5 @@ class Contact(Struct, frozen=True, gc=False):
     received_fragment_count: int
     fragment_count: int  # 0 unless a transfer is in progress.
     condition: Condition | None
+    position_at: float | None = None  # The time of the uplink that reported `position`.
+    uplink_order: bytes = b""  # Only the reconciler interprets it.

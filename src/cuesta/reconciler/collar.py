@@ -6,29 +6,33 @@ from operator import attrgetter
 from msgspec import Struct, field, structs
 
 from cuesta.lorawan.events import Reception, Uplink
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fence import NO_FENCE, Assignment, Point
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import (
     NO_TRANSFER,
     ActiveSection,
+    Containment,
     Receipt,
     Report,
-    TelemetrySection,
     TransferSection,
     TransferState,
 )
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.reconciler.storage_probe import StorageProbe, build_probe_transfer
 from cuesta.reconciler.uplink_loss import LinkHistory
+from cuesta.reconciler.uplink_order import UplinkOrder, decode_order, encode_order
 
-_COPY_WINDOW_S = 2.0  # Each gateway's copy of an uplink may have a timestamp of its own.
+_MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _get_gateway_id = attrgetter("gateway_id")
 _get_signal_dbm = attrgetter("signal_dbm")
 
 
 class CollarState(Struct, gc=False):
     record: CollarRecord
-    last_seen_at: float
-    frame_counter: int | None = None
+    last_seen_at: float = 0.0  # It never falls.
+    order: UplinkOrder = field(default_factory=UplinkOrder)
+    uplink_at: float = 0.0  # The time of the latest uplink that this node accepted.
+    uplink_timestamp: float = 0.0  # The same on the network server's clock.
     link: LinkHistory = field(default_factory=LinkHistory)
     # The strongest first. Unlike a list, a tuple of them is not tracked by the garbage collector.
     receptions: tuple[Reception, ...] = ()
@@ -39,7 +43,10 @@ class CollarState(Struct, gc=False):
     active: ActiveSection | None = None
     progress: TransferSection = NO_TRANSFER
     stored: Receipt | None = None
-    telemetry: TelemetrySection | None = None
+    position: Point | None = None
+    position_at: float | None = None
+    battery_percent: int | None = None
+    is_escaped: bool = False
     is_malformed: bool = False
     # Verdicts that `record` does not show, so that repeating the acknowledgement costs no query.
     settled_receipts: tuple[Receipt, ...] = ()
@@ -54,45 +61,70 @@ class CollarState(Struct, gc=False):
                 record, confirmed_version=known.confirmed_version, confirmed_at=known.confirmed_at
             )
         self.record = record
-        self.last_seen_at = max(self.last_seen_at, record.last_seen_at, record.confirmed_at)
+        if record.last_seen_at > self.last_seen_at:
+            self.last_seen_at, self.is_escaped = record.last_seen_at, record.is_escaped
+            encoded_order = record.uplink_order
+            self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
         self.settled_receipts, self.invalid_receipt = (), None
 
-    def apply_uplink(self, uplink: Uplink, report: Report | None) -> None:
-        """Apply an uplink that is newer than all earlier ones. `report` is None if it has none."""
-        self.last_seen_at = uplink.received_at
-        self.frame_counter = uplink.frame_counter
+    def apply_uplink(self, uplink: Uplink, report: Report | None, received_at: float) -> None:
+        """Apply an uplink that `order` has accepted. `report` is None if it has none."""
+        self.last_seen_at = max(received_at, self.last_seen_at + _MIN_CONTACT_INTERVAL_S)
+        self.uplink_at, self.uplink_timestamp = received_at, uplink.received_at
         self.receptions = _sort_receptions(uplink.receptions)
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
-        if report is not None:
-            self.active = report.active or self.active
-            self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
-            self.stored = report.stored or self.stored
-            self.telemetry = report.telemetry or self.telemetry
+        if report is None:
+            return
+        self.active = report.active or self.active
+        self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
+        self.stored = report.stored or self.stored
+        self.is_escaped = self.is_escaped_after(report)
+        if telemetry := report.telemetry:
+            self.battery_percent = telemetry.battery_percent
+            if telemetry.position:
+                self.position, self.position_at = telemetry.position, self.last_seen_at
 
-    def merge_copy(self, uplink: Uplink) -> bool:
-        """If `uplink` is another copy of the latest one, add its gateways and return True."""
-        if (
-            uplink.frame_counter != self.frame_counter
-            or abs(uplink.received_at - self.last_seen_at) > _COPY_WINDOW_S
-        ):
-            return False
-        receptions = merge_receptions(self.receptions, uplink.receptions)
-        self.has_separate_copies |= len(receptions) > len(self.receptions)
-        self.receptions = receptions
-        return True
+    def is_escaped_after(self, report: Report) -> bool:
+        """An escape lasts until the animal is reported inside its fence, or the farmer removes the fence."""
+        active = report.active
+        if active is None or not active.receipt.version or active.containment is Containment.NOT_ENTERED:
+            return self.is_escaped
+        return active.containment is Containment.ESCAPED
+
+    def merge_copy(self, uplink: Uplink) -> None:
+        """Add the gateways of another copy of the latest uplink."""
+        if self.receptions:
+            receptions = merge_receptions(self.receptions, uplink.receptions)
+            self.has_separate_copies |= len(receptions) > len(self.receptions)
+            self.receptions = receptions
 
     def select_target(self, now: float) -> Assignment | None:
         """Return what the collar should receive: the newest assignment that is due, else the next one."""
         record = self.record
         active_version = max(record.confirmed_version, self.active.receipt.version if self.active else 0)
-        target = None
+        target, has_wrong_clock = None, record.has_wrong_clock
         for assignment in record.assignments:
-            if assignment.version > active_version and (not target or (assignment.activate_at or 0) <= now):
+            is_due = (assignment.activate_at or 0) <= now
+            if assignment.version <= active_version:
+                has_wrong_clock |= not is_due
+            elif is_due or not target:
                 target = assignment
-        stored_version = self.stored.version if self.stored else record.stored_version
-        return target if target and target.version > stored_version else None
+        if target and target.version <= (self.stored.version if self.stored else record.stored_version):
+            target = None
+        if target and (target.activate_at or 0) <= now:
+            return target
+        transfer = self.progress.transfer if self.progress.state is TransferState.RECEIVING else None
+        # A collar ignores the probe while it receives a later version.
+        if self.may_have_lost_storage() and not (transfer and transfer.version > record.confirmed_version):
+            is_answered = transfer == build_probe_transfer(record.confirmed_version)
+            return (
+                None
+                if is_answered
+                else StorageProbe(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
+            )
+        return None if has_wrong_clock else target
 
     def list_claims(self, uplink: Uplink, report: Report, received_at: float) -> list[ReceiptClaim]:
         """List the acknowledgements in `report` that are not known to be durable or refused."""
@@ -103,9 +135,6 @@ class CollarState(Struct, gc=False):
             receipts.append((ReceiptKind.STORED, report.stored))
         if not receipts:
             return []
-        if report.active and self.active and report.active.receipt.version > self.active.receipt.version:
-            # After an earlier receipt time, a duplicate of the latest uplink would count as a storage loss.
-            received_at = max(received_at, self.last_seen_at)
         gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
         return [
             ReceiptClaim(uplink.dev_eui, kind, receipt.version, receipt.tag, received_at, gateway_ids)
@@ -133,18 +162,27 @@ class CollarState(Struct, gc=False):
     def _is_reported(self, receipt: Receipt) -> bool:
         return receipt in (self.stored, self.active and self.active.receipt)
 
+    def may_have_lost_storage(self) -> bool:
+        active = self.active
+        return bool(
+            active and active.receipt.version < self.record.confirmed_version != self.settled_loss_version
+        )
+
     def detect_storage_loss(self, report: Report, received_at: float) -> StorageLoss | None:
-        record = self.record
+        """Return a loss that is proved by the answer to a downlink that followed the confirmed version.
+
+        That downlink is the probe, or a later move: a collar that stores one accepts no earlier version.
+        """
+        version = self.record.confirmed_version
+        transfer = report.progress and report.progress.transfer
         if (
-            report.active
-            and report.active.receipt.version < record.confirmed_version != self.settled_loss_version
-            and received_at > record.confirmed_at
-        ):
-            return StorageLoss(record.dev_eui, record.confirmed_version, received_at)
+            transfer and transfer == build_probe_transfer(version) and version != self.settled_loss_version
+        ) or (self.stored and self.stored.version > version and self.may_have_lost_storage()):
+            return StorageLoss(self.record.dev_eui, version, received_at)
         return None
 
     def build_contact(self, condition: Condition | None) -> Contact:
-        active, progress, telemetry = self.active, self.progress, self.telemetry
+        active, progress = self.active, self.progress
         transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
         reception = self.receptions[0] if self.receptions else None
         if self.invalid_receipt and self._is_reported(self.invalid_receipt):
@@ -152,9 +190,10 @@ class CollarState(Struct, gc=False):
         return Contact(
             dev_eui=self.record.dev_eui,
             seen_at=self.last_seen_at,
-            position=telemetry.position if telemetry else None,
-            battery_percent=telemetry.battery_percent if telemetry else None,
-            containment=active.containment if active else None,
+            position=self.position,
+            position_at=self.position_at,
+            battery_percent=self.battery_percent,
+            containment=Containment.ESCAPED if self.is_escaped else active.containment if active else None,
             reported_version=active.receipt.version if active else None,
             reported_stored_version=self.stored.version if self.stored else None,
             gateway_id=reception.gateway_id if reception else None,
@@ -162,6 +201,7 @@ class CollarState(Struct, gc=False):
             received_fragment_count=progress.bitmap.bit_count(),
             fragment_count=transfer.fragment_count if transfer else 0,
             condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
+            uplink_order=encode_order(self.order),
         )
 
 

@@ -14,6 +14,7 @@ from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import EncodingName
+from cuesta.reconciler.storage_probe import StorageProbe
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
 # attempts gives a weak collar as many more attempts as its link needs.
@@ -44,6 +45,8 @@ class Delivery(Struct, gc=False):
 
     @property
     def plan(self) -> TransferPlan:
+        if isinstance(self.assignment, StorageProbe):
+            return self.assignment.plan_transfer()
         if self._plan is None:
             self._plan = plan_transfer(
                 self.assignment,

@@ -32,7 +32,6 @@ class Dispatcher:
         self.queues = DeviceQueues(self.sent_events)
         self.router = Router(settings, self.gateways, self.sent_events)
         self.loss_model = UplinkLossModel()
-        self.wall_time = 0.0  # The node's clock at the ranch's latest new uplink.
         self._settings = settings
         self._scheduler = _SCHEDULERS[settings.scheduler]()
 
@@ -49,10 +48,9 @@ class Dispatcher:
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
         dev_eui = collar.record.dev_eui
-        # A move that is due displaces the assignments before it, so a timestamp alone must not make it due.
-        target = collar.select_target(min(now, self.wall_time))
+        target = collar.select_target(now)
         delivery = self.backlog.by_collar.get(dev_eui)
-        if target and delivery and target.version == delivery.assignment.version:
+        if target and delivery and target == delivery.assignment:
             return None
         removal = self.end_delivery(dev_eui)
         if target:

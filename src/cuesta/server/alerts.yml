@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no database, and refuses edits and acknowledgements."
 
+      - alert: CuestaClockSkew
+        expr: cuesta_clock_valid == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests, because the hosts' clocks disagree. Check NTP."
+
       - alert: CuestaStandbyMissing
         expr: max(cuesta_store_streaming_standbys) < 2
         for: 5m  # A restart or a failover takes less.

@@ -17,6 +17,7 @@ from cuesta.server.observability.metrics import Metrics
 from cuesta.server.ranches import periodic_writes
 from cuesta.server.ranches.owner_view import OwnerView
 from cuesta.server.ranches.registry import MAX_CONCURRENT_LOADS, POLL_INTERVAL_S, Ranches
+from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
 from cuesta.server.runtime.loop_monitor import TICK_INTERVAL_S, LoopMonitor
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
@@ -46,11 +47,11 @@ class Node:
 
     def __init__(self, settings: NodeSettings, clock: Clock) -> None:
         self.settings = settings
-        self.clock = clock
+        self.clock = VerifiedClock(clock)  # For every decision. Estimates and gauges read `clock` itself.
         self.is_serving = False
         self.api_database = Database(settings.database_url)
         self.metrics = metrics = Metrics()
-        self._is_registered = self._is_draining = False
+        self._is_registered = self._is_draining = self._has_clock_fault = False
         self._database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self._tasks = tasks = BackgroundTasks()
         self._downlinks = Downlinks(settings, tasks, metrics)
@@ -58,22 +59,25 @@ class Node:
         self.ranches = ranches = Ranches(settings, database, ownership, tasks, self._downlinks.send_removals)
         self.peers = peers = Peers(settings.node_token, tasks, self.get_status, self._update_ring)
         self.directory = Directory(database, ranches, peers, tasks)
-        self.live_view = OwnerView(ownership, ranches, peers, self.get_status)
+        self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
         self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
-        self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor)
+        self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor, self.clock)
         receipts = Receipts(database, settings.fleet_key, tasks, metrics)
-        ingestion = Ingestion(ranches, receipts, self._downlinks, self._loop_monitor, peers, metrics)
+        ingestion = Ingestion(
+            ranches, receipts, self._downlinks, self._loop_monitor, peers, metrics, self.clock
+        )
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
         self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, tasks, metrics)
-        metrics.registry.register(StateCollector(ranches, peers, self._loop_monitor))
+        metrics.registry.register(StateCollector(ranches, peers, self._loop_monitor, clock, self.clock))
 
     def get_status(self) -> NodeStatus:
         return NodeStatus(
             self.settings.node_address,
-            self.is_serving,
+            self.is_serving and not self._has_clock_fault,
             self._loop_monitor.is_overloaded,
             *self.ranches.owned_counts,
+            has_clock_skew=self.clock.detect_skew(),
         )
 
     async def prepare(self) -> None:
@@ -83,6 +87,7 @@ class Node:
         while True:
             try:
                 await migrate(self._database)
+                await self.clock.measure_skew(self._database)
                 addresses = await self._exchange_registrations()
                 # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
                 self.ranches.set_nodes([self.settings.node_address, *addresses])
@@ -100,6 +105,7 @@ class Node:
         self._update_ring()
         for function, interval_s in [
             (self._poll_store, POLL_INTERVAL_S),
+            (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
@@ -138,9 +144,9 @@ class Node:
 
     def _update_ring(self) -> None:
         addresses = self.peers.get_live_addresses()
-        if self.is_serving:
+        if self.is_serving and not self._has_clock_fault:
             self.ranches.set_nodes([self.settings.node_address, *addresses])
-        elif self._is_draining:
+        elif self._is_draining or self._has_clock_fault:
             self.ranches.set_nodes(addresses or [self.settings.node_address])
 
     async def _poll_store(self) -> None:
@@ -148,6 +154,19 @@ class Node:
         statuses = self.peers.get_statuses().values()
         if not self.ranches.is_store_available and statuses and not any(statuses):
             self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.
+
+    async def _measure_clock_skew(self) -> None:
+        """Hand this node's ranches to its peers for as long as it does not know the time."""
+        with suppress(StoreUnavailableError):
+            await self.clock.measure_skew(self._database)
+        fault = self.clock.find_fault()
+        if bool(fault) != self._has_clock_fault:
+            self._has_clock_fault = bool(fault)
+            self._update_ring()
+            if fault:
+                logger.error("clock_skew", reason=fault)
+            else:
+                logger.info("clock_valid")
 
     async def _poll_standbys(self) -> None:
         standby_count = None

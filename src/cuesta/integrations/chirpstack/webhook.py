@@ -61,6 +61,7 @@ class _UplinkEvent(_Message, frozen=True):
     f_cnt: fields.Uint32 = 0
     f_port: fields.Port = 0
     data: bytes = b""
+    dev_addr: str = ""
 
     def to_event(self) -> Uplink:
         lora = self.tx_info.modulation.lora
@@ -75,6 +76,7 @@ class _UplinkEvent(_Message, frozen=True):
             lora.spreading_factor,
             lora.bandwidth,
             [Reception(intern(info.gateway_id), info.rssi, info.snr) for info in self.rx_info],
+            self.dev_addr,
         )
 
     def _get_server_time(self) -> float:
@@ -147,6 +149,7 @@ def _read_uplink(body: bytes) -> dict[str, Any]:
             for info in message.rx_info
         ],
         "txInfo": _read_tx_info(message.tx_info),
+        "devAddr": message.dev_addr,
         "fCnt": message.f_cnt,
         "fPort": message.f_port,
         "data": message.data,

@@ -26,6 +26,7 @@ class _DeviceIds(_Message, frozen=True):
     device_id: str
     application_ids: _ApplicationIds
     dev_eui: fields.Eui | None = None  # Optional for a device activated by personalisation.
+    dev_addr: str = ""
 
 
 class _GatewayIds(_Message, frozen=True):
@@ -60,6 +61,7 @@ class _UplinkMessage(_Message, frozen=True):
     frm_payload: bytes = b""
     rx_metadata: tuple[_RxMetadata, ...] = ()
     settings: _Settings = _Settings()
+    session_key_id: str = ""
 
 
 class _Error(_Message, frozen=True):
@@ -73,6 +75,7 @@ class _DownlinkFailure(_Message, frozen=True):
 class _ApplicationUp(_Message, frozen=True):
     end_device_ids: _DeviceIds
     received_at: fields.Timestamp | None = None  # The Application Server's clock.
+    simulated: bool = False  # A test message from the console or the API, which no device sent.
     uplink_message: _UplinkMessage | None = None
     downlink_sent: _Message | None = None
     downlink_failed: _DownlinkFailure | None = None
@@ -83,6 +86,7 @@ class _ApplicationUp(_Message, frozen=True):
 FIELD_MASK_PATHS = (
     "end_device_ids",
     "received_at",
+    "simulated",
     *(f"up.uplink_message.{name}" for name in _UplinkMessage.__struct_fields__),
     "up.downlink_sent.f_port",
     "up.downlink_failed.error.name",
@@ -94,13 +98,13 @@ _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
 
 
 def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEvent | None:
-    """Return the event in `body`, or None for another message type or a device without a DevEUI."""
+    """Return the event in `body`; None for another type, a test message, or a device without a DevEUI."""
     try:
         message = _decode_message(body)
     except (ValueError, RecursionError) as error:
         raise WebhookError(f"body is not a JSON message of The Things Stack: {error}") from None
     ids = message.end_device_ids
-    if ids.dev_eui is None:
+    if ids.dev_eui is None or message.simulated:
         return None
     dev_eui = ids.dev_eui.upper()
     if (uplink := message.uplink_message) is not None:
@@ -123,6 +127,7 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
                 )
                 for metadata in uplink.rx_metadata
             ],
+            uplink.session_key_id + ids.dev_addr,
         )
     if message.downlink_sent is not None:
         return DownlinkSent(dev_eui, _get_server_time(message.received_at))

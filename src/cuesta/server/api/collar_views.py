@@ -18,7 +18,8 @@ _CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for mem
 def convert_collar(collar: collar_states.Collar) -> Collar:
     # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
     is_current = (collar.reported_version or 0) >= collar.confirmed_version
-    containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current else None
+    is_escaped = collar.containment == Containment.ESCAPED  # An escape outlasts its fence.
+    containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current or is_escaped else None
     return Collar.model_validate(
         {
             "dev_eui": collar.dev_eui,

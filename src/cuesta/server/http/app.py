@@ -16,7 +16,7 @@ from cuesta.server.membership.peers import HEARTBEAT_PATH, NodeStatus
 from cuesta.server.node import Node
 from cuesta.server.ranches.owner_view import RANCH_VIEW_PATH, RanchQuery
 from cuesta.server.webhooks.directory import LOOKUP_PATH
-from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX
+from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, build_clock_error
 
 MAX_PEER_MESSAGE_BYTES = 2**20
 
@@ -48,6 +48,8 @@ class NodeApp:
                 await send_problem(send, error)
             else:
                 await response(scope, receive, send)
+        elif path.startswith("/v1/") and (fault := self._node.clock.find_fault()):
+            await send_problem(send, build_clock_error(fault))
         else:
             await self._api(scope, receive, send)
 
@@ -58,6 +60,8 @@ class NodeApp:
         """A node stays ready without the database, because it still delivers the fences that it knows."""
         if not self._node.is_serving:
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "draining", "the node is shutting down")
+        if fault := self._node.clock.find_fault():
+            raise build_clock_error(fault)
         return JSONResponse({"status": "ready", "store_available": self._node.ranches.is_store_available})
 
     async def _get_metrics(self, scope: Scope, receive: Receive) -> Response:
@@ -65,6 +69,7 @@ class NodeApp:
 
     async def _receive_heartbeat(self, scope: Scope, receive: Receive) -> Response:
         status = await self._read_peer_message(scope, receive, NodeStatus)
+        self._node.clock.record_peer_report(status.address, status.has_clock_skew)
         return _encode_reply(self._node.peers.receive_heartbeat(status))
 
     async def _get_ranch_view(self, scope: Scope, receive: Receive) -> Response:

@@ -38,6 +38,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     is_overloaded: bool
     ranch_count: int
     collar_count: int
+    has_clock_skew: bool = False
 
 
 class PeerError(Exception):

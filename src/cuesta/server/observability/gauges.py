@@ -1,14 +1,15 @@
 """Gauges that are computed from the node's state when Prometheus scrapes it."""
 
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from cuesta.domain.clock import Clock
 from cuesta.server.membership.peers import Peers
 from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.clock import VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 
 # Each maps a metric name to a field of GatewayLoad and a description.
@@ -25,11 +26,15 @@ class StateCollector(Collector):
     ranches: Ranches
     peers: Peers
     loop_monitor: LoopMonitor
+    clock: Clock
+    verified_clock: VerifiedClock
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         owned = self.ranches.list_owned()
         for name, description, value in [
             ("store_available", "1 if the database answers.", self.ranches.is_store_available),
+            ("clock_valid", "0 while clock skew stops this node.", not self.verified_clock.find_fault()),
+            ("clock_skew_seconds", "Lead over the database's clock.", self.verified_clock.get_skew_s()),
             ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),
             ("queued_webhooks", "Mean length of the admission queue.", self.loop_monitor.mean_queue_length),
             ("overloaded", "1 while the node defers contact writes.", self.loop_monitor.is_overloaded),
@@ -51,7 +56,7 @@ class StateCollector(Collector):
         loads = [
             (ranch.ranch_id, load)
             for ranch in self.ranches.list_owned()
-            for load in ranch.reconciler.get_gateway_loads(time.time())
+            for load in ranch.reconciler.get_gateway_loads(self.clock.get_time(ranch.ranch_id))
         ]
         for name, (field_name, description) in _GATEWAY_GAUGES.items():
             family = GaugeMetricFamily(f"cuesta_gateway_{name}", description, labels=["ranch", "gateway"])

@@ -15,7 +15,7 @@ LIVE_VIEW_TIMEOUT_S = 0.25
 
 
 class RanchView(Struct, frozen=True):
-    """A ranch as its owner sees it. Times are Unix seconds on the ranch clock."""
+    """A ranch as its owner sees it. Times are Unix seconds on the backend's clock."""
 
     owner: str
     time: float

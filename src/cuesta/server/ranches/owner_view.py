@@ -1,11 +1,11 @@
 """Implements the API's `LiveView` by asking each ranch's owner."""
 
 import asyncio
-import time
 from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
+from cuesta.domain.clock import Clock
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, PeerError, Peers
 from cuesta.server.ranches.live_view import LIVE_VIEW_TIMEOUT_S, NodeView, RanchView
@@ -22,8 +22,14 @@ class RanchQuery(Struct, frozen=True):
 
 class OwnerView:
     def __init__(
-        self, ownership: Ownership, ranches: Ranches, peers: Peers, get_own_status: Callable[[], NodeStatus]
+        self,
+        ownership: Ownership,
+        ranches: Ranches,
+        peers: Peers,
+        get_own_status: Callable[[], NodeStatus],
+        clock: Clock,
     ) -> None:
+        self._clock = clock
         self._ownership = ownership
         self._ranches = ranches
         self._peers = peers
@@ -63,13 +69,12 @@ class OwnerView:
                 return None
             if self._ranches.is_store_available:
                 ranch.loaded_version = max(ranch.loaded_version, query.min_version)
-        reconciler, now = ranch.reconciler, time.time()
-        ranch_time = ranch.get_time(now)
-        clock_difference_s = ranch_time - reconciler.get_time(now)
-        estimates = {version: reconciler.estimate_completion(version, now) for version in query.versions}
+        reconciler, now = ranch.reconciler, self._clock.get_time(query.ranch_id)
         return RanchView(
             owner=self._ownership.own_address,
-            time=ranch_time,
-            completion_times={key: value and value + clock_difference_s for key, value in estimates.items()},
+            time=now,
+            completion_times={
+                version: reconciler.estimate_completion(version, now) for version in query.versions
+            },
             gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
         )

@@ -8,14 +8,14 @@ import asyncio
 import time
 from contextlib import suppress
 
-from cuesta.server.observability.logs import logger
-from cuesta.server.ranches.registry import LoadedRanch, Ranches
+from cuesta.domain.clock import Clock
+from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.ranches.ranch_records import rewind_ranch_time, set_ranch_times
+from cuesta.storage.ranches.ranch_records import set_ranch_times
 
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
@@ -25,7 +25,8 @@ CLOCK_TOLERANCE_S = 1.0
 
 
 class PeriodicWrites:
-    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor) -> None:
+    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor, clock: Clock) -> None:
+        self._clock = clock
         self._database = database
         self._ranches = ranches
         self._loop_monitor = loop_monitor
@@ -46,34 +47,18 @@ class PeriodicWrites:
             self._contacts_written_at = time.monotonic()
 
     async def write_clocks(self) -> None:
-        for ranch in self._ranches.list_owned():
-            if ranch.reconciler.needs_clock_rewind and not ranch.is_stale:
-                await self._rewind_clock(ranch)
-        now = time.time()
-        times = {
-            ranch: ranch_time
-            for ranch in self._ranches.list_owned()
-            if not ranch.is_stale
-            and abs((ranch_time := ranch.get_time(now)) - now - ranch.clock_offset_s) > CLOCK_TOLERANCE_S
-        }
-        if times:
-            with suppress(StoreUnavailableError):
-                await set_ranch_times(self._database, {ranch.ranch_id: times[ranch] for ranch in times})
-                for ranch, ranch_time in times.items():
-                    ranch.clock_offset_s = ranch_time - now
+        with suppress(StoreUnavailableError):
+            times = {
+                ranch.ranch_id: now
+                for ranch in self._ranches.list_owned()
+                if abs((now := self._clock.get_time(ranch.ranch_id)) - time.time()) > CLOCK_TOLERANCE_S
+            }
+            if times:
+                await set_ranch_times(self._database, times)
 
     async def write_rollout_events(self) -> None:
         with suppress(StoreUnavailableError):
             await check_rollouts(self._database, [ranch.ranch_id for ranch in self._ranches.list_owned()])
-
-    async def _rewind_clock(self, ranch: LoadedRanch) -> None:
-        """Correct the stored times, unwritten contacts included, and then reload the ranch from them."""
-        await self.write_contacts()
-        with suppress(StoreUnavailableError):
-            now = time.time()
-            await rewind_ranch_time(self._database, ranch.ranch_id, now)
-            logger.warning("ranch_clock_rewound", ranch_id=ranch.ranch_id, lead_s=ranch.get_time(now) - now)
-            ranch.invalidate()
 
     async def _write_contact_batches(self, min_batch_size: int) -> None:
         contacts = self._ranches.unwritten_contacts

@@ -44,14 +44,9 @@ class LoadedRanch:
     invalidation_count: int = 0
     catch_up_deadline: float | None = None
     used_at: float = 0.0
-    clock_offset_s: float = 0.0  # The stored ranch clock minus this node's.
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
     is_load_requested: bool = False
-
-    def get_time(self, wall_time: float) -> float:
-        """Return the time that is stored for the API. It decides which scheduled moves are in the past."""
-        return self.reconciler.get_corroborated_time(wall_time) or wall_time + self.clock_offset_s
 
     def invalidate(self) -> None:
         self.is_stale = True
@@ -203,7 +198,6 @@ class Ranches:
             self.drain_contacts(ranch)
             ranch.reconciler = RanchReconciler(self._settings.delivery)
             ranch.standby_records = {}
-            ranch.clock_offset_s = changes.now - time.time()
         ranch.revision = changes.revision
         if not ranch.is_active:
             ranch.standby_records.update({record.dev_eui: record for record in changes.collars})

@@ -17,6 +17,7 @@ from cuesta.integrations.errors import WebhookError
 from cuesta.server.http.asgi import HttpError, read_body, send_no_content, send_problem
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
+from cuesta.server.runtime.clock import ClockSkewError
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
@@ -25,6 +26,10 @@ from cuesta.server.webhooks.ingestion import Outcome
 
 WEBHOOK_PREFIX = "/v1/webhooks/"
 MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
+
+
+def build_clock_error(fault: str) -> HttpError:
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "clock_skew", fault)
 
 
 class WebhookEndpoint:
@@ -116,6 +121,8 @@ class WebhookEndpoint:
     def _record_failure(self, error: Exception) -> HttpError:
         if isinstance(error, WebhookError):
             error = HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error))
+        elif isinstance(error, ClockSkewError):
+            error = build_clock_error(str(error))
         elif not isinstance(error, HttpError):
             logger.error("webhook_failed", exc_info=error)
             error = HttpError(

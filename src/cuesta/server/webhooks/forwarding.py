@@ -13,7 +13,7 @@ from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import PeerError, Peers
 from cuesta.server.webhooks.admission import Webhook
 from cuesta.server.webhooks.directory import NOT_REGISTERED, Directory
-from cuesta.server.webhooks.ingestion import Ingestion, Outcome, build_store_error
+from cuesta.server.webhooks.ingestion import Attempt, Ingestion, Outcome, await_attempt, build_store_error
 
 FORWARD_TIMEOUT_S = 2.0
 
@@ -30,43 +30,40 @@ class WebhookRouter:
 
     def route_webhook(self, webhook: Webhook, event: NetworkEvent) -> Outcome | Awaitable[Outcome]:
         """Return an awaitable only if the webhook causes I/O."""
-        if self._ownership.is_owned(webhook.ranch_id) and (
-            outcome := self._ingestion.ingest_if_current(webhook.ranch_id, event, webhook.is_late)
-        ):
-            return outcome
-        return (self._accept_forwarded if webhook.is_forwarded else self._find_ranch_and_send)(webhook, event)
+        cached_ranch_id = None if webhook.is_forwarded else self._directory.get_cached(event.dev_eui)
+        attempt = self._send_to_owner(cached_ranch_id or webhook.ranch_id, webhook, event)
+        return attempt if isinstance(attempt, str) else self._finish_attempt(attempt, webhook, event)
 
-    async def _find_ranch_and_send(self, webhook: Webhook, event: NetworkEvent) -> Outcome:
-        ranch_id = self._directory.get_cached(event.dev_eui) or webhook.ranch_id
-        if outcome := await self._send_to_owner(ranch_id, webhook, event):
+    async def _finish_attempt(self, attempt: Attempt, webhook: Webhook, event: NetworkEvent) -> Outcome:
+        """Wait for `attempt`, and look the collar up if it is not in the assumed ranch."""
+        if outcome := await await_attempt(attempt):
             return outcome
-        found_ranch_id = await self._directory.look_up(event.dev_eui)
-        if found_ranch_id == NOT_REGISTERED:
+        if webhook.is_forwarded:
+            raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
+        ranch_id = await self._directory.look_up(event.dev_eui)
+        if ranch_id == NOT_REGISTERED:
             return "unknown_collar"
-        if found_ranch_id and (outcome := await self._send_to_owner(found_ranch_id, webhook, event)):
+        if ranch_id and (outcome := await await_attempt(self._send_to_owner(ranch_id, webhook, event))):
             return outcome
         raise build_store_error(f"collar {event.dev_eui} is not loaded")
 
-    async def _accept_forwarded(self, webhook: Webhook, event: NetworkEvent) -> Outcome:
-        if self._ownership.get_owner(webhook.ranch_id) and (
-            outcome := await self._ingestion.ingest_event(webhook.ranch_id, event, webhook.is_late)
-        ):
-            return outcome
-        raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
+    def _send_to_owner(self, ranch_id: str, webhook: Webhook, event: NetworkEvent) -> Attempt:
+        owner = self._ownership.get_owner(ranch_id)
+        if owner is None:
+            return None
+        if owner == self._ownership.own_address or webhook.is_forwarded:
+            return self._ingestion.ingest_event(ranch_id, event, webhook.is_late)
+        return self._send_to_peer(owner, ranch_id, webhook, event)
 
-    async def _send_to_owner(self, ranch_id: str, webhook: Webhook, event: NetworkEvent) -> Outcome | None:
-        """Return None if there is no such ranch, or no such collar in it."""
-        while owner := self._ownership.get_owner(ranch_id):
-            if owner == self._ownership.own_address:
-                return await self._ingestion.ingest_event(ranch_id, event, webhook.is_late)
-            try:
-                return await self._forward_webhook(owner, ranch_id, webhook)
-            except PeerError as error:
-                if self._ownership.get_owner(ranch_id) == owner:
-                    raise HttpError(
-                        HTTPStatus.SERVICE_UNAVAILABLE, "owner_unavailable", str(error)
-                    ) from error
-        return None
+    async def _send_to_peer(
+        self, owner: str, ranch_id: str, webhook: Webhook, event: NetworkEvent
+    ) -> Outcome | None:
+        try:
+            return await self._forward_webhook(owner, ranch_id, webhook)
+        except PeerError as error:
+            if self._ownership.get_owner(ranch_id) == owner:
+                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "owner_unavailable", str(error)) from error
+        return await await_attempt(self._send_to_owner(ranch_id, webhook, event))
 
     async def _forward_webhook(self, owner: str, ranch_id: str, webhook: Webhook) -> Outcome | None:
         target = f"{self.path}/{ranch_id}?{webhook.query.decode('latin-1')}"

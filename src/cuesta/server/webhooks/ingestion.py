@@ -10,6 +10,7 @@ from collections.abc import Awaitable
 from http import HTTPStatus
 from typing import Literal
 
+from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.reconciler.ranch import Commands
 from cuesta.server.http.asgi import HttpError
@@ -27,11 +28,11 @@ COMMIT_TIMEOUT_S = 1.5
 MAX_WAITING_WEBHOOKS_PER_RANCH = 256
 
 Outcome = Literal["handled", "forwarded", "unknown_collar", "ignored"]
+# None means that the ranch does not exist or lacks the collar. An attempt is awaitable only if it causes I/O.
+Attempt = Outcome | Awaitable[Outcome | None] | None
 
 
 class Ingestion:
-    """Both methods return None if the ranch lacks the collar, and raise HttpError if the event failed."""
-
     def __init__(
         self,
         ranches: Ranches,
@@ -40,7 +41,9 @@ class Ingestion:
         loop_monitor: LoopMonitor,
         peers: Peers,
         metrics: Metrics,
+        clock: Clock,
     ) -> None:
+        self._clock = clock
         self._ranches = ranches
         self._receipts = receipts
         self._downlinks = downlinks
@@ -48,44 +51,39 @@ class Ingestion:
         self._peers = peers
         self._metrics = metrics
 
-    def ingest_if_current(
-        self, ranch_id: str, event: NetworkEvent, is_late: bool
-    ) -> Outcome | Awaitable[Outcome] | None:
-        """Also return None if the ranch must be loaded first."""
-        ranch = self._use_ranch(ranch_id)
-        return None if ranch.is_stale else self._apply_event(ranch, event, is_late, ranch.used_at)
-
-    async def ingest_event(self, ranch_id: str, event: NetworkEvent, is_late: bool) -> Outcome | None:
-        ranch = self._use_ranch(ranch_id)
-        started_at = ranch.used_at
-        if ranch.is_stale:
-            await self._ranches.catch_up(ranch)
-            if ranch.revision is None:
-                raise build_store_error(f"ranch {ranch_id!r} is not loaded yet")
-        outcome = self._apply_event(ranch, event, is_late, started_at)
-        return await outcome if isinstance(outcome, Awaitable) else outcome
-
-    def _use_ranch(self, ranch_id: str) -> LoadedRanch:
-        now = time.monotonic()
-        self._loop_monitor.detect_pause(now)
+    def ingest_event(self, ranch_id: str, event: NetworkEvent, is_late: bool) -> Attempt:
+        started_at = time.monotonic()
+        self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
-        ranch.used_at = now
-        return ranch
+        ranch.used_at = started_at
+        return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(
+            ranch, event, is_late, started_at
+        )
+
+    async def _catch_up_and_apply(
+        self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
+    ) -> Outcome | None:
+        await self._ranches.catch_up(ranch)
+        if ranch.revision is None:
+            raise build_store_error(f"ranch {ranch.ranch_id!r} is not loaded yet")
+        return await await_attempt(self._apply_event(ranch, event, is_late, started_at))
 
     def _apply_event(
         self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
-    ) -> Outcome | Awaitable[Outcome] | None:
+    ) -> Attempt:
         if not ranch.reconciler.has_collar(event.dev_eui):
             return None
-        if is_late and isinstance(event, Uplink) and not ranch.reconciler.has_new_receipt(event):
-            detail = "the node is behind, and handles only acknowledgements until it has caught up"
+        if is_late and isinstance(event, Uplink) and not ranch.reconciler.needs_commit(event):
+            detail = "the node is behind, and handles only acknowledgements and escapes"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
         if ranch.waiting_webhook_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
             detail = f"ranch {ranch.ranch_id!r} has {MAX_WAITING_WEBHOOKS_PER_RANCH} webhooks in progress"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
         # One node's backlog makes the load balancers refuse the webhooks of all nodes.
         is_overloaded = self._loop_monitor.is_overloaded or self._peers.is_any_overloaded
-        if commands := ranch.reconciler.handle_event(event, time.time(), is_overloaded):
+        if commands := ranch.reconciler.handle_event(
+            event, self._clock.get_time(ranch.ranch_id), is_overloaded
+        ):
             ranch.waiting_webhook_count += 1
             return self._execute_commands(ranch, event.dev_eui, commands, started_at)
         return "handled"
@@ -103,10 +101,14 @@ class Ingestion:
             if commits:
                 await asyncio.wait(commits, timeout=started_at + COMMIT_TIMEOUT_S - time.monotonic())
                 if not all(commit.done() and commit.result() for commit in commits):
-                    raise build_store_error("the acknowledgement is not known to be durable")
+                    raise build_store_error("the report is not known to be durable")
         finally:
             ranch.waiting_webhook_count -= 1
         return "handled"
+
+
+async def await_attempt(attempt: Attempt) -> Outcome | None:
+    return attempt if attempt is None or isinstance(attempt, str) else await attempt
 
 
 def build_store_error(consequence: str) -> HttpError:

@@ -1,10 +1,10 @@
-"""Commits what collars acknowledge. A reconciler learns of a receipt only after it is durable."""
+"""Commits receipts, storage losses and escapes. A reconciler learns of each only after it is durable."""
 
 import asyncio
 from collections.abc import Sequence
 from typing import Any
 
-from cuesta.protocol.records import ClaimResult, ReceiptClaim, StorageLoss
+from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim, StorageLoss
 from cuesta.reconciler.ranch import Commands
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
@@ -12,6 +12,7 @@ from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.claims import record_claims, record_storage_loss
+from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 
@@ -31,6 +32,7 @@ class Receipts:
         }
         self._claims = Batcher(self._commit_claims, tasks, MIN_COMMIT_INTERVAL_S)
         self._losses = Batcher(self._commit_losses, tasks, MIN_COMMIT_INTERVAL_S)
+        self._escapes = Batcher(self._commit_escapes, tasks, MIN_COMMIT_INTERVAL_S)
         self._refusal_warning = ThrottledWarning("receipt_refused")
 
     def start_commits(self, ranch: LoadedRanch, commands: Commands) -> list[asyncio.Future[Any]]:
@@ -40,8 +42,19 @@ class Receipts:
             for claim in commands.claims
         ]
         if loss := commands.storage_loss:
-            commits.append(self._losses.submit(loss, (ranch, loss)))
+            commits.append(self._losses.submit((loss.dev_eui, loss.confirmed_version), (ranch, loss)))
+        if contact := commands.escape_contact:
+            commits.append(self._escapes.submit((contact.dev_eui, contact.seen_at), (ranch, contact)))
         return commits
+
+    async def _commit_escapes(self, batch: list[tuple[LoadedRanch, Contact]]) -> Sequence[bool]:
+        try:
+            await write_contacts(self._database, [contact for _, contact in batch])
+        except StoreUnavailableError:
+            return ()
+        for ranch, contact in batch:
+            ranch.reconciler.resolve_escape(contact)
+        return [True] * len(batch)
 
     async def _commit_claims(self, batch: list[tuple[LoadedRanch, ReceiptClaim]]) -> Sequence[ClaimResult]:
         try:

@@ -5,7 +5,7 @@ from math import inf
 
 from cuesta.checker import events
 from cuesta.client.api import CuestaClient
-from cuesta.simulator.run.clock import CellClock, CellLimiter
+from cuesta.simulator.run.clock import CellClock, CellLimiter, TimePublisher
 from cuesta.simulator.run.farmer import Farmer
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.webhooks import WebhookSender, is_success
@@ -25,10 +25,12 @@ from cuesta.simulator.world.messages import (
 class ConnectedCell:
     """A cell with a clock, whose network server is connected to the backend."""
 
-    def __init__(self, cell: RadioCell, layout: CellLayout, sender: WebhookSender) -> None:
+    def __init__(
+        self, cell: RadioCell, layout: CellLayout, sender: WebhookSender, publish_time: TimePublisher
+    ) -> None:
         self.cell = cell
         self.layout = layout
-        self.clock = CellClock(cell, self._handle_output)
+        self.clock = CellClock(cell, self._handle_output, publish_time)
         self.ranch_ids = {  # By DevEUI, for all devices that the network server knows.
             collar.dev_eui: ranch.ranch_id
             for ranch in layout.ranches
@@ -60,9 +62,14 @@ class CellRunner(ConnectedCell):
     """A connected cell that follows a scenario to its end and records a history."""
 
     def __init__(
-        self, cell: RadioCell, layout: CellLayout, sender: WebhookSender, recorder: Recorder
+        self,
+        cell: RadioCell,
+        layout: CellLayout,
+        sender: WebhookSender,
+        publish_time: TimePublisher,
+        recorder: Recorder,
     ) -> None:
-        super().__init__(cell, layout, sender)
+        super().__init__(cell, layout, sender, publish_time)
         self.is_finished = False
         self._recorder = recorder
         self._are_collars_stopped = False

@@ -24,6 +24,8 @@ _MAX_SKIP_S = 10.0  # Keeps a cell without webhooks from blocking the event loop
 _LOCKSTEP_INTERVAL_S = 0.5  # Wall-clock time, well below the console's refresh interval.
 
 _Waiter = tuple[float, int, asyncio.Future[None]]  # Simulated time, tie-breaker, and the future to resolve.
+# Takes the simulated time, and whether it advances from there at wall-clock speed.
+TimePublisher = Callable[[float, bool], None]
 _sequence = itertools.count()
 
 
@@ -60,7 +62,10 @@ class CellLimiter:
 
 
 class CellClock:
-    def __init__(self, cell: RadioCell, handle_output: Callable[[Output], None]) -> None:
+    def __init__(
+        self, cell: RadioCell, handle_output: Callable[[Output], None], publish_time: TimePublisher
+    ) -> None:
+        self._publish_time = publish_time
         self.tasks: set[asyncio.Task[None]] = set()
         self._cell = cell
         self._handle_output = handle_output
@@ -98,6 +103,7 @@ class CellClock:
             await limiter.acquire(self._cell.time_s)
             try:
                 self._advance_cell(min(until_s, self._cell.time_s + _MAX_SKIP_S))
+                self._publish_time(self._cell.time_s, False)
                 await (asyncio.sleep(0) if self._is_idle() else self.run_paced(self._is_idle))
             finally:
                 limiter.release()
@@ -105,6 +111,7 @@ class CellClock:
     async def run_paced(self, should_stop: Callable[[], bool]) -> None:
         self._is_running = True
         self._wall_origin = time.monotonic() - self._cell.time_s
+        self._publish_time(self._cell.time_s, True)
         try:
             while self._failure is None and not should_stop():
                 present_s = self.synchronize()
@@ -115,6 +122,7 @@ class CellClock:
                 timer.cancel()
         finally:
             self._is_running = False
+            self._publish_time(self._cell.time_s, False)
         if self._failure is not None:
             raise self._failure
 

@@ -2,10 +2,12 @@
 
 import json
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 
 from cuesta.cluster.local import ClusterConfig
 from cuesta.simulator.run.options import RunOptions
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.scenario import Scenario
 
 
@@ -16,6 +18,7 @@ def configure_cluster(
     queue_api_key: str,
     default_queue_url: str,
     ranch_queue_urls: Mapping[str, str],
+    node_clock: SharedClock | None,
 ) -> ClusterConfig:
     radio = scenario.radio
     settings = {
@@ -30,11 +33,13 @@ def configure_cluster(
         "duty_cycle_model": radio.duty_cycle_model,
         **options.policy,
     }
-    return ClusterConfig(
+    config = ClusterConfig(
         data_directory,
         scenario.backend.node_count,
         scenario.backend.database_node_count,
         environment={f"CUESTA_{name.upper()}": str(value) for name, value in settings.items()},
         partitionable=any(fault.action == "partition" for fault in scenario.faults),
-        backend_command=options.backend_command,
     )
+    if node_clock:
+        config = node_clock.configure_nodes(config)
+    return replace(config, backend_command=options.backend_command or config.backend_command)

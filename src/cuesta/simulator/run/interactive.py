@@ -27,6 +27,7 @@ from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.farmer import register_ranch
 from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.webhooks import WebhookSender
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell
@@ -40,7 +41,13 @@ _DISCOVERY_INTERVAL_S = 1.0
 
 
 class InteractiveFleet:
-    def __init__(self, scenario: Scenario, cluster: LocalCluster, cells: dict[str, ConnectedCell]) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        cluster: LocalCluster,
+        cells: dict[str, ConnectedCell],
+        node_clock: SharedClock,
+    ) -> None:
         """`cells` is the queue API's table of cells by DevEUI, which this fleet fills."""
         self.cluster = cluster
         self._access = BackendAccess.from_cluster(cluster)
@@ -48,6 +55,7 @@ class InteractiveFleet:
         self._sender = WebhookSender(cluster.urls, self._access.webhook_token, scenario.network_server)
         self._scenario = scenario
         self._cells = cells
+        self._node_clock = node_clock
 
     async def aclose(self) -> None:
         for cell in set(self._cells.values()):
@@ -74,16 +82,16 @@ class InteractiveFleet:
 
     async def simulate_collars(self, speed: float, show_message: Callable[[str], None]) -> None:
         """Run until cancelled, at up to `speed` simulated seconds per second."""
-        ranch_clocks: defaultdict[str, list[CellClock]] = defaultdict(list)
+        clocks_by_ranch: defaultdict[str, list[CellClock]] = defaultdict(list)
         async with asyncio.TaskGroup() as tasks:
             layouts = build_layout(self._scenario)
             while True:
                 for layout in layouts:
                     cell = await self._create_cell(layout)
                     ranch_id = layout.ranches[0].ranch_id
-                    if ranch_id not in ranch_clocks:
-                        tasks.create_task(run_in_lockstep(ranch_clocks[ranch_id], speed))
-                    ranch_clocks[ranch_id].append(cell.clock)
+                    if ranch_id not in clocks_by_ranch:
+                        tasks.create_task(run_in_lockstep(clocks_by_ranch[ranch_id], speed))
+                    clocks_by_ranch[ranch_id].append(cell.clock)
                     show_message(f"Simulating {len(cell.ranch_ids)} collars of {ranch_id}")
                 await asyncio.sleep(_DISCOVERY_INTERVAL_S)
                 layouts = [
@@ -93,12 +101,17 @@ class InteractiveFleet:
                 ]
 
     async def _create_cell(self, layout: CellLayout) -> ConnectedCell:
-        ranch = await self.client.select_ranch(layout.ranches[0].ranch_id).get_ranch()
-        cell = ConnectedCell(
-            Cell(self._scenario, layout, [], self._access.fleet_key, ranch.time.timestamp()),
-            layout,
-            self._sender,
-        )
+        clock = self._node_clock
+        epoch = clock.get_time(layout.ranches[0].ranch_id)
+
+        def publish_time(time_s: float, _is_running: bool) -> None:
+            """A ranch can have several cells here. Its clock follows the one that is furthest ahead."""
+            for ranch in layout.ranches:
+                now = max(clock.get_time(ranch.ranch_id), epoch + time_s)
+                clock.set_time(ranch.ranch_id, now, is_running=False)
+
+        radio_cell = Cell(self._scenario, layout, [], self._access.fleet_key, epoch)
+        cell = ConnectedCell(radio_cell, layout, self._sender, publish_time)
         self._cells |= dict.fromkeys(cell.ranch_ids, cell)
         return cell
 
@@ -135,12 +148,13 @@ async def start_interactive_fleet(scenario: Scenario) -> AsyncIterator[Interacti
 
     key = secrets.token_hex(16)
     with tempfile.TemporaryDirectory(prefix="cuesta-") as directory, translate_errors():
+        clock = SharedClock(Path(directory) / "clock")
         async with (
             serve_queue_api(scenario.network_server.dialect, key, update_queue) as queue_url,
             LocalCluster(
-                configure_cluster(scenario, RunOptions(), Path(directory), key, queue_url, {})
+                configure_cluster(scenario, RunOptions(), Path(directory), key, queue_url, {}, clock)
             ) as cluster,
-            contextlib.aclosing(InteractiveFleet(scenario, cluster, cells)) as fleet,
+            contextlib.aclosing(InteractiveFleet(scenario, cluster, cells, clock)) as fleet,
         ):
             await fleet.register_example_ranches()
             yield fleet

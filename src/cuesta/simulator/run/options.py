@@ -5,7 +5,6 @@ from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from cuesta.cluster.local import ClusterConfig
 from cuesta.simulator.world.cell import RadioCell
 from cuesta.simulator.world.context import CellContext
 
@@ -32,7 +31,8 @@ class RunOptions:
     replays_webhooks: bool = False
     """Also checks that a replay of all webhooks changes nothing. Off by default, because it keeps them in
     memory and doubles the wall time; turn it on after a change to ingestion (journal/history-checker.md)."""
-    backend_command: Sequence[str] = ClusterConfig.backend_command
+    backend_command: Sequence[str] | None = None
+    """Replaces `cuesta serve` in real time, and `cuesta.cli.simulation.node` otherwise."""
     real_server: RealServer | None = None
     """Replaces the simulated network server. Requires `is_accelerated` to be False."""
 

@@ -26,6 +26,7 @@ from cuesta.simulator.run.faults import FaultInjector
 from cuesta.simulator.run.options import RunObserver, RunOptions
 from cuesta.simulator.run.probes import Probes
 from cuesta.simulator.run.queue_api import serve_queue_api
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.timeline import Timeline
 from cuesta.simulator.run.worker import Worker, WorkerPlan, WorkerResult
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
@@ -37,6 +38,7 @@ HISTORY_FILENAME = "history.jsonl.gz"
 
 _STATUS_READS_PER_SECOND = 25  # On each node, in wall-clock time.
 _PROGRESS_INTERVAL_S = 0.5
+_MAX_SETUP_S_PER_COLLAR = 1e-4
 # Keeps a node busy, with a queueing delay of a few milliseconds against enqueue deadlines of 100 ms or more.
 _CONCURRENT_CELLS_PER_NODE = 16
 
@@ -86,7 +88,8 @@ class _Simulation:
         self, scratch_directory: Path, log_directory: Path
     ) -> tuple[list[WorkerResult], list[FaultResult]]:
         scenario, key = self._scenario, self._queue_api_key
-        plans = self._plan_workers(scratch_directory)
+        node_clock = SharedClock(scratch_directory / "clock") if self._options.is_accelerated else None
+        plans = self._plan_workers(scratch_directory, node_clock)
         self._observer.show_message("Starting the cluster (the first run also downloads its programs)")
         async with contextlib.AsyncExitStack() as stack:
             workers = await stack.enter_async_context(
@@ -101,7 +104,9 @@ class _Simulation:
                 for layout in plan.layouts
                 for ranch in layout.ranches
             }
-            config = configure_cluster(scenario, self._options, scratch_directory, key, probe_url, ranch_urls)
+            config = configure_cluster(
+                scenario, self._options, scratch_directory, key, probe_url, ranch_urls, node_clock
+            )
             stack.callback(_copy_logs, scratch_directory / "logs", log_directory)
             return await self._run_scenario(await stack.enter_async_context(LocalCluster(config)), workers)
 
@@ -110,14 +115,18 @@ class _Simulation:
     ) -> tuple[list[WorkerResult], list[FaultResult]]:
         scenario, access = self._scenario, BackendAccess.from_cluster(cluster)
         injector = FaultInjector(scenario, self._layouts, cluster, workers, self._probes)
-        self._observer.show_message(f"Registering {sum(map(_count_collars, self._layouts)):,} collars")
+        collar_count = sum(map(_count_collars, self._layouts))
+        self._observer.show_message(f"Registering {collar_count:,} collars")
         await workers.call_all(Worker.register_ranches, access)
         if scenario.faults:
             async with access.create_client() as client:
                 await self._probes.create_ranches(client)
                 await injector.measure_node_loads(client)
         # Collars keep activation times in whole seconds.
-        await workers.call_all(Worker.create_cells, access, epoch=math.ceil(time.time()))
+        epoch = math.ceil(time.time() + collar_count * _MAX_SETUP_S_PER_COLLAR)
+        await workers.call_all(Worker.create_cells, access, epoch=epoch)
+        if not self._options.is_accelerated:
+            await asyncio.sleep(epoch - time.time())  # The cells then agree with the nodes' system clock.
         timeline = Timeline(
             scenario, self._options.is_accelerated, access, workers, injector, self._probes, self._observer
         )
@@ -144,7 +153,7 @@ class _Simulation:
             # Replacement collars add assignments.
             self._observer.show_progress(time_s, confirmed_count, max(confirmed_count, assignment_count))
 
-    def _plan_workers(self, scratch_directory: Path) -> list[WorkerPlan]:
+    def _plan_workers(self, scratch_directory: Path, node_clock: SharedClock | None) -> list[WorkerPlan]:
         """Assign each cell, largest first, to the worker with the fewest collars."""
         core_count = len(os.sched_getaffinity(0))
         worker_count = min(self._options.worker_count or max(1, core_count // 2), len(self._layouts))
@@ -169,6 +178,7 @@ class _Simulation:
                 status_interval_s=worker_count / _STATUS_READS_PER_SECOND,
                 replays_webhooks=self._options.replays_webhooks,
                 real_server=self._options.real_server,
+                node_clock=node_clock,
             )
             for index, layouts in enumerate(shares)
         ]

@@ -7,6 +7,7 @@ of times, and finally `finish`.
 import asyncio
 import contextlib
 import gc
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -22,6 +23,7 @@ from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.readers import poll_status, read_back_ranch
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.replay import Replayer
+from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.webhooks import WebhookSender
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell, RadioCell
@@ -42,6 +44,7 @@ class WorkerPlan(Struct, frozen=True):
     status_interval_s: float  # The mean time between this worker's reads from one node.
     replays_webhooks: bool
     real_server: RealServer | None
+    node_clock: SharedClock | None  # None in real time, when the nodes read the system clock.
 
 
 class WorkerProgress(Struct, frozen=True):
@@ -92,7 +95,7 @@ class Worker:
         for layout in plan.layouts:
             edits = [edit for edit in plan.edits if edit.cell_index == layout.index]
             cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
-            runner = CellRunner(cell, layout, sender, recorder)
+            runner = CellRunner(cell, layout, sender, partial(self._publish_time, layout, epoch), recorder)
             runner.start_farmers(client, edits, epoch)
             self._runners.append(runner)
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
@@ -166,6 +169,11 @@ class Worker:
         return await self._resources.enter_async_context(
             plan.real_server.open_cell(context, lambda: self._runners[runner_index].clock.synchronize())
         )
+
+    def _publish_time(self, layout: CellLayout, epoch: float, time_s: float, is_running: bool) -> None:
+        if clock := self._plan.node_clock:
+            for ranch in layout.ranches:
+                clock.set_time(ranch.ranch_id, epoch + time_s, is_running=is_running)
 
     def _update_queue(self, request: QueueRequest) -> QueueResponse:
         runner = self._runners_by_dev_eui.get(request.dev_eui)

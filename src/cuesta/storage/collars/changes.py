@@ -12,6 +12,7 @@ from asyncpg import Record
 
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import KNOWN_FENCE_COUNT, CollarRecord
+from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Database
@@ -22,7 +23,7 @@ _Versions = tuple[int, ...]
 
 _SELECT_COLLARS = """
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, live_versions,
-        held_versions
+        held_versions, containment, uplink_order
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
 """
 
@@ -111,6 +112,8 @@ async def _build_records(
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
             held_fences=get_held_fences(held),
+            is_escaped=row["containment"] == Containment.ESCAPED,
+            uplink_order=row["uplink_order"] or b"",
         )
         async for batch in iterate_batches(selected)
         for row, pending, held in batch

@@ -12,17 +12,20 @@ _UPSERT_CONTACTS = f"""
     WITH written AS (
         INSERT INTO contacts AS stored (
             dev_eui, seen_at, containment, longitude, latitude, battery_percent, reported_version, gateway_id,
-            rssi_dbm, received_fragment_count, fragment_count, condition, reported_stored_version, escaped_at
+            rssi_dbm, received_fragment_count, fragment_count, condition, reported_stored_version,
+            position_at, uplink_order, escaped_at
         )
         SELECT *, CASE WHEN containment = {Containment.ESCAPED} THEN seen_at END FROM unnest(
             $1::text[], $2::float8[], $3::int2[], $4::int4[], $5::int4[], $6::int2[], $7::int4[], $8::text[],
-            $9::float8[], $10::int2[], $11::int2[], $12::text[], $13::int4[]
+            $9::float8[], $10::int2[], $11::int2[], $12::text[], $13::int4[], $14::float8[], $15::bytea[]
         ) AS batch (dev_eui, seen_at, containment)
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
             containment = coalesce(excluded.containment, stored.containment),
             longitude = coalesce(excluded.longitude, stored.longitude),
             latitude = coalesce(excluded.latitude, stored.latitude),
+            position_at = coalesce(excluded.position_at, stored.position_at),
+            uplink_order = excluded.uplink_order,
             battery_percent = coalesce(excluded.battery_percent, stored.battery_percent),
             reported_version = coalesce(excluded.reported_version, stored.reported_version),
             reported_stored_version = coalesce(
@@ -70,4 +73,6 @@ def _build_row(contact: Contact) -> tuple[object, ...]:
         contact.fragment_count,
         contact.condition and contact.condition.value,
         contact.reported_stored_version,
+        contact.position_at,
+        contact.uplink_order,
     )

@@ -18,6 +18,11 @@ async def list_nodes(database: Database) -> dict[str, float]:
     return {row[0]: row[1] for row in rows}
 
 
+async def read_database_time(database: Database) -> float:
+    [(now,)] = await database.fetch("SELECT date_part('epoch', clock_timestamp())")
+    return float(now)
+
+
 async def remove_node(database: Database, address: str) -> None:
     async with database.write() as connection:
         await connection.execute("DELETE FROM nodes WHERE address = $1", address)

@@ -117,21 +117,3 @@ async def set_ranch_times(database: Database, times: Mapping[str, float]) -> Non
             list(times),
             list(times.values()),
         )
-
-
-async def rewind_ranch_time(database: Database, ranch_id: str, now: float) -> None:
-    """Set a ranch's clock back to `now`, with the later times that would make new uplinks count as old."""
-    async with database.write() as connection:
-        for table, column in [("collars", "confirmed_at"), ("contacts", "seen_at")]:
-            await connection.execute(
-                f"""
-                UPDATE {table} SET {column} = $2 WHERE dev_eui IN (
-                    SELECT dev_eui FROM {table}
-                    WHERE {column} > $2 AND dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1)
-                    ORDER BY dev_eui FOR NO KEY UPDATE
-                )
-                """,
-                ranch_id,
-                now,
-            )
-    await set_ranch_times(database, {ranch_id: now})

@@ -1,0 +1,96 @@
+"""Decides whether an uplink is a collar's latest, and so which position to show and which uplink to answer.
+
+No promise depends on this decision: receipts count in any order, and a storage loss needs proof.
+
+Frame counters order the uplinks of a session. A lower counter or another session is either a restart of the
+collar or a replay. It counts as a restart once enough such uplinks arrive as only a live collar sends them.
+"""
+
+from zlib import crc32
+
+import msgspec
+from msgspec import Struct
+
+from cuesta.lorawan.events import Uplink
+
+MAX_WEBHOOK_LATENCY_S = 5.0  # It includes the skew of synchronised clocks.
+RESTART_UPLINK_COUNT = 3
+_MAX_FRAME_GAP = 32
+_ENDED_SESSION_COUNT = 4
+_FINGERPRINT_BYTES = 4
+_FINGERPRINT_COUNT = 16
+
+
+class _Candidate(Struct, frozen=True, gc=False, array_like=True):
+    """The last of `uplink_count` uplinks that continue each other, but not the latest uplink."""
+
+    session: int
+    frame_counter: int
+    timestamp: float
+    arrived_at: float
+    uplink_count: int
+
+
+class UplinkOrder(Struct, gc=False, array_like=True):
+    """It is stored with each contact, so add fields only at the end."""
+
+    max_timestamp: float = 0.0  # Of all accepted uplinks, on the network server's clock.
+    session: int = -1  # The CRC-32 of the session id.
+    frame_counter: int = 0
+    max_frame_counter: int = 0  # Of this session. It exceeds `frame_counter` after a counter reset.
+    ended_sessions: tuple[int, ...] = ()
+    fingerprints: bytes = b""  # Of the latest accepted uplinks.
+    candidate: _Candidate | None = None
+
+    def is_latest(self, uplink: Uplink) -> bool:
+        """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
+        return (
+            uplink.frame_counter == self.frame_counter and crc32(uplink.session_id.encode()) == self.session
+        )
+
+    def accept_uplink(self, uplink: Uplink, now: float) -> int | None:
+        """Return the increase of the frame counter, 0 after a restart, or None if `uplink` is old."""
+        session, counter = crc32(uplink.session_id.encode()), uplink.frame_counter
+        fingerprint = crc32(uplink.payload, session ^ counter).to_bytes(_FINGERPRINT_BYTES)
+        frame_gap = max(counter - self.frame_counter, 0) if session == self.session else 0
+        if frame_gap and counter > self.max_frame_counter:
+            self.candidate = None
+        elif fingerprint in self.fingerprints or not self._detect_restart(uplink, session, frame_gap, now):
+            return None
+        if session != self.session:
+            self.ended_sessions = (self.session, *self.ended_sessions)[:_ENDED_SESSION_COUNT]
+            self.session, self.max_frame_counter = session, counter
+        self.frame_counter = counter
+        self.max_frame_counter = max(self.max_frame_counter, counter)
+        self.max_timestamp = max(self.max_timestamp, uplink.received_at)
+        self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
+        return frame_gap
+
+    def _detect_restart(self, uplink: Uplink, session: int, frame_gap: int, now: float) -> bool:
+        """Return whether `uplink` begins or continues a new sequence of frame counters."""
+        timestamp = uplink.received_at
+        is_recent = timestamp > self.max_timestamp or abs(timestamp - now) <= MAX_WEBHOOK_LATENCY_S
+        is_new_session = session != self.session and session not in self.ended_sessions
+        if is_recent and (is_new_session or 0 < frame_gap <= _MAX_FRAME_GAP):
+            self.candidate = None
+            return True
+        previous, uplink_count = self.candidate, 1
+        if previous and previous.session == session and previous.frame_counter <= uplink.frame_counter:
+            if previous.frame_counter == uplink.frame_counter:
+                return False
+            # The timestamps of a wrong clock advance at the rate of the backend's. Those of a replay do not.
+            elapsed_s = now - previous.arrived_at
+            drift_s = abs(timestamp - previous.timestamp - elapsed_s)
+            if is_recent or drift_s <= MAX_WEBHOOK_LATENCY_S <= elapsed_s / 2:
+                uplink_count += previous.uplink_count
+        self.candidate = _Candidate(session, uplink.frame_counter, timestamp, now, uplink_count)
+        return uplink_count >= RESTART_UPLINK_COUNT
+
+
+encode_order = msgspec.msgpack.Encoder().encode
+decode_order = msgspec.msgpack.Decoder(UplinkOrder).decode
+
+
+def convert_timestamp(timestamp: float, now: float) -> float:
+    """Return an uplink's time on the backend's clock: its `timestamp` if that is plausible, else `now`."""
+    return timestamp if now - MAX_WEBHOOK_LATENCY_S <= timestamp <= now else now
