@@ -118,11 +118,13 @@ async def test_a_flood_from_one_ranch_is_refused_and_spares_the_others(harness, 
 async def test_a_shuffled_replay_across_nodes_changes_and_enqueues_nothing(harness, collar):
     for _ in range(3):
         await collar.confirm_new_edit()
+    sent_at = time.time()
+    await collar.send_uplink()
 
     async def get_final_status():
         status = await collar.get_status()
         seen_at = status.last_contact_at
-        return status if seen_at and seen_at.isoformat()[:19].encode() in collar.sent_bodies[-1] else None
+        return status if seen_at and seen_at.timestamp() >= sent_at else None
 
     expected = await wait_until("the last contact is written", get_final_status)
     request_count = len(harness.queue_requests)

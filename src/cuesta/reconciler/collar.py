@@ -148,6 +148,8 @@ class CollarState(Struct, gc=False):
         if is_recorded and claim.kind is ReceiptKind.STORED and claim.version >= record.stored_version:
             self.record = structs.replace(record, stored_version=claim.version)
         elif is_recorded and claim.kind is ReceiptKind.CONFIRMED and claim.version > record.confirmed_version:
+            if self.active and self.active.receipt.version < claim.version:
+                self.active = None  # The receipt arrived late, and the reports since had no active section.
             self.record = structs.replace(
                 record,
                 confirmed_version=claim.version,
@@ -168,16 +170,19 @@ class CollarState(Struct, gc=False):
             active and active.receipt.version < self.record.confirmed_version != self.settled_loss_version
         )
 
-    def detect_storage_loss(self, report: Report, received_at: float) -> StorageLoss | None:
+    def detect_storage_loss(self, uplink: Uplink, report: Report, received_at: float) -> StorageLoss | None:
         """Return a loss that is proved by the answer to a downlink that followed the confirmed version.
 
-        That downlink is the probe, or a later move: a collar that stores one accepts no earlier version.
+        That downlink is the probe, or a later move: a collar that stores one accepts no earlier version. A
+        short report may lack the stored move, which then comes from an earlier frame of the same sequence.
         """
         version = self.record.confirmed_version
         transfer = report.progress and report.progress.transfer
-        if (
-            transfer and transfer == build_probe_transfer(version) and version != self.settled_loss_version
-        ) or (self.stored and self.stored.version > version and self.may_have_lost_storage()):
+        is_proved = transfer is not None and transfer == build_probe_transfer(version)
+        if report.active and report.active.receipt.version < version:
+            stored = report.stored or (self.stored if self.order.is_latest(uplink) else None)
+            is_proved |= stored is not None and stored.version > version
+        if is_proved and version != self.settled_loss_version:
             return StorageLoss(self.record.dev_eui, version, received_at)
         return None
 

@@ -148,7 +148,7 @@ class RanchReconciler:
         if report is None:
             return None
         claims = collar.list_claims(uplink, report, received_at)
-        storage_loss = collar.detect_storage_loss(report, received_at)
+        storage_loss = collar.detect_storage_loss(uplink, report, received_at)
         contact = self._build_contact(collar) if collar.is_escaped != collar.record.is_escaped else None
         if queue_update or claims or storage_loss or contact:
             return Commands(queue_update, claims, storage_loss, contact)
@@ -158,6 +158,8 @@ class RanchReconciler:
         self, collar: CollarState, uplink: Uplink, report: Report | None, received_at: float, frame_gap: int
     ) -> QueueUpdate | None:
         previous_uplink_at, previous_receptions = collar.uplink_at, collar.receptions
+        if not frame_gap:
+            collar.stored = None  # Sequences of frame counters have no order.
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.measure_link(collar, frame_gap)
         collar.is_malformed = report is None and uplink.port == PORT

@@ -1,0 +1,48 @@
+# One clock, and no promise that depends on uplink order
+
+This replaces the design of [wrong-timestamps.md](wrong-timestamps.md).
+
+## Problem
+
+Release 0.1.0 let network server timestamps set a clock per ranch and order each collar's uplinks. A duplicate that
+was restamped 48 s later ended `synced`, and timestamps that stepped back a day stopped delivery, also after a
+restart. The root was that the backend could not refuse a wrong timestamp, because an accelerated simulation looks
+exactly like one.
+
+## Where acceleration goes
+
+Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| A header with the simulated time | Production nodes would parse it, and periodic work has no request. |
+| A table of offsets in the database | One commit for each skip of idle time, and none during a failover. |
+| One memory-mapped word per ranch, read by the simulator's own entry point | No I/O on a read, and it survives kills and partitions. `cuesta serve` has no option for it. |
+
+## Proving a storage loss
+
+A protocol 1 report has no nonce, and those collars cannot change. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Believe a lower version with a higher frame counter | A loss restarts the session, and sessions have no order. |
+| Resend the confirmed fence, and believe its progress | A replay of the first transfer reports the same progress. |
+| Send a fragment of an unused higher version | A healthy collar would begin that transfer, and poll fast for 12 hours. |
+| Send a fragment of the confirmed version in a transfer that no fence uses | A healthy collar ignores it, and the answer cannot predate the confirmation. It needs no stored state, and costs one 5-byte downlink. |
+
+A collar that stored a later move after its loss ignores the probe, but that receipt is itself an answer to a later
+downlink. The first version of this rule combined the latest active section with the latest stored one. That was
+wrong for short reports: if the confirmation arrives late, the latest active section is older than the stored one.
+The lower version must be in the same frame as the stored move, or in a later one.
+
+## Which uplink is the latest
+
+A lower counter is a reset or a replay, and one uplink cannot tell which. Requiring a period of silence would delay
+every reset by that period. Three rising counters alone would accept three restamped duplicates, so the last 16
+uplinks are also remembered by a 4-byte hash. The state is stored with each contact.
+
+## Clock skew
+
+Comparing with the database only periodically would leave up to a second of wrong decisions after a step, so the
+database's time is extrapolated with the monotonic clock and compared on every read. A node on the primary's host
+agrees with a wrong database, so heartbeats carry each node's verdict, and a node that is outvoted stops too.

@@ -1,0 +1,146 @@
+"""Rejoins, counter resets, replays, storage losses and wrong collar clocks."""
+
+import random
+
+import pytest
+from msgspec import structs
+
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.records import ClaimResult, Condition
+from cuesta.protocol.report import Containment, Report, decode_report, encode_report
+from cuesta.reconciler.uplink_order import RESTART_UPLINK_COUNT
+from tests.reconciler.harness import NO_COMMANDS, START, Ranch
+from tests.support.fences import CENTER, create_paddock
+
+DAY_S = 86400
+FIRST = Assignment(1, create_paddock(1))
+MOVES = tuple(Assignment(day + 1, create_paddock(day + 1), int(START) + day * DAY_S) for day in (1, 2))
+
+
+@pytest.fixture
+def ranch():
+    return Ranch()
+
+
+@pytest.mark.parametrize(
+    ("session_id", "timestamp_error_s", "expected_count"),
+    [
+        ("rejoined", 0, 1),
+        ("rejoined", DAY_S, 1),
+        ("rejoined", -DAY_S, RESTART_UPLINK_COUNT),
+        *(("", error_s, RESTART_UPLINK_COUNT) for error_s in (0, DAY_S, -DAY_S)),
+    ],
+)
+def test_uplinks_are_accepted_again_after_the_counter_restarts(
+    ranch, session_id, timestamp_error_s, expected_count
+):
+    collar = ranch.add_collar()
+    old_uplinks = [ranch.build_uplink(collar, frame_gap=20)]
+    ranch.handle_event(old_uplinks[0])
+    ranch.reconciler.drain_contacts()
+    contact_counts = []
+    for frame_counter in range(6):
+        uplink = ranch.build_uplink(collar, after_s=300)
+        changes = {"session_id": session_id, "received_at": ranch.now + timestamp_error_s}
+        old_uplinks.append(structs.replace(uplink, frame_counter=frame_counter, **changes))
+        ranch.handle_event(old_uplinks[-1])
+        contact_counts.append(len(ranch.reconciler.drain_contacts()))
+    assert contact_counts == [0] * (expected_count - 1) + [1] * (7 - expected_count)
+    for uplink in old_uplinks:
+        ranch.now += 30
+        ranch.handle_event(structs.replace(uplink, received_at=ranch.now))
+    assert ranch.reconciler.drain_contacts() == []
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_order_of_a_healthy_collars_reports_is_a_storage_loss(ranch, seed, monkeypatch):
+    stream, uplinks, handle_event = random.Random(seed), [], ranch.handle_event
+    monkeypatch.setattr(ranch, "handle_event", lambda event: uplinks.append(event) or handle_event(event))
+    collar = ranch.add_collar(FIRST, *MOVES)
+    for _ in range(stream.randint(1, 3)):
+        ranch.run_transfer(collar)
+        ranch.now += DAY_S
+    for old in stream.choices([each for each in uplinks if hasattr(each, "receptions")], k=100):
+        changes = {"session_id": str(stream.randrange(9)), "frame_counter": stream.randrange(50)}
+        for uplink in (structs.replace(old, received_at=ranch.now, **changes), ranch.build_uplink(collar)):
+            commands = handle_event(uplink)
+            assert commands.storage_loss is None
+            if commands.queue_update and commands.queue_update.payload:
+                collar.receive_downlink(commands.queue_update.payload, ranch.now)
+
+
+def select_section(uplink, name):
+    report = Report(**{name: getattr(decode_report(uplink.payload), name)})
+    return structs.replace(uplink, payload=encode_report(report))
+
+
+def test_late_receipt_between_short_reports_is_no_storage_loss(ranch):
+    collar = ranch.add_collar(FIRST, MOVES[0])
+    while collar.flash.active != FIRST:
+        ranch.exchange_frames(collar)
+    late_receipt = ranch.build_uplink(collar)
+    ranch.handle_event(select_section(ranch.build_uplink(collar), "telemetry"))
+    ranch.reconciler.resolve_claim(*ranch.handle_event(late_receipt).claims, ClaimResult.RECORDED)
+    for name in ["progress"] * 8 + ["stored"]:
+        commands = ranch.handle_event(select_section(ranch.build_uplink(collar), name))
+        assert commands.storage_loss is None
+        if commands.queue_update and commands.queue_update.payload:
+            collar.receive_downlink(commands.queue_update.payload, ranch.now)
+    assert [claim.version for claim in commands.claims] == [MOVES[0].version]
+
+
+def test_storage_loss_is_proved_by_a_move_that_was_stored_after_it(ranch):
+    collar = ranch.add_collar(FIRST)
+    ranch.run_transfer(collar)
+    ranch.update_record(collar, assignments=MOVES)
+    payload = ranch.exchange_frames(collar, is_lost=True)
+    collar.erase_storage()
+    collar.receive_downlink(payload, ranch.now)
+    ranch.exchange_frames(collar)
+    assert ranch.handle_event(ranch.build_uplink(collar)).storage_loss.confirmed_version == FIRST.version
+
+
+def test_unanswered_probe_backs_off_and_flags_the_collar(ranch):
+    collar = ranch.add_collar(FIRST)
+    ranch.run_transfer(collar)
+    collar.erase_storage()
+    probe_count = sum(bool(ranch.exchange_frames(collar, is_lost=True, after_s=300)) for _ in range(288))
+    assert 7 < probe_count < 80
+    assert ranch.reconciler.drain_contacts()[0].condition is Condition.NOT_RECEIVING
+
+
+def test_collar_that_activated_a_move_early_is_not_sent_the_next(ranch):
+    collar = ranch.add_collar(FIRST, *MOVES)
+    ranch.run_transfer(collar)
+    collar.advance_time(ranch.now + 4 * DAY_S)
+    assert ranch.request_payload(collar) is None
+
+
+def test_collar_with_a_wrong_clock_gets_each_move_when_it_is_due(ranch):
+    collar = ranch.add_collar(FIRST, *MOVES)
+    ranch.update_record(collar, has_wrong_clock=True)
+    for assignment in (FIRST, *MOVES):
+        ranch.run_transfer(collar)
+        collar.advance_time(ranch.now + 4 * DAY_S)
+        assert collar.flash.active == assignment
+        ranch.now += DAY_S
+
+
+def test_position_keeps_its_time_while_the_collar_has_no_fix(ranch):
+    collar = ranch.add_collar()
+    ranch.handle_event(ranch.build_uplink(collar))
+    ranch.handle_event(structs.replace(ranch.build_uplink(collar), payload=collar.build_report(None, 80)))
+    [contact] = ranch.reconciler.drain_contacts()
+    assert (contact.position, contact.position_at, contact.seen_at) == (CENTER, ranch.now - 30, ranch.now)
+
+
+def test_every_copy_of_an_escape_needs_a_commit_until_it_is_resolved(ranch):
+    collar = ranch.add_collar(FIRST)
+    ranch.run_transfer(collar)
+    uplink = structs.replace(ranch.build_uplink(collar), payload=collar.build_report((0, 0), 80))
+    assert ranch.reconciler.needs_commit(uplink)
+    contact = ranch.handle_event(uplink).escape_contact
+    assert contact.containment is Containment.ESCAPED
+    assert ranch.handle_event(uplink).escape_contact == contact
+    ranch.reconciler.resolve_escape(contact)
+    assert ranch.handle_event(uplink) == NO_COMMANDS
