@@ -1,6 +1,7 @@
 import pytest
 
 from tests.support.browser import CHROMIUM_PATH, DESKTOP, PHONE, launch_browser, open_page
+from tests.support.console_ranch import ConsoleRanch, run_backend_in_thread
 
 
 # Playwright occupies the thread's event loop, so the browser must close before another module's async tests.
@@ -13,7 +14,7 @@ def browser():
 
 
 @pytest.fixture
-def page(browser):
+def desktop(browser):
     with open_page(browser, DESKTOP) as desktop_page:
         yield desktop_page
 
@@ -22,3 +23,28 @@ def page(browser):
 def phone(browser):
     with open_page(browser, PHONE) as phone_page:
         yield phone_page
+
+
+@pytest.fixture(params=["phone", "desktop"])
+def page(request):
+    """Runs the test at both sizes."""
+    return request.getfixturevalue(request.param)
+
+
+@pytest.fixture(scope="session")
+def backend(tmp_path_factory):
+    with run_backend_in_thread(tmp_path_factory.mktemp("console")) as harness:
+        yield harness
+
+
+@pytest.fixture
+def empty_ranch(browser, backend):
+    with browser.new_context() as context:
+        yield ConsoleRanch(backend, context.request)
+
+
+@pytest.fixture
+def ranch(empty_ranch):
+    """A ranch with two unfenced herds of two collars, and three paddocks."""
+    empty_ranch.add_examples()
+    return empty_ranch

@@ -15,7 +15,7 @@ from cuesta.console.app import create_console_app
 async def test_policy_allows_no_origin_but_the_tile_server(tile_url, image_sources):
     middleware = ASGITestMiddleware(create_console_app(tile_url, ""))
     async with ClientBuilder().with_middleware(middleware).build() as client:
-        response = await client.get("http://console.invalid/config.json").build().send()
+        response = await client.get("http://console.invalid/").build().send()
     policy = dict(item.split(" ", 1) for item in response.headers["content-security-policy"].split("; "))
     assert policy.pop("img-src") == image_sources
     assert set(policy.values()) == {"'none'", "'self'"}

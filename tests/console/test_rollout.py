@@ -33,14 +33,15 @@ def drag_first_corner(page, x_offset, y_offset):
     page.mouse.up()
 
 
-def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, page):
+def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, desktop):
+    page = desktop
     page.goto(sign_in_link)
     page.locator("a.row").first.click()
     page.locator("a.card").first.click()
     assert "token" not in page.url
 
     follow_link(page, "Move herd")
-    draw_ring(page, CORNERS, page.mouse.click)
+    draw_ring(page, CORNERS)
     send_move(page)
     expect(page.locator(".gate")).to_contain_text("Keep the gate closed")
     expect(page.locator(".gate .detail")).not_to_have_text(re.compile("^0 of"), timeout=ROLLOUT_TIMEOUT_MS)

@@ -1,6 +1,8 @@
 """Drives the web console in the Chromium that is on PATH."""
 
 import contextlib
+import os
+import re
 import shutil
 
 from playwright.sync_api import expect, sync_playwright
@@ -22,11 +24,11 @@ def launch_browser():
 
 
 @contextlib.contextmanager
-def open_page(browser, device):
+def open_page(browser, device, locale="en-GB"):
     """Yield a page, and fail if it had an uncaught exception or a Content-Security-Policy violation."""
     errors = []
     # A time zone that no test ranch has shows any use of the browser's own.
-    with browser.new_context(**device, timezone_id="Asia/Kathmandu") as context:
+    with browser.new_context(**device, locale=locale, timezone_id="Asia/Kathmandu") as context:
         context.set_default_timeout(TIMEOUT_MS)
         expect.set_options(timeout=TIMEOUT_MS)
         page = context.new_page()
@@ -36,25 +38,68 @@ def open_page(browser, device):
     assert errors == []
 
 
+def check_screen(page, name):
+    """Fail if the page overflows sideways, or shows an API field name or a missing value.
+
+    Saves a screenshot in $SCREENSHOT_DIRECTORY, if that is set.
+    """
+    if directory := os.environ.get("SCREENSHOT_DIRECTORY"):
+        page.screenshot(path=f"{directory}/{page.viewport_size['width']}-{name}.png", animations="disabled")
+    overflows = "elements => elements.some((element) => element.scrollWidth > element.clientWidth)"
+    assert not page.locator("html, .panel, dialog").evaluate_all(overflows)
+    assert (
+        re.findall(r"[a-z]+_[a-z]+|\b(?:undefined|null|NaN|false)\b|\[object", page.inner_text("body")) == []
+    )
+
+
 def click_button(page, name):
     page.get_by_role("button", name=name).last.click()
 
 
-def follow_link(page, name):
-    page.get_by_role("link").filter(has=page.get_by_text(name, exact=True)).first.click()
+def confirm_dialog(page, button_name):
+    click_button(page.get_by_role("dialog"), button_name)
+    expect(page.get_by_role("dialog")).to_be_hidden()
 
 
-def locate_on_map(page, x_fraction, y_fraction):
-    box = page.get_by_role("region", name="Ranch map").bounding_box()
-    return box["x"] + x_fraction * box["width"], box["y"] + y_fraction * box["height"]
+def follow_link(page, *names):
+    for name in names:
+        page.get_by_role("link").filter(has=page.get_by_text(name, exact=True)).first.click()
 
 
-def draw_ring(page, corners, press):
-    """Mark `corners` with `press`, which is page.mouse.click or page.touchscreen.tap, and close the ring."""
+def list_centres(page, selector):
+    return page.locator(selector).evaluate_all("""elements => elements
+        .map((element) => element.getBoundingClientRect())
+        .map(({ x, y, width, height }) => [x + width / 2, y + height / 2])""")
+
+
+def press_map(page, x_fraction, y_fraction):
+    box = page.locator(".map").bounding_box()
+    press = page.touchscreen.tap if page.viewport_size == PHONE["viewport"] else page.mouse.click
+    press(box["x"] + x_fraction * box["width"], box["y"] + y_fraction * box["height"])
+
+
+def drag_finger(page, start, end):
+    session = page.context.new_cdp_session(page)
+    for event_type, points in [("touchStart", [start]), ("touchMove", [end]), ("touchEnd", [])]:
+        touch_points = [{"x": x, "y": y} for x, y in points]
+        session.send("Input.dispatchTouchEvent", {"type": event_type, "touchPoints": touch_points})
+
+
+def draw_ring(page, corners):
     expect(page.get_by_text("Tap the map at each corner")).to_be_visible()
     for corner in [*corners, corners[0]]:
-        press(*locate_on_map(page, *corner))
+        press_map(page, *corner)
     expect(page.get_by_text("Drag a corner")).to_be_visible()
+
+
+def select_paddock(page, paddock_name):
+    option = page.get_by_role("option", name=paddock_name)
+    page.get_by_role("combobox").filter(has=option).select_option(label=option.text_content())
+
+
+def start_move(page, herd_id, paddock_name):
+    follow_link(page, "Herds", herd_id, "Move herd")
+    select_paddock(page, paddock_name)
 
 
 def send_move(page):

@@ -1,36 +1,38 @@
 """Serves the console and its map library under a strict Content-Security-Policy.
 
-Leaflet and Leaflet.draw are the static files of the django-leaflet distribution, whose Python code is
-never imported. The browser contacts no other origin, except a configured tile server.
+The browser contacts no other origin, except a configured tile server.
 """
 
 import re
 from importlib.metadata import distribution
 from pathlib import Path
 
+import jinja2
 from starlette.applications import Starlette
 from starlette.datastructures import MutableHeaders
 from starlette.middleware.gzip import GZipMiddleware
 from starlette.requests import Request
-from starlette.responses import JSONResponse
+from starlette.responses import HTMLResponse
 from starlette.routing import Mount, Route
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+_STATIC_DIRECTORY = Path(__file__).with_name("static")
 _TILE_URL = re.compile(r"(?P<origin>https?://(\{s\}\.)?[A-Za-z0-9.-]+(:\d+)?)/\S*")
 
 
 def create_console_app(tile_url: str | None, tile_attribution: str) -> ASGIApp:
     """Return the application to mount at /console. Raises ValueError for an invalid `tile_url`."""
+    index_page = _render_index_page(tile_url, tile_attribution)
 
-    async def get_config(request: Request) -> JSONResponse:
-        return JSONResponse({"tile_url": tile_url, "tile_attribution": tile_attribution})
+    async def get_index_page(request: Request) -> HTMLResponse:
+        return HTMLResponse(index_page)
 
-    leaflet_directory = str(distribution("django-leaflet").locate_file("leaflet/static/leaflet"))
+    leaflet_directory = str(distribution("xstatic-leaflet").locate_file("xstatic/pkg/leaflet/data"))
     routes = [
-        Route("/config.json", get_config),
+        Route("/", get_index_page),
         Mount("/leaflet", StaticFiles(directory=leaflet_directory)),
-        Mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True)),
+        Mount("/", StaticFiles(directory=_STATIC_DIRECTORY)),
     ]
     headers = {
         "Content-Security-Policy": _build_content_security_policy(tile_url),
@@ -39,6 +41,15 @@ def create_console_app(tile_url: str | None, tile_attribution: str) -> ASGIApp:
         "Cache-Control": "no-cache",  # Revalidation keeps the modules of two releases from being mixed.
     }
     return _add_headers(GZipMiddleware(Starlette(routes=routes), compresslevel=4), headers)
+
+
+def _render_index_page(tile_url: str | None, tile_attribution: str) -> str:
+    environment = jinja2.Environment(loader=jinja2.PackageLoader("cuesta.console"), autoescape=True)
+    return environment.get_template("index.html.jinja").render(
+        tile_url=tile_url,
+        tile_attribution=tile_attribution,
+        module_paths=sorted(path.relative_to(_STATIC_DIRECTORY) for path in _STATIC_DIRECTORY.rglob("*.js")),
+    )
 
 
 def _build_content_security_policy(tile_url: str | None) -> str:

@@ -3,14 +3,12 @@
 const PAGE_SIZE = 10_000;
 const REQUEST_TIMEOUT_MS = 15_000;
 const UPLOAD_TIMEOUT_MS = 180_000;
-const SAVE_TIMEOUT_MS = 45_000; // Longer than a database failover.
-const SAVE_RETRY_INTERVAL_MS = 1_000;
 
 export class ApiError extends Error {
-  /** `status` is 0 if no response arrived. */
-  constructor(message, { status = 0, code = null, retryAfterS = null } = {}) {
-    super(message);
-    Object.assign(this, { status, code, retryAfterS });
+  /** `problem` is the response's problem details. Its `status` is 0 if no response arrived. */
+  constructor({ status, code, detail = code, parameters = {}, errors = [] }, retryAfterS = null) {
+    super(detail);
+    Object.assign(this, { status, code, parameters, errors, retryAfterS });
   }
 
   get isTransient() {
@@ -24,18 +22,17 @@ export function createRandomId() {
 }
 
 export class ApiClient {
-  #token;
-  #onUnauthorized;
+  #credentials;
   #prefix;
 
-  constructor(token, onUnauthorized, prefix = []) {
-    this.#token = token;
-    this.#onUnauthorized = onUnauthorized;
+  /** `credentials` is { getToken(), onUnauthorized?(error) }. */
+  constructor(credentials, prefix = []) {
+    this.#credentials = credentials;
     this.#prefix = prefix;
   }
 
   selectRanch(ranchId) {
-    return new ApiClient(this.#token, this.#onUnauthorized, ["ranches", ranchId]);
+    return new ApiClient(this.#credentials, ["ranches", ranchId]);
   }
 
   get(path, query) {
@@ -53,34 +50,24 @@ export class ApiClient {
     return items;
   }
 
-  send(method, path, body, { query, headers } = {}) {
-    return this.#requestJson(method, path, {
-      query,
-      body: JSON.stringify(body),
-      headers: { "Content-Type": "application/json", ...headers },
-    });
+  /** `options` is { query, headers, signal, timeoutMs }. */
+  send(method, path, body, options = {}) {
+    const headers = { "Content-Type": "application/json", ...options.headers };
+    return this.#requestJson(method, path, { ...options, headers, body: JSON.stringify(body) });
   }
 
-  /** POST until the outcome is known. The server applies `idempotencyKey` at most once. */
-  async saveOnce(path, body, idempotencyKey, query) {
-    const deadline = performance.now() + SAVE_TIMEOUT_MS;
-    while (performance.now() < deadline) {
-      try {
-        return await this.send("POST", path, body, { query, headers: { "Idempotency-Key": idempotencyKey } });
-      } catch (error) {
-        if (!error.isTransient) throw error;
-        await new Promise((resolve) => setTimeout(resolve, SAVE_RETRY_INTERVAL_MS));
-      }
-    }
-    throw new ApiError(
-      "The server is unavailable, so it is unknown whether this was saved. " +
-        "Press the button again: it cannot be saved twice.",
-    );
-  }
-
-  uploadFile(path, file, query) {
+  async uploadFile(path, file, query) {
     const headers = { "Content-Type": "application/octet-stream" };
-    return this.#requestJson("POST", path, { body: file, query, headers, timeoutMs: UPLOAD_TIMEOUT_MS });
+    try {
+      return await this.#requestJson("POST", path, {
+        body: file,
+        query,
+        headers,
+        timeoutMs: UPLOAD_TIMEOUT_MS,
+      });
+    } catch (error) {
+      throw Object.assign(error, { isFileError: [409, 413, 422].includes(error.status) });
+    }
   }
 
   async downloadFile(path, filename, query) {
@@ -90,37 +77,39 @@ export class ApiClient {
   }
 
   async #requestJson(method, path, options) {
-    const blob = await this.#requestBlob(method, path, options);
-    return blob.size ? JSON.parse(await blob.text()) : null;
+    const text = await this.#request(method, path, options, (response) => response.text());
+    return text ? JSON.parse(text) : null;
   }
 
-  async #requestBlob(method, path, { query = {}, body, headers, timeoutMs = REQUEST_TIMEOUT_MS }) {
+  #requestBlob(method, path, options) {
+    return this.#request(method, path, options, (response) => response.blob());
+  }
+
+  async #request(method, path, { query = {}, body, headers, signal, timeoutMs }, readBody) {
     const url = new URL(`../v1/${[...this.#prefix, ...path].map(encodeURIComponent).join("/")}`, location);
-    url.search = new URLSearchParams(Object.entries(query).filter(([, value]) => value !== null));
-    let response, blob;
-    try {
-      response = await fetch(url, {
-        method,
-        body,
-        headers: { Authorization: `Bearer ${this.#token}`, ...headers },
-        cache: "no-store",
-        signal: AbortSignal.timeout(timeoutMs),
-      });
-      blob = await response.blob();
-    } catch {
-      throw new ApiError("The server cannot be reached. Check your connection.");
-    }
-    if (response.status === 401) this.#onUnauthorized();
-    if (!response.ok) throw await parseProblem(response, blob);
-    return blob;
+    url.search = new URLSearchParams(Object.entries(query).filter(([, value]) => (value ?? null) !== null));
+    const signals = [AbortSignal.timeout(timeoutMs ?? REQUEST_TIMEOUT_MS), signal].filter(Boolean);
+    const response = await fetch(url, {
+      method,
+      body,
+      headers: { Authorization: `Bearer ${this.#credentials.getToken()}`, ...headers },
+      cache: "no-store",
+      signal: AbortSignal.any(signals),
+    }).catch(throwNetworkError);
+    if (response.ok) return readBody(response).catch(throwNetworkError);
+    const error = await parseProblem(response).catch(throwNetworkError);
+    if (error.status === 401) this.#credentials.onUnauthorized?.(error);
+    throw error;
   }
 }
 
-async function parseProblem({ status, headers }, blob) {
-  const problem = blob.type.startsWith("application/problem+json") ? JSON.parse(await blob.text()) : {};
-  return new ApiError(problem.detail ?? `The server answered with status ${status}.`, {
-    status,
-    code: problem.code,
-    retryAfterS: Number(headers.get("Retry-After")) || null,
-  });
+function throwNetworkError() {
+  throw new ApiError({ status: 0, code: "network_error" });
+}
+
+async function parseProblem(response) {
+  const { status, headers } = response;
+  const isProblem = headers.get("Content-Type")?.startsWith("application/problem+json");
+  const problem = isProblem ? await response.json() : { status, code: "server_unavailable" };
+  return new ApiError(problem, Number(headers.get("Retry-After")) || null);
 }

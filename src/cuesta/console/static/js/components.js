@@ -1,11 +1,22 @@
 // Stateless building blocks. A tone is "good", "waiting", "bad" or "neutral", and has an icon of that name.
 
 import { createElement, createSvgElement } from "./dom.js";
-import { formatDuration, formatSentence } from "./format.js";
+import { formatDuration } from "./format.js";
+import { translate } from "./i18n.js";
+import { describeError } from "./problems.js";
 import { createIcon } from "./symbols.js";
 
 export function createButton(label, onclick, variant = "secondary") {
   return createElement(`button.button.${variant}`, { type: "button", onclick }, label);
+}
+
+export function createIconButton(iconName, label, onclick, disabled = false) {
+  const attributes = { type: "button", "aria-label": label, title: label, onclick, disabled };
+  return createElement("button.icon-button", attributes, createIcon(iconName));
+}
+
+export function createBackLink(href, label = translate("Back")) {
+  return createElement("a.icon-button.back-link", { href, "aria-label": label }, createIcon("back"));
 }
 
 export function createLinkButton(label, href, variant = "secondary") {
@@ -29,16 +40,14 @@ export function createEmptyState(text) {
 }
 
 export function createViewHeader(title, backHref) {
-  const backLink =
-    backHref && createElement("a.back-link", { href: backHref, "aria-label": "Back" }, createIcon("back"));
-  return createElement("div.view-header", {}, backLink, createElement("h2", {}, title));
+  return createElement("div.view-header", {}, createBackLink(backHref), createElement("h2", {}, title));
 }
 
 export function createSection(title, ...children) {
   return createElement("section.section", {}, createElement("h2.section-title", {}, title), children);
 }
 
-function createCaption(title, details) {
+export function createCaption(title, details) {
   const lines = details.filter(Boolean).map((detail) => createElement("span.detail", {}, detail));
   return createElement("span.caption", {}, createElement("strong", {}, title), lines);
 }
@@ -52,8 +61,25 @@ export function createWarning(message) {
 }
 
 export function createErrorNotice(error) {
-  const advice = error.retryAfterS && `Try again in ${formatDuration(error.retryAfterS)}.`;
-  return createNotice("bad", formatSentence(error.message), advice);
+  const duration = error.retryAfterS && formatDuration(error.retryAfterS);
+  return createNotice(
+    "bad",
+    describeError(error),
+    duration && translate("Try again in {duration}.", { duration }),
+  );
+}
+
+/** Stands in for the data of a poller that has not loaded any. */
+export function createPlaceholder({ error }) {
+  return error ? createErrorNotice(error) : createElement("p.empty-state.loading", {}, translate("Loading…"));
+}
+
+export function createToneIcon(tone) {
+  return createElement(`span.tone-icon.${tone}`, {}, createIcon(tone));
+}
+
+export function createRowValue(...children) {
+  return createElement("span.detail.row-value", {}, children);
 }
 
 export function createList(rows) {
@@ -95,11 +121,10 @@ export function createBar(amountsByTone) {
   return createSvgElement("svg", { class: "bar", ...attributes }, segments);
 }
 
-export function createFacts(valuesByLabel) {
-  const entries = Object.entries(valuesByLabel).filter(([, value]) => value);
-  const items = entries.map(([label, value]) => [
-    createElement("dt", {}, label),
-    createElement("dd", {}, value),
-  ]);
+/** Each entry is [label, value]. An entry without a value is omitted. */
+export function createFacts(...entries) {
+  const items = entries
+    .filter(([, value]) => value)
+    .map(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]);
   return createElement("dl.facts", {}, items);
 }

@@ -52,6 +52,7 @@ function patchNode(target, source) {
       if (target.getAttribute(name) !== value) target.setAttribute(name, value);
     }
     for (const name of EVENT_PROPERTIES) target[name] = source[name];
+    if (target instanceof HTMLInputElement) target.checked = source.checked;
     patchChildren(target, ...source.childNodes);
   }
 }

@@ -1,11 +1,22 @@
-// Text for numbers and times. Times use the ranch's clock and time zone, never the browser's.
+// Text for numbers and times. Times use the server's clock and the ranch's time zone, never the browser's.
 
-export function formatNumber(value, maximumFractionDigits = 0) {
-  return value.toLocaleString("en", { maximumFractionDigits });
+import { LOCALE, translate } from "./i18n.js";
+
+const DATE_OPTIONS = { weekday: "short", day: "numeric", month: "short", year: "numeric" };
+const TIME_OPTIONS = { hour: "2-digit", minute: "2-digit" };
+const MAX_LISTED_NAME_COUNT = 5;
+
+// Creating a formatter costs about a hundred times as much as using it.
+const formatters = new Map();
+
+function getFormatter(Formatter, options, locale = LOCALE) {
+  const key = JSON.stringify([Formatter.name, locale, options]);
+  if (!formatters.has(key)) formatters.set(key, new Formatter(locale, options));
+  return formatters.get(key);
 }
 
-export function formatCount(count, noun, plural = `${noun}s`) {
-  return `${formatNumber(count)} ${count === 1 ? noun : plural}`;
+export function formatNumber(value, maximumFractionDigits = 0) {
+  return getFormatter(Intl.NumberFormat, { maximumFractionDigits }).format(value);
 }
 
 export function formatArea(areaHa) {
@@ -13,39 +24,79 @@ export function formatArea(areaHa) {
 }
 
 export function formatPercent(fraction, maximumFractionDigits = 0) {
-  return `${formatNumber(100 * fraction, maximumFractionDigits)}%`;
+  return getFormatter(Intl.NumberFormat, { style: "percent", maximumFractionDigits }).format(fraction);
 }
 
 export function formatDuration(seconds) {
   if (seconds < 60) return `${Math.max(1, Math.round(seconds))} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
   if (seconds < 48 * 3600) return `${formatNumber(seconds / 3600, 1)} h`;
-  return `${Math.round(seconds / 86_400)} days`;
+  return translate("{count} day|{count} days", { count: Math.round(seconds / 86_400) });
 }
 
-export function formatAge(timestamp, ranch) {
-  if (!timestamp) return "never";
-  return `${formatDuration((Date.parse(ranch.time) - Date.parse(timestamp)) / 1000)} ago`;
+export function formatAge(timestamp, { time }) {
+  const duration = formatDuration((Date.parse(time) - Date.parse(timestamp)) / 1000);
+  return translate("{duration} ago", { duration });
+}
+
+function formatInstant(timestamp, { time_zone: timeZone }, options, locale) {
+  return getFormatter(Intl.DateTimeFormat, { ...options, timeZone }, locale).format(new Date(timestamp));
 }
 
 export function formatDateTime(timestamp, ranch) {
-  const options = { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" };
-  return new Date(timestamp).toLocaleString("en-GB", { ...options, timeZone: ranch.time_zone });
+  return formatInstant(timestamp, ranch, { ...DATE_OPTIONS, ...TIME_OPTIONS });
 }
 
-/** Return the ranch's wall time `offsetS` from now as the value of a datetime-local input. */
-export function formatInputTime(ranch, offsetS) {
-  const date = new Date(Date.parse(ranch.time) + 1000 * offsetS);
+export function formatTime(timestamp, ranch) {
+  return formatInstant(timestamp, ranch, TIME_OPTIONS);
+}
+
+// A local time is the value of a datetime-local input, such as "2030-05-01T06:00", in the ranch's time zone.
+
+export function convertToLocalTime(timestamp, ranch) {
   // The Swedish locale writes ISO 8601 with a space.
-  return date.toLocaleString("sv", { timeZone: ranch.time_zone }).slice(0, 16).replace(" ", "T");
+  return formatInstant(timestamp, ranch, { dateStyle: "short", timeStyle: "short" }, "sv").replace(" ", "T");
 }
 
-export function formatSentence(text) {
-  return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
+/** Add calendar days, which keeps the time of day across a change to or from summer time. */
+export function addDays(localTime, dayCount) {
+  return new Date(Date.parse(`${localTime}Z`) + dayCount * 86_400_000).toISOString().slice(0, 16);
+}
+
+export function formatLocalTime(localTime) {
+  return formatDateTime(`${localTime}Z`, { time_zone: "UTC" });
 }
 
 export function joinDetails(...parts) {
   return parts.filter(Boolean).join(" · ");
+}
+
+export function formatNames(names) {
+  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
+  const remainder = omittedCount > 0 ? [translate("{count} more", { count: omittedCount })] : [];
+  return getFormatter(Intl.ListFormat, {}).format([...names.slice(0, MAX_LISTED_NAME_COUNT), ...remainder]);
+}
+
+export function formatAnimalCount(count) {
+  return translate("{count} animal|{count} animals", { count });
+}
+
+export function formatCollarCount(count) {
+  return translate("{count} collar|{count} collars", { count });
+}
+
+/** Remove case, accents, spaces and punctuation, none of which a search should depend on. */
+export function normalizeText(text) {
+  return text
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[^\p{L}\p{N}]/gu, "");
+}
+
+export const compareText = new Intl.Collator(LOCALE, { numeric: true }).compare;
+
+export function formatCount(count, noun, plural = `${noun}s`) {
+  return `${formatNumber(count)} ${count === 1 ? noun : plural}`;
 }
 
 export function describeFence(edit) {
@@ -53,5 +104,3 @@ export function describeFence(edit) {
   const name = edit.kind === "transit" ? "Transit fence" : (edit.paddock_name ?? "Drawn fence");
   return joinDetails(name, formatArea(edit.area_ha));
 }
-
-export const compareText = new Intl.Collator("en", { numeric: true }).compare;

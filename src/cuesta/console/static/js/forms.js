@@ -1,10 +1,36 @@
-// Form controls, and forms and dialogs that show why an action failed.
+// Form controls, and forms that show why an action failed.
 
-import { createButton, createButtonRow, createErrorNotice, createHint, createStack } from "./components.js";
+import { createRandomId } from "./api.js";
+import { createButtonRow, createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
+import { outbox } from "./outbox.js";
+
+// A confirmation often appears under the finger that requested it, so it ignores a second tap for this long.
+const CONFIRMATION_DELAY_MS = 800;
+const MAX_NAME_LENGTH = 200;
 
 export function createField(label, control) {
   return createElement("label.field", {}, createElement("span", {}, label), control);
+}
+
+export function createInputField(label, attributes) {
+  return createField(label, createElement("input", { required: true, ...attributes }));
+}
+
+export function createNameField(label, attributes) {
+  const defaults = { type: "text", name: "name", maxlength: MAX_NAME_LENGTH, autocomplete: "off" };
+  return createInputField(label, { ...defaults, ...attributes });
+}
+
+/** `options` is an array of [value, label]. */
+export function createSelect(attributes, options, selectedValue) {
+  const createOption = ([value, label]) =>
+    createElement("option", { value, selected: value === selectedValue }, label);
+  return createElement("select", attributes, options.map(createOption));
+}
+
+export function createFieldRow(...fields) {
+  return createElement("div.field-row", {}, fields);
 }
 
 export function createChoice(attributes, label, hint) {
@@ -12,11 +38,7 @@ export function createChoice(attributes, label, hint) {
   return createElement("label.choice", {}, createElement("input", attributes), caption);
 }
 
-/** `options` maps each value to [label, hint]. */
-export function createRadioGroup(legend, name, options, checkedValue) {
-  const choices = Object.entries(options).map(([value, texts]) =>
-    createChoice({ type: "radio", name, value, required: true, checked: value === checkedValue }, ...texts),
-  );
+export function createChoiceGroup(legend, choices) {
   return createElement(
     "fieldset",
     {},
@@ -25,20 +47,49 @@ export function createRadioGroup(legend, name, options, checkedValue) {
   );
 }
 
-/** A form that calls `onSubmit(formData)`, blocks input meanwhile, and shows the error if it throws. */
+/** `options` maps each value to [label, hint]. */
+export function createRadioGroup(legend, name, options, checkedValue) {
+  const choices = Object.entries(options).map(([value, texts]) =>
+    createChoice({ type: "radio", name, value, required: true, checked: value === checkedValue }, ...texts),
+  );
+  return createChoiceGroup(legend, choices);
+}
+
+/**
+ * A form that calls `onSubmit(formData, saveOnce)`, blocks input meanwhile, and shows the error if it throws.
+ *
+ * `saveOnce(api, request, label)` writes through the outbox. Repeating a request that has not succeeded
+ * reuses its idempotency key.
+ */
 export function createForm({ submitLabel, variant = "primary", secondaryButton, onSubmit }, ...fields) {
   const errorRegion = createElement("div", { role: "alert" });
-  const submitButton = createElement(`button.button.${variant}`, {}, submitLabel);
-  const buttons = createButtonRow(secondaryButton, submitButton);
-  const fieldset = createElement("fieldset.stack", {}, fields, errorRegion, buttons);
+  const submitButton = createElement(`button.button.${variant}`, { type: "submit" }, submitLabel);
+  const footer = createElement(
+    "div.form-footer",
+    {},
+    errorRegion,
+    createButtonRow(secondaryButton, submitButton),
+  );
+  const fieldset = createElement("fieldset.stack", {}, fields, footer);
+  const form = createElement("form", { onsubmit: handleSubmit }, fieldset);
+  const idempotencyKeys = new Map();
+
+  async function saveOnce(api, request, label) {
+    const serialized = JSON.stringify(request);
+    const idempotencyKey = idempotencyKeys.get(serialized) ?? createRandomId();
+    idempotencyKeys.set(serialized, idempotencyKey);
+    const result = await outbox.saveOnce(api, { ...request, idempotencyKey }, label, form);
+    idempotencyKeys.clear();
+    return result;
+  }
 
   async function handleSubmit(event) {
     event.preventDefault();
-    const formData = new FormData(event.target);
+    const formData = new FormData(form);
     setChildren(errorRegion);
     fieldset.disabled = true;
     try {
-      await onSubmit(formData);
+      await onSubmit(formData, saveOnce);
     } catch (error) {
       setChildren(errorRegion, createErrorNotice(error));
     }
@@ -46,48 +97,21 @@ export function createForm({ submitLabel, variant = "primary", secondaryButton, 
     if (errorRegion.hasChildNodes()) submitButton.focus();
   }
 
-  return createElement("form", { onsubmit: handleSubmit }, fieldset);
+  return form;
+}
+
+export function delaySubmission(container) {
+  const button = container.querySelector("[type=submit]");
+  if (!button) return;
+  button.disabled = true;
+  setTimeout(() => (button.disabled = false), CONFIRMATION_DELAY_MS);
 }
 
 /** Replace one step of a form with the next, scrolled to its start so that no warning is missed. */
 export function showStep(container, form) {
   setChildren(container, form);
+  delaySubmission(form);
   form.tabIndex = -1;
   form.focus();
-  container.closest(".panel").scrollTop = 0;
-}
-
-function showDialog(title, createContent) {
-  const dialog = createElement("dialog", { "aria-label": title });
-  setChildren(
-    dialog,
-    createStack(
-      createElement("h2", {}, title),
-      createContent(() => dialog.close()),
-    ),
-  );
-  dialog.addEventListener("close", () => dialog.remove());
-  document.body.append(dialog);
-  dialog.showModal();
-}
-
-export function confirmAction({ title, explanation, submitLabel, onConfirm }, ...fields) {
-  showDialog(title, (closeDialog) => {
-    const onSubmit = (formData) => onConfirm(formData).then(closeDialog);
-    const secondaryButton = createButton("Go back", closeDialog);
-    return createForm(
-      { submitLabel, variant: "danger", secondaryButton, onSubmit },
-      createHint(explanation),
-      fields,
-    );
-  });
-}
-
-export function createDownloadButton(label, api, path, filename, query) {
-  const showError = (error) =>
-    showDialog("The download failed", (closeDialog) => [
-      createErrorNotice(error),
-      createButton("Close", closeDialog),
-    ]);
-  return createButton(label, () => api.downloadFile(path, filename, query).catch(showError));
+  container.closest(".panel, dialog")?.scrollTo(0, 0);
 }

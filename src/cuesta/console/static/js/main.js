@@ -1,74 +1,127 @@
-// Selects the page for the session and the route. A page is { element, showRoute?, dispose? }.
+// Selects the page for the session and the route.
+// A page is { element, showRoute?, hasUnsavedChanges?, dispose? }.
 
 import { ApiClient } from "./api.js";
-import { createButton, createErrorNotice } from "./components.js";
-import { createElement } from "./dom.js";
+import { closeDialogs, confirmAction } from "./dialogs.js";
+import { translate } from "./i18n.js";
+import { outbox } from "./outbox.js";
 import { createCooperativePage } from "./pages/cooperative.js";
-import { RanchPage } from "./pages/ranch.js";
-import { createSignInPage } from "./pages/sign-in.js";
+import { createRanchPage } from "./pages/ranch.js";
+import { createFailurePage, createInvitationPage, createSignInPage } from "./pages/sign-in.js";
 import { buildHref, parseRoute } from "./router.js";
-import { clearToken, consumeSignInLink, getToken } from "./session.js";
+import * as tokens from "./session.js";
 
 let session = null;
 let page = null;
 let pageKey = null;
 
+/** Show a new page, unless one with the same `key` is shown. A null `key` equals no other. */
 function showPage(key, createPage) {
-  if (key === pageKey) return;
+  if (key !== null && key === pageKey) return;
   page?.dispose?.();
   pageKey = key;
   page = createPage();
   document.body.replaceChildren(page.element);
 }
 
-function signOut() {
-  clearToken();
+function showSignedOutPage(createPage) {
   session = null;
-  showPage("sign-in", () => createSignInPage(handleNavigation));
+  outbox.clear();
+  showPage(null, createPage);
+}
+
+function signOut() {
+  tokens.removeAllTokens();
+  return showLocation();
 }
 
 async function openSession(token) {
-  const api = new ApiClient(token, signOut);
-  const [identity, config] = await Promise.all([
-    api.get(["identity"]),
-    fetch("config.json").then((response) => response.json()),
-  ]);
-  return { token, api, identity, config, signOut };
-}
-
-function createFailurePage(error) {
-  const retryButton = createButton("Try again", handleNavigation);
-  return { element: createElement("main.sign-in.stack", {}, createErrorNotice(error), retryButton) };
-}
-
-function showRoute() {
-  const [section, ranchId, ...route] = parseRoute();
-  const ownRanchId = session.identity.ranch_id;
-  if (ownRanchId && (section !== "ranches" || ranchId !== ownRanchId)) {
-    location.replace(buildHref("ranches", ownRanchId));
-  } else if (section === "ranches" && ranchId) {
-    showPage(`ranch ${ranchId}`, () => new RanchPage(session, ranchId));
-    page.showRoute(route);
-  } else {
-    showPage("cooperative", () => createCooperativePage(session));
+  function onUnauthorized(error) {
+    if (tokens.getToken() !== token) return synchronizeSession();
+    tokens.removeToken(token);
+    showSignedOutPage(() => createSignInPage(showLocation, error));
   }
+  const api = new ApiClient({ getToken: () => (tokens.getToken() === token ? token : ""), onUnauthorized });
+  return { token, api, identity: await api.get(["identity"]), signOut };
 }
 
-async function handleNavigation() {
-  consumeSignInLink();
-  const token = getToken();
-  if (!token) return signOut();
+/** Follow a sign-in or a sign-out in another tab. */
+function synchronizeSession() {
+  if (!session || session.token === tokens.getToken()) return;
+  tokens.removeToken(session.token);
+  showLocation();
+}
+
+/** A link replaces the stored token only after the server has accepted it. */
+async function followSignInLink({ kind, secret }) {
+  if (kind === "invitation") return showSignedOutPage(() => createInvitationPage(secret, leaveSignInLink));
+  try {
+    await tokens.createClient(secret).get(["identity"]);
+  } catch (error) {
+    if (error.status !== 401) return showSignedOutPage(() => createFailurePage(error, showLocation));
+    tokens.removeSignInLink();
+    return showSignedOutPage(() => createSignInPage(showLocation, error));
+  }
+  tokens.storeToken(secret, false);
+  return leaveSignInLink();
+}
+
+function leaveSignInLink() {
+  tokens.removeSignInLink();
+  return showLocation();
+}
+
+async function showLocation() {
+  const link = tokens.parseSignInLink();
+  if (link) return followSignInLink(link);
+  const token = tokens.getToken();
+  if (!token) return showSignedOutPage(() => createSignInPage(showLocation));
   if (token !== session?.token) {
     try {
       session = await openSession(token);
     } catch (error) {
-      if (error.status !== 401) showPage("failure", () => createFailurePage(error));
+      if (error.status !== 401) showSignedOutPage(() => createFailurePage(error, showLocation));
       return;
     }
     pageKey = null;
   }
-  showRoute();
+  showRoute(parseRoute());
 }
 
-addEventListener("hashchange", handleNavigation);
-handleNavigation();
+function showRoute(route) {
+  const [section, ranchId, ...ranchRoute] = route;
+  const ownRanchId = session.identity.ranch_id;
+  if (ownRanchId && (section !== "ranches" || ranchId !== ownRanchId)) {
+    location.replace(buildHref("ranches", ownRanchId));
+  } else if (section === "ranches" && ranchId) {
+    showPage(`ranch ${ranchId}`, () => createRanchPage(session, ranchId));
+    page.showRoute(ranchRoute);
+  } else {
+    showPage("cooperative", () => createCooperativePage(session));
+    page.showRoute(route);
+  }
+}
+
+function handleHashChange({ oldURL, newURL }) {
+  closeDialogs();
+  if (!page?.hasUnsavedChanges?.()) return showLocation();
+  // A hash change cannot be cancelled, so the old address is restored until the user has decided.
+  history.pushState(null, "", oldURL);
+  confirmAction({
+    title: translate("Discard your changes?"),
+    explanation: translate("What you drew or changed on this page has not been saved."),
+    submitLabel: translate("Discard"),
+    cancelLabel: translate("Keep editing"),
+    onConfirm: () => {
+      history.replaceState(null, "", newURL);
+      return showLocation();
+    },
+  });
+}
+
+addEventListener("hashchange", handleHashChange);
+addEventListener("storage", synchronizeSession);
+addEventListener("beforeunload", (event) => {
+  if (outbox.hasPendingRequests || page?.hasUnsavedChanges?.()) event.preventDefault();
+});
+showLocation();

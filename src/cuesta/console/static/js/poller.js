@@ -1,53 +1,68 @@
+const DEFAULT_INTERVAL_MS = 2_000;
+const MIN_IDLE_MS = 500;
+// With the default interval, a page stops trusting its data 4.5 s after it requested them.
+const MAX_LOAD_DURATION_MS = 2_500;
+
 /**
  * Reloads data periodically while the page is visible.
  *
- * `isCurrent` is false after a failed load and after the page was hidden, until a load succeeds: old data
- * must never tell a farmer to open a gate.
+ * `isCurrent` is false after a failed load, while a load is overdue, and after the page was hidden, until a
+ * load succeeds: old data must never tell a farmer to open a gate.
  */
 export class Poller {
   data = null;
   error = null;
   isCurrent = false;
   #options;
-  #timer = null;
+  #loadTimer = null;
+  #expiryTimer = null;
   #sequence = 0;
-  #abortController = new AbortController();
 
-  /** `options` is { load(), getIntervalMs(data), onChange() }. */
+  /** `options` is { load(previousData), onChange(), signal, intervalMs? }. `signal` stops the poller. */
   constructor(options) {
     this.#options = options;
-    const { signal } = this.#abortController;
+    const { signal } = options;
     document.addEventListener("visibilitychange", () => this.#handleVisibilityChange(), { signal });
+    addEventListener("online", () => this.refresh(), { signal });
+    signal.addEventListener("abort", () => {
+      this.#cancelPendingLoad();
+      clearTimeout(this.#expiryTimer);
+    });
     this.refresh();
   }
 
   /** Load now. The result of any load that started earlier is discarded. */
   async refresh() {
-    if (this.#abortController.signal.aborted) return;
+    const { load, onChange, signal, intervalMs = DEFAULT_INTERVAL_MS } = this.#options;
+    if (signal.aborted) return;
     const sequence = this.#cancelPendingLoad();
-    const outcome = await this.#options.load().then(
-      (data) => ({ data, error: null, isCurrent: true }),
-      (error) => ({ error, isCurrent: false }),
+    const startedAt = Date.now(); // Unlike performance.now(), this advances while the device sleeps.
+    const outcome = await load(this.data).then(
+      (data) => ({ data, error: null }),
+      (error) => ({ error }),
     );
     if (sequence !== this.#sequence) return;
-    Object.assign(this, outcome);
-    this.#timer = setTimeout(() => this.refresh(), this.#options.getIntervalMs(this.data));
-    this.#options.onChange();
-  }
-
-  stop() {
-    this.#cancelPendingLoad();
-    this.#abortController.abort();
+    const nextLoadMs = intervalMs - Math.abs(Date.now() - startedAt);
+    const expiryMs = nextLoadMs + MAX_LOAD_DURATION_MS;
+    Object.assign(this, outcome, { isCurrent: !outcome.error && expiryMs > 0 });
+    clearTimeout(this.#expiryTimer);
+    this.#expiryTimer = setTimeout(() => this.#expireData(), expiryMs);
+    this.#loadTimer = setTimeout(() => this.refresh(), Math.max(MIN_IDLE_MS, nextLoadMs));
+    onChange();
   }
 
   #cancelPendingLoad() {
-    clearTimeout(this.#timer);
+    clearTimeout(this.#loadTimer);
     return ++this.#sequence;
   }
 
-  #handleVisibilityChange() {
+  #expireData() {
     this.isCurrent = false;
     this.#options.onChange();
+  }
+
+  #handleVisibilityChange() {
+    this.#expireData();
     if (document.hidden) this.#cancelPendingLoad();
     else this.refresh();
   }

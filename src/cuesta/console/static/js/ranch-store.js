@@ -1,32 +1,19 @@
 // One ranch's data: the live state, which is polled, and the map features, which rarely change.
 
+import { FEATURE_KINDS } from "./feature-kinds.js";
 import { compareText } from "./format.js";
 import { Poller } from "./poller.js";
 
-// Every poll reads all collars, so a larger ranch polls less often: every 7 s with 5,000 collars.
-const BASE_POLL_INTERVAL_MS = 2_000;
-const POLL_INTERVAL_PER_COLLAR_MS = 1;
-const FEATURE_MAX_AGE_MS = 60_000;
-
-export const FEATURE_KINDS = {
-  paddock: { collection: "paddocks", noun: "paddock", heading: "Saved paddocks" },
-  hazard: { collection: "hazards", noun: "hazard", heading: "Hazards" },
-  water_point: { collection: "water-points", noun: "water point", heading: "Water points" },
-};
+const FEATURE_MAX_AGE_MS = 30_000;
 
 export class RanchStore {
   #api;
   #features = [];
   #featuresExpireAt = 0;
 
-  constructor(api, onChange) {
+  constructor(api, signal, onChange) {
     this.#api = api;
-    this.poller = new Poller({
-      load: () => this.#loadState(),
-      getIntervalMs: (state) =>
-        BASE_POLL_INTERVAL_MS + POLL_INTERVAL_PER_COLLAR_MS * (state?.collars.length ?? 0),
-      onChange,
-    });
+    this.poller = new Poller({ load: () => this.#loadState(), onChange, signal });
   }
 
   /** { ranch, herds, collars, gateways, features }, or null before the first load. A herd has its `collars`. */
@@ -38,7 +25,11 @@ export class RanchStore {
     return this.state.herds.find((herd) => herd.id === herdId);
   }
 
-  /** Reload everything. Call it after each change that this page saves. */
+  listFeatures(kind) {
+    return this.state.features.filter((feature) => feature.kind === kind);
+  }
+
+  /** Reload everything, including the features. */
   refresh() {
     this.#featuresExpireAt = 0;
     return this.poller.refresh();

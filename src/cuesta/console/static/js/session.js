@@ -1,24 +1,48 @@
 // Storage of the access token: for this tab, or for this device if the user asks for that.
+//
+// Signing out changes the device's generation, and a token of another generation is invalid. That also
+// signs out a tab that was frozen or discarded at the time, and so received no event.
 
-const STORAGE_KEY = "cuesta.token";
-const LINK_PREFIX = "#token=";
+import { ApiClient, createRandomId } from "./api.js";
+
+const TOKEN_KEY = "cuesta.token";
+const GENERATION_KEY = "cuesta.generation";
+
+const getGeneration = (storage) => storage.getItem(GENERATION_KEY) ?? "";
 
 export function getToken() {
-  return sessionStorage.getItem(STORAGE_KEY) ?? localStorage.getItem(STORAGE_KEY);
+  const isTabCurrent = getGeneration(sessionStorage) === getGeneration(localStorage);
+  return (isTabCurrent && sessionStorage.getItem(TOKEN_KEY)) || localStorage.getItem(TOKEN_KEY);
 }
 
 export function storeToken(token, isPersistent) {
-  (isPersistent ? localStorage : sessionStorage).setItem(STORAGE_KEY, token);
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.setItem(GENERATION_KEY, getGeneration(localStorage));
+  (isPersistent ? localStorage : sessionStorage).setItem(TOKEN_KEY, token);
 }
 
-export function clearToken() {
-  sessionStorage.removeItem(STORAGE_KEY);
-  localStorage.removeItem(STORAGE_KEY);
+/** Remove `token` wherever it is stored, and keep any other token. */
+export function removeToken(token) {
+  for (const storage of [sessionStorage, localStorage]) {
+    if (storage.getItem(TOKEN_KEY) === token) storage.removeItem(TOKEN_KEY);
+  }
 }
 
-/** Take the token from a sign-in link and remove it from the address bar. A fragment reaches no server. */
-export function consumeSignInLink() {
-  if (!location.hash.startsWith(LINK_PREFIX)) return;
-  storeToken(location.hash.slice(LINK_PREFIX.length), false);
+export function removeAllTokens() {
+  localStorage.setItem(GENERATION_KEY, createRandomId());
+  for (const storage of [sessionStorage, localStorage]) storage.removeItem(TOKEN_KEY);
+}
+
+/** Return a client for a secret that is not stored. Escaping keeps a mistyped one valid in a header. */
+export function createClient(secret) {
+  return new ApiClient({ getToken: () => secret.replace(/[^!-~]/gu, encodeURIComponent) });
+}
+
+/** Return { kind, secret } if the address is a sign-in link or an invitation. A fragment reaches no server. */
+export function parseSignInLink() {
+  return location.hash.match(/^#(?<kind>token|invitation)=(?<secret>.*)/)?.groups;
+}
+
+export function removeSignInLink() {
   history.replaceState(null, "", "#/");
 }

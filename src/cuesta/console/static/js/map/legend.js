@@ -1,6 +1,7 @@
 // The styles of the map's shapes, and the legend that explains them.
 
 import { createElement, createSvgElement } from "../dom.js";
+import { translate } from "../i18n.js";
 import { STATUS_LABELS } from "../status.js";
 import { ANIMAL_SYMBOLS, createSymbol, styleSymbol } from "../symbols.js";
 
@@ -17,6 +18,8 @@ export const SHAPE_STYLES = {
   exclusion: { color: faulty.color, weight: 3, opacity: 1, fillOpacity: 0.2 },
   reference: { color: "#1b241e", weight: 1.5, dashArray: "4 4", fill: false },
   highlight: { color: "#1b241e", weight: 2.5, fill: false, radius: 14 },
+  problem: { color: faulty.color, weight: 3, fillOpacity: 0.25, radius: 18, className: "problem-marker" },
+  device: { color: "#fff", weight: 3, fillColor: "#2f6fde", fillOpacity: 1, radius: 8 },
 };
 
 const SYMBOL_ENTRIES = [
@@ -24,14 +27,14 @@ const SYMBOL_ENTRIES = [
   [styleSymbol(pending, true), STATUS_LABELS.pending],
   [styleSymbol(stored, true), STATUS_LABELS.stored],
   [styleSymbol(unassigned, false), STATUS_LABELS.unassigned],
-  [styleSymbol(synced, false), "Hollow: not inside"],
-  [styleSymbol(faulty, true), "Collar needs a visit"],
-  [styleSymbol(escaped, true), "Escaped"],
+  [styleSymbol(synced, false), translate("Hollow: not inside")],
+  [styleSymbol(faulty, true), translate("Collar needs a visit")],
+  [styleSymbol(escaped, true), translate("Escaped")],
 ];
 const LINE_LABELS = {
-  confirmed: "Fence confirmed",
-  unconfirmed: "Fence on its way",
-  scheduled: "Fence scheduled",
+  confirmed: translate("Fence confirmed"),
+  unconfirmed: translate("Fence on its way"),
+  scheduled: translate("Fence scheduled"),
 };
 
 function createLineSample({ color, weight, dashArray = "none" }) {
@@ -45,12 +48,12 @@ function createLineSample({ color, weight, dashArray = "none" }) {
   return createSvgElement("svg", { class: "symbol", viewBox: "0 0 20 20", "aria-hidden": "true" }, line);
 }
 
-export function createLegendControl() {
+export function createLegend() {
   const items = [
     ...SYMBOL_ENTRIES.map(([symbol, label]) => [createSymbol(symbol), label]),
     ...Object.entries(LINE_LABELS).map(([style, label]) => [createLineSample(SHAPE_STYLES[style]), label]),
   ];
-  const element = createElement(
+  return createElement(
     "details.legend",
     { open: matchMedia("(width >= 75rem)").matches },
     createElement("summary", {}, "Legend"),
@@ -60,6 +63,4 @@ export function createLegendControl() {
       items.map((item) => createElement("li", {}, item)),
     ),
   );
-  L.DomEvent.disableClickPropagation(element);
-  return Object.assign(L.control({ position: "bottomright" }), { onAdd: () => element });
 }

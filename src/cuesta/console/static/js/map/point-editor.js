@@ -1,17 +1,22 @@
 import { createHint } from "../components.js";
 import { createElement } from "../dom.js";
+import { translate } from "../i18n.js";
 import { createPoint, toPosition } from "./coordinates.js";
 
-/** Places one point. It has the same interface as PolygonEditor. */
+/** Sets one point. It has the same interface as PolygonEditor. */
 export class PointEditor {
-  element = createElement("div.editor", {}, createHint("Tap the map to set the position."));
+  element = createElement("div.editor", {}, createHint(translate("Tap the map to set the position.")));
+  isModified = false;
   #map;
   #geometry = null;
-  #mapHandlers = { click: ({ latlng }) => this.start(createPoint(toPosition(latlng))) };
 
-  constructor(map) {
+  constructor(map, signal) {
     this.#map = map;
-    map.leaflet.on(this.#mapHandlers);
+    const handleClick = ({ latlng }) => {
+      this.start(createPoint(toPosition(latlng)));
+      this.isModified = true;
+    };
+    map.addListeners({ click: handleClick }, signal);
   }
 
   start(geometry) {
@@ -20,11 +25,7 @@ export class PointEditor {
   }
 
   finish() {
-    if (!this.#geometry) throw new Error("Tap the map to set the position first.");
+    if (!this.#geometry) throw new Error(translate("Tap the map to set the position."));
     return this.#geometry;
-  }
-
-  dispose() {
-    this.#map.leaflet.off(this.#mapHandlers);
   }
 }

@@ -1,138 +1,179 @@
-// Draws and reshapes a polygon with Leaflet.draw. Each ring is a layer; the first is the outer ring.
+// Draws and reshapes a polygon. A ring is an array of LatLng; the first is the outer ring.
 
 import { createButton, createButtonRow, createHint } from "../components.js";
 import { createElement, patchChildren } from "../dom.js";
-import { formatCount } from "../format.js";
+import { translate } from "../i18n.js";
 import { toPosition } from "./coordinates.js";
+import { DragHandles, HIT_RADIUS_PX } from "./drag-handles.js";
 import { SHAPE_STYLES } from "./legend.js";
 
 export const MAX_FENCE_CORNER_COUNT = 32;
 const MIN_RING_CORNER_COUNT = 3;
-const HANDLE_ICON = L.divIcon({ className: "corner-handle", iconSize: [28, 28] });
-const HANDLE_OPTIONS = { icon: HANDLE_ICON, touchIcon: HANDLE_ICON };
-
-// Leaflet.draw adds a corner as soon as a finger touches the map, even to pan it. This handler ignores
-// presses, and the editor adds a corner on Leaflet's click event, which a drag does not fire.
-const RingDrawer = L.Draw.Polygon.extend({ _onTouch() {}, _onMouseDown() {}, _onMouseUp() {} });
-
-// Handles respond only to a pointer, so they must not appear as buttons in the tab order.
-L.Marker.mergeOptions({ keyboard: false });
+// A shorter edge has no midpoint, so that a press within reach of a corner never adds one.
+const MIN_SPLIT_EDGE_PX = 4 * HIT_RADIUS_PX;
 
 export class PolygonEditor {
   element = createElement("div.editor");
   #map;
   #maxCornerCount;
+  #handles;
+  #layer;
   #rings = [];
-  #drawer = null;
-  #drawnCornerCount = 0;
-  #mapHandlers = {
-    click: ({ latlng }) => this.#drawer?.addVertex(latlng),
-    "draw:drawvertex": ({ layers }) => {
-      this.#drawnCornerCount = layers.getLayers().length;
-      this.#render();
-    },
-    "draw:created": ({ layer }) => this.#addRing(layer.getLatLngs()[0]),
-    "draw:drawstop": () => {
-      this.#drawer = null;
-      this.#drawnCornerCount = 0;
-      this.#render();
-    },
-    "draw:editvertex": () => this.#render(),
-  };
+  #isDrawing = false; // Whether the last ring is still open.
+  #selection = null; // { ringIndex, cornerIndex }
+  #undoStack = [];
 
-  constructor(map, maxCornerCount) {
+  constructor(map, maxCornerCount, signal) {
     this.#map = map;
     this.#maxCornerCount = maxCornerCount;
-    // Leaflet takes any two quick taps for a double click, even at different corners.
-    map.leaflet.on(this.#mapHandlers).doubleClickZoom.disable();
+    this.#layer = L.layerGroup().addTo(map.leaflet);
+    const listener = {
+      onDragStart: (handle) => this.#startDrag(handle),
+      onDrag: (latLng) => this.#moveSelection(latLng),
+      onTap: (latLng, handle) => this.#handleTap(latLng, handle),
+    };
+    this.#handles = new DragHandles(map.leaflet, listener, signal);
+    map.addListeners({ zoomend: () => this.#render() }, signal);
+    signal.addEventListener("abort", () => this.#layer.remove());
+  }
+
+  get isModified() {
+    return this.#undoStack.length > 0;
   }
 
   /** Reshape a GeoJSON Polygon, or draw a new one if `geometry` is absent. */
   start(geometry) {
-    this.clear();
-    if (!geometry) return this.#drawRing();
-    for (const ring of geometry.coordinates) this.#addRing(this.#map.frame.toLatLngs(ring.slice(0, -1)));
+    this.#rings = geometry?.coordinates.map((ring) => this.#map.frame.toLatLngs(ring.slice(0, -1))) ?? [[]];
+    this.#isDrawing = !geometry;
+    this.#selection = null;
+    this.#undoStack = [];
     this.#render();
   }
 
-  /** Complete any ring in progress and return the GeoJSON Polygon. Throws if there is none. */
+  /** A hidden editor keeps its drawing and ignores the map. */
+  setHidden(isHidden) {
+    this.element.hidden = isHidden;
+    this.#render();
+  }
+
+  /** Close any open ring and return the GeoJSON Polygon. Throws if a ring has too few corners. */
   finish() {
-    if (this.#drawnCornerCount >= MIN_RING_CORNER_COUNT) this.#drawer.completeShape();
-    if (!this.#rings.length || this.#drawnCornerCount) {
-      throw new Error(`Mark at least ${MIN_RING_CORNER_COUNT} corners on the map first.`);
+    if (this.#rings.length > 1 && !this.#rings.at(-1).length) this.#rings.pop();
+    if (this.#rings.at(-1).length < MIN_RING_CORNER_COUNT) {
+      throw new Error(translate("Mark at least 3 corners on the map first."));
     }
-    const rings = this.#rings.map((layer) => layer.getLatLngs()[0].map(toPosition));
-    return { type: "Polygon", coordinates: rings.map((ring) => [...ring, ring[0]]) };
+    this.#isDrawing = false;
+    this.#render();
+    return { type: "Polygon", coordinates: this.#rings.map((ring) => [...ring, ring[0]].map(toPosition)) };
   }
 
-  clear() {
-    this.#drawer?.disable();
-    for (const layer of this.#rings.splice(0)) layer.remove();
-    patchChildren(this.element);
+  #applyChange(mutate) {
+    this.#undoStack.push([this.#rings.map((ring) => [...ring]), this.#isDrawing]);
+    this.#selection = null;
+    mutate();
+    this.#map.markProblems([]);
+    this.#render();
   }
 
-  dispose() {
-    this.clear();
-    this.#map.leaflet.off(this.#mapHandlers).doubleClickZoom.enable();
+  #undoChange() {
+    [this.#rings, this.#isDrawing] = this.#undoStack.pop();
+    this.#selection = null;
+    this.#render();
   }
 
-  #getNextRingStyle() {
-    return { ...(this.#rings.length ? SHAPE_STYLES.exclusion : SHAPE_STYLES.draft), interactive: false };
+  #handleTap(latLng, handle) {
+    if (this.element.hidden) return;
+    const ring = this.#rings.at(-1);
+    if (!this.#isDrawing) {
+      this.#selection = handle?.isMidpoint ? null : handle;
+      this.#render();
+    } else if (ring.length >= MIN_RING_CORNER_COUNT && handle?.latLng === ring[0]) {
+      this.#applyChange(() => (this.#isDrawing = false));
+    } else {
+      this.#applyChange(() => ring.push(latLng));
+    }
   }
 
-  #drawRing() {
-    this.#drawer = new RingDrawer(this.#map.leaflet, {
-      ...HANDLE_OPTIONS,
-      shapeOptions: this.#getNextRingStyle(),
+  #startDrag(handle) {
+    this.#applyChange(() => {
+      if (handle.isMidpoint) this.#rings[handle.ringIndex].splice(handle.cornerIndex, 0, handle.latLng);
+      this.#selection = handle;
     });
-    this.#drawer.enable();
+  }
+
+  #moveSelection(latLng) {
+    this.#rings[this.#selection.ringIndex][this.#selection.cornerIndex] = latLng;
     this.#render();
   }
 
-  #addRing(latLngs) {
-    const layer = L.polygon(latLngs, { ...this.#getNextRingStyle(), poly: HANDLE_OPTIONS });
-    layer.addTo(this.#map.leaflet).editing.enable();
-    this.#rings.push(layer);
+  #openRing(closedRings) {
+    this.#rings = [...closedRings, []];
+    this.#isDrawing = true;
   }
 
-  #removeLastRing() {
-    this.#rings.pop().remove();
-    this.#render();
+  #isRingOpen(ringIndex) {
+    return this.#isDrawing && ringIndex === this.#rings.length - 1;
   }
 
   #render() {
-    this.#map.leaflet.getContainer().classList.toggle("drawing", this.#drawer !== null);
-    const count = this.#rings.reduce(
-      (sum, layer) => sum + layer.getLatLngs()[0].length,
-      this.#drawnCornerCount,
-    );
-    const excess = count > this.#maxCornerCount ? `, but a collar holds only ${this.#maxCornerCount}` : "";
-    const instructions = this.#drawer
-      ? "Tap the map at each corner, then tap the first corner or Finish."
-      : "Drag a corner to move it, or tap it to delete it. Drag a midpoint to add one.";
-    patchChildren(
-      this.element,
-      createElement("strong", { role: "status" }, formatCount(count, "corner") + excess),
-      createHint(instructions),
-      createButtonRow(this.#drawer ? this.#createDrawingButtons() : this.#createEditingButtons()),
-    );
+    const rings = this.element.hidden ? [] : this.#rings;
+    this.#layer.clearLayers();
+    rings.forEach((ring, ringIndex) => {
+      const style = { ...SHAPE_STYLES[ringIndex ? "exclusion" : "draft"], interactive: false };
+      this.#layer.addLayer((this.#isRingOpen(ringIndex) ? L.polyline : L.polygon)(ring, style));
+    });
+    this.#handles.setHandles(rings.flatMap((ring, ringIndex) => this.#listHandles(ring, ringIndex)));
+    if (rings.length)
+      patchChildren(this.element, this.#renderStatus(), createButtonRow(this.#renderButtons()));
   }
 
-  #createDrawingButtons() {
-    return [
-      this.#rings.length > 0 && createButton("Cancel zone", () => this.#drawer.disable()),
-      this.#drawnCornerCount === 1 && !this.#rings.length && createButton("Start again", () => this.start()),
-      this.#drawnCornerCount > 1 && createButton("Undo corner", () => this.#drawer.deleteLastVertex()),
-      this.#drawnCornerCount >= MIN_RING_CORNER_COUNT &&
-        createButton("Finish", () => this.#drawer.completeShape()),
-    ];
+  #listHandles(ring, ringIndex) {
+    const { leaflet } = this.#map;
+    return ring.flatMap((latLng, cornerIndex) => {
+      const isSelected =
+        this.#selection?.ringIndex === ringIndex && this.#selection.cornerIndex === cornerIndex;
+      const corner = {
+        latLng,
+        ringIndex,
+        cornerIndex,
+        className: `corner-handle ${isSelected ? "selected" : ""}`,
+      };
+      const edge = [ring.at(cornerIndex - 1), latLng];
+      const lengthPx = leaflet.project(edge[0]).distanceTo(leaflet.project(edge[1]));
+      if (this.#isDrawing || lengthPx < MIN_SPLIT_EDGE_PX) return [corner];
+      const midpoint = L.latLngBounds(edge).getCenter();
+      return [corner, { ...corner, latLng: midpoint, className: "midpoint-handle", isMidpoint: true }];
+    });
   }
 
-  #createEditingButtons() {
+  #renderStatus() {
+    const parameters = { count: this.#rings.flat().length, limit: this.#maxCornerCount };
+    const status =
+      parameters.count > parameters.limit
+        ? translate("{count} corners, but a collar holds only {limit}", parameters)
+        : translate("{count} corner|{count} corners", parameters);
+    const instructions = this.#isDrawing
+      ? translate("Tap the map at each corner, then tap the first corner or Finish.")
+      : translate("Drag a corner to move it, or a small dot to add one. Zoom in for more dots.");
+    return [createElement("strong", { role: "status" }, status), createHint(instructions)];
+  }
+
+  #renderButtons() {
+    const createAction = (label, mutate) => createButton(label, () => this.#applyChange(mutate));
+    const undoButton = this.isModified && createButton(translate("Undo"), () => this.#undoChange());
+    if (this.#isDrawing) {
+      const canClose = this.#rings.at(-1).length >= MIN_RING_CORNER_COUNT;
+      return [undoButton, canClose && createAction(translate("Finish"), () => (this.#isDrawing = false))];
+    }
+    const { ringIndex, cornerIndex } = this.#selection ?? {};
+    const ring = this.#rings[ringIndex];
     return [
-      createButton("Start again", () => this.start()),
-      this.#rings.length > 0 && createButton("Add exclusion zone", () => this.#drawRing()),
-      this.#rings.length > 1 && createButton("Remove last zone", () => this.#removeLastRing()),
+      undoButton,
+      ring?.length > MIN_RING_CORNER_COUNT &&
+        createAction(translate("Delete corner"), () => ring.splice(cornerIndex, 1)),
+      ringIndex > 0 && createAction(translate("Delete zone"), () => this.#rings.splice(ringIndex, 1)),
+      createAction(translate("Add exclusion zone"), () => this.#openRing(this.#rings)),
+      createAction(translate("Start again"), () => this.#openRing([])),
     ];
   }
 }

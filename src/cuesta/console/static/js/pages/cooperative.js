@@ -8,7 +8,8 @@ import { buildHref } from "../router.js";
 import { rankGateways } from "../status.js";
 import { createIcon } from "../symbols.js";
 import { createGatewayRow, createGatewayTile } from "../views/gateways.js";
-import { updateTopBar } from "./top-bar.js";
+import { createSignOutButton } from "../views/ranch/more.js";
+import { createTopBar } from "./top-bar.js";
 
 const POLL_INTERVAL_MS = 5_000;
 const MAX_GATEWAY_ROW_COUNT = 20;
@@ -16,14 +17,22 @@ const MAX_GATEWAY_ROW_COUNT = 20;
 export function createCooperativePage(session) {
   const header = createElement("header");
   const main = createElement("main.cooperative");
+  const controller = new AbortController();
   const poller = new Poller({
     load: () => Promise.all(["ranches", "gateways", "nodes"].map((path) => session.api.listAll([path]))),
-    getIntervalMs: () => POLL_INTERVAL_MS,
+    intervalMs: POLL_INTERVAL_MS,
+    signal: controller.signal,
     onChange: update,
   });
 
   function update() {
-    updateTopBar(header, session, poller, { title: "Cooperative", subtitle: "Ranches, gateways and nodes" });
+    patchChildren(
+      header,
+      createTopBar(
+        { session, store: { poller } },
+        { title: "Cooperative", action: createSignOutButton(session, "inverse") },
+      ),
+    );
     if (!poller.data) return;
     const [ranches, gateways, nodes] = poller.data;
     const sections = [
@@ -35,7 +44,11 @@ export function createCooperativePage(session) {
   }
 
   update();
-  return { element: createElement("div.page", {}, header, main), dispose: () => poller.stop() };
+  return {
+    element: createElement("div.page", {}, header, main),
+    showRoute: update,
+    dispose: () => controller.abort(),
+  };
 }
 
 function createSummary(ranches, gateways, nodes) {

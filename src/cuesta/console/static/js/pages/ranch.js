@@ -1,106 +1,74 @@
-// A ranch's page: the map, the tabs, and a panel that shows one view.
-// A view is created as createView(context, ...routeArguments) and is { element, update?, dispose? }.
+// A ranch's page and its routes.
 
-import { createEmptyState } from "../components.js";
-import { createElement, patchChildren, setChildren } from "../dom.js";
-import { formatDateTime, joinDetails } from "../format.js";
+import { formatTime } from "../format.js";
+import { translate } from "../i18n.js";
 import { RanchMap } from "../map/ranch-map.js";
 import { RanchStore } from "../ranch-store.js";
+import { hasRole } from "../roles.js";
 import { buildHref } from "../router.js";
-import { createIcon } from "../symbols.js";
 import { createAnimalView } from "../views/animal.js";
 import { createAnimalsView } from "../views/animals.js";
 import { createCollarImportView } from "../views/collar-import.js";
-import { createFeatureView } from "../views/feature.js";
 import { createGatewaysView } from "../views/gateways.js";
 import { createHerdView } from "../views/herd.js";
 import { createHerdsView } from "../views/herds.js";
 import { createHistoryView } from "../views/history.js";
 import { createMoveView } from "../views/move.js";
 import { createPaddockImportView } from "../views/paddock-import.js";
-import { createPaddocksView } from "../views/paddocks.js";
-import { updateTopBar } from "./top-bar.js";
+import { createFeatureView } from "../views/paddocks/feature.js";
+import { createPaddocksView } from "../views/paddocks/paddocks.js";
+import { createMoreView } from "../views/ranch/more.js";
+import { createPeopleView } from "../views/ranch/people.js";
+import { TabbedPage } from "./tabbed-page.js";
+import { createTopBar } from "./top-bar.js";
 
-const TAB_LABELS = { herds: "Herds", animals: "Animals", paddocks: "Paddocks", gateways: "Gateways" };
-const ROUTES = new Map([
-  ["herds", { tab: "herds", createView: createHerdsView }],
-  ["herd", { tab: "herds", createView: createHerdView }],
-  ["move", { tab: "herds", createView: createMoveView, isEditor: true }],
-  ["history", { tab: "herds", createView: createHistoryView }],
-  ["animals", { tab: "animals", createView: createAnimalsView }],
-  ["animal", { tab: "animals", createView: createAnimalView }],
-  ["collar-import", { tab: "animals", createView: createCollarImportView }],
-  ["paddocks", { tab: "paddocks", createView: createPaddocksView }],
-  ["feature", { tab: "paddocks", createView: createFeatureView, isEditor: true }],
-  ["paddock-import", { tab: "paddocks", createView: createPaddockImportView, isEditor: true }],
-  ["gateways", { tab: "gateways", createView: createGatewaysView }],
-]);
+const TAB_LABELS = {
+  herds: translate("Herds"),
+  animals: translate("Animals"),
+  paddocks: translate("Paddocks"),
+  gateways: translate("Gateways"),
+  more: translate("More"),
+};
+const EDITOR = { layout: "editor", role: "farmer" };
+const ROUTES = {
+  herds: { tab: "herds", createView: createHerdsView },
+  herd: { tab: "herds", createView: createHerdView },
+  move: { tab: "herds", createView: createMoveView, ...EDITOR },
+  history: { tab: "herds", createView: createHistoryView, layout: "list" },
+  animals: { tab: "animals", createView: createAnimalsView },
+  animal: { tab: "animals", createView: createAnimalView },
+  "collar-import": { tab: "animals", createView: createCollarImportView, layout: "list", role: "farmer" },
+  paddocks: { tab: "paddocks", createView: createPaddocksView },
+  feature: { tab: "paddocks", createView: createFeatureView, ...EDITOR },
+  "paddock-import": { tab: "paddocks", createView: createPaddockImportView, ...EDITOR },
+  gateways: { tab: "gateways", createView: createGatewaysView },
+  more: { tab: "more", createView: createMoreView, layout: "list" },
+  people: { tab: "more", createView: createPeopleView, layout: "list", role: "owner" },
+};
 
-export class RanchPage {
-  #header = createElement("header");
-  #tabs = createElement("nav.tabs", { "aria-label": "Sections" });
-  #panel = createElement("div.panel", { tabindex: -1 }, createEmptyState("Loading…"));
-  #mapElement = createElement("div.map", { role: "region", "aria-label": "Ranch map" });
-  #session;
-  #context;
-  #route = [];
-  #view = null;
-
-  constructor(session, ranchId) {
+export function createRanchPage(session, ranchId) {
+  function createContext(signal, onChange) {
     const api = session.api.selectRanch(ranchId);
     const buildLink = (...segments) => buildHref("ranches", ranchId, ...segments);
-    const navigate = (...segments) => location.assign(buildLink(...segments));
-    const map = new RanchMap(this.#mapElement, session.config, (collar) =>
-      navigate("animal", collar.dev_eui),
-    );
-    const store = new RanchStore(api, () => this.#update());
-    this.#session = session;
-    this.#context = { api, store, map, buildLink, navigate };
-    const main = createElement("main.ranch", {}, this.#tabs, this.#panel, this.#mapElement);
-    this.element = createElement("div.page", {}, this.#header, main);
+    const canEdit = hasRole(session.identity, "farmer");
+    const store = new RanchStore(api, signal, onChange);
+    const map = new RanchMap(signal, canEdit && buildLink("paddock-import"));
+    return { session, api, store, map, buildLink, canEdit };
   }
+  return new TabbedPage({ tabLabels: TAB_LABELS, routes: ROUTES, createContext, renderHeader, onOpenView });
+}
 
-  showRoute(route) {
-    this.#view?.dispose?.();
-    this.#view = null;
-    this.#route = route;
-    this.#update();
-  }
+function renderHeader(context) {
+  const ranch = context.store.state?.ranch;
+  return createTopBar(context, {
+    title: ranch?.name ?? translate("Ranch"),
+    detail: ranch && formatTime(ranch.time, ranch),
+    backHref: hasRole(context.session.identity, "administrator") && buildHref(),
+  });
+}
 
-  dispose() {
-    this.#view?.dispose?.();
-    this.#context.store.poller.stop();
-    this.#context.map.dispose();
-  }
-
-  #update() {
-    const { store, map } = this.#context;
-    const ranch = store.state?.ranch;
-    updateTopBar(this.#header, this.#session, store.poller, {
-      title: ranch?.name ?? "Ranch",
-      subtitle: ranch && joinDetails(formatDateTime(ranch.time, ranch), ranch.time_zone),
-      hasCooperativeLink: this.#session.identity.ranch_id === null,
-    });
-    if (!ranch) return;
-    map.showState(store.state);
-    this.#view ??= this.#openView();
-    this.#view.update?.();
-  }
-
-  #openView() {
-    const [name, ...routeArguments] = this.#route;
-    const { tab, createView, isEditor = false } = ROUTES.get(name) ?? ROUTES.get("herds");
-    const links = Object.entries(TAB_LABELS).map(([key, label]) => {
-      const attributes = { href: this.#context.buildLink(key), "aria-current": key === tab && "page" };
-      return createElement("a", attributes, createIcon(key), label);
-    });
-    patchChildren(this.#tabs, links);
-    this.element.classList.toggle("editing", isEditor);
-    this.#context.map.prepareView(isEditor);
-    const view = createView(this.#context, ...routeArguments);
-    setChildren(this.#panel, view.element);
-    this.#panel.scrollTop = 0;
-    this.#panel.focus();
-    return view;
-  }
+/** A tap on an animal opens its page, unless the view has its own `onAnimalTap` or is an editor. */
+function onOpenView({ map, signal, buildLink }, route, view) {
+  const openAnimal = (collar) => location.assign(buildLink("animal", collar.dev_eui));
+  if (route.layout !== "editor") map.addAnimalListener(view.onAnimalTap ?? openAnimal, signal);
 }

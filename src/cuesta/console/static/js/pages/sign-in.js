@@ -1,31 +1,73 @@
-import { ApiClient } from "../api.js";
-import { createHint } from "../components.js";
-import { createElement } from "../dom.js";
-import { createChoice, createField, createForm } from "../forms.js";
-import { clearToken, storeToken } from "../session.js";
+// The pages without a session: signing in, accepting an invitation, and an unreachable server.
 
-export function createSignInPage(onSignedIn) {
+import { createRandomId } from "../api.js";
+import { createButton, createErrorNotice, createHint, createWarning } from "../components.js";
+import { createElement } from "../dom.js";
+import { createChoice, createForm, createInputField } from "../forms.js";
+import { translate } from "../i18n.js";
+import { createClient, getToken, storeToken } from "../session.js";
+
+const INVITATION_REQUEST_KEY = "cuesta.invitation-request";
+
+function createCardPage(title, ...children) {
+  document.title = title;
+  const icon = createElement("img", { src: "icon.svg", alt: "", width: 48, height: 48 });
+  return { element: createElement("main.sign-in.stack", {}, icon, createElement("h1", {}, title), children) };
+}
+
+/** `error` is the reason why the previous token or link was refused, if it was. */
+export function createSignInPage(onSignedIn, error) {
+  const reason = createElement("div", { role: "alert" }, error && createErrorNotice(error));
+
   async function signIn(formData) {
+    reason.remove();
     const token = formData.get("token").trim();
-    if (!/^[!-~]+$/.test(token)) throw new Error("A token has only ASCII letters, digits and punctuation.");
-    await new ApiClient(token, clearToken).get(["identity"]);
+    await createClient(token).get(["identity"]);
     storeToken(token, formData.has("persistent"));
     await onSignedIn();
   }
 
-  document.title = "Sign in · Cuesta";
-  const attributes = { type: "password", name: "token", required: true, autocomplete: "current-password" };
-  const element = createElement(
-    "main.sign-in.stack",
-    {},
-    createElement("img", { src: "icon.svg", alt: "", width: 48, height: 48 }),
-    createElement("h1", {}, "Sign in to Cuesta"),
-    createHint("Use the access token that your cooperative issued for your ranch."),
+  const tokenAttributes = { type: "password", name: "token", autocomplete: "current-password" };
+  return createCardPage(
+    translate("Sign in to Cuesta"),
+    reason,
+    getToken() && createButton(translate("Keep my current sign-in"), onSignedIn),
+    createHint(translate("Open your invitation link, or enter the access token for your ranch.")),
     createForm(
-      { submitLabel: "Sign in", onSubmit: signIn },
-      createField("Access token", createElement("input", attributes)),
-      createChoice({ type: "checkbox", name: "persistent" }, "Stay signed in on this device"),
+      { submitLabel: translate("Sign in"), onSubmit: signIn },
+      createInputField(translate("Access token"), tokenAttributes),
+      createChoice({ type: "checkbox", name: "persistent" }, translate("Stay signed in on this device")),
     ),
   );
-  return { element };
+}
+
+/** An invitation works once, so accepting it takes a button: a chat's link preview must not use it up. */
+export function createInvitationPage(code, onFinished) {
+  async function acceptInvitation() {
+    // The stored key lets this device repeat the request after a lost response, even after a reload.
+    const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
+    localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
+    const headers = { "Idempotency-Key": idempotencyKey };
+    const { token } = await createClient(code).send("POST", ["invitation", "accept"], undefined, { headers });
+    storeToken(token, true);
+    localStorage.removeItem(INVITATION_REQUEST_KEY);
+    await onFinished();
+  }
+
+  return createCardPage(
+    translate("You are invited to a ranch"),
+    createHint(
+      translate("The link works once. Accept it on the device and in the browser that you will use."),
+    ),
+    getToken() && createWarning(translate("Accepting replaces the current sign-in on this device.")),
+    createForm({
+      submitLabel: translate("Accept invitation"),
+      secondaryButton: getToken() && createButton(translate("Keep my current sign-in"), onFinished),
+      onSubmit: acceptInvitation,
+    }),
+  );
+}
+
+export function createFailurePage(error, onRetry) {
+  return createCardPage("Cuesta", createErrorNotice(error), createButton(translate("Try again"), onRetry));
 }

@@ -1,25 +1,29 @@
-import { createButton, createLinkButton } from "../components.js";
-import { createElement, patchChildren } from "../dom.js";
-import { formatSentence } from "../format.js";
-import { buildHref } from "../router.js";
+import { createBackLink } from "../components.js";
+import { createElement } from "../dom.js";
+import { joinDetails } from "../format.js";
+import { translate } from "../i18n.js";
+import { describeError } from "../problems.js";
+import { describeIdentity } from "../roles.js";
 
-/** Show the page's title, the account's actions and, while `poller` fails, the reason. */
-export function updateTopBar(header, session, poller, { title, subtitle, hasCooperativeLink = false }) {
+/** Show the page's title, who is signed in, an `action` and, while the store cannot load, the reason. */
+export function createTopBar({ session, store }, { title, detail, backHref, action }) {
   document.title = `${title} · Cuesta`;
+  const subtitle = joinDetails(describeIdentity(session.identity), detail);
   const bar = createElement(
     "div.top-bar",
     {},
-    createElement("img", { src: "icon.svg", alt: "Cuesta", width: 32, height: 32 }),
+    backHref
+      ? createBackLink(backHref, translate("Cooperative"))
+      : createElement("img", { src: "icon.svg", alt: "Cuesta", width: 32, height: 32 }),
     createElement(
       "div.caption",
       {},
       createElement("h1", {}, title),
       createElement("span.detail", {}, subtitle),
     ),
-    hasCooperativeLink && createLinkButton("Cooperative", buildHref(), "inverse"),
-    createButton("Sign out", session.signOut, "inverse"),
+    action,
   );
-  const staleWarning = poller.data ? " What you see may be out of date." : "";
-  const message = poller.error && formatSentence(poller.error.message) + staleWarning;
-  patchChildren(header, bar, createElement("div.connection-error", { role: "alert" }, message));
+  const { error, data } = store.poller;
+  const message = error && [describeError(error), " ", data && translate("What you see may be out of date.")];
+  return [bar, createElement("div.connection-error", { role: "alert" }, message)];
 }

@@ -34,16 +34,18 @@ export function createAnimalView(context, devEui) {
 function createCollarFacts({ store, buildLink }, collar) {
   const { ranch } = store.state;
   const contactAt = collar.last_contact_at;
-  return createFacts({
-    Herd: createElement("a", { href: buildLink("herd", collar.herd_id) }, collar.herd_id),
-    "Last heard": joinDetails(formatAge(contactAt, ranch), contactAt && formatDateTime(contactAt, ranch)),
-    "Last position": collar.position ? createPositionLink(collar.position) : "Unknown",
-    Gateway: collar.gateway_id,
-    Battery: collar.battery_percent !== null && `${collar.battery_percent}%`,
-    "Fence version": `${collar.confirmed_version || "None"} confirmed, ${collar.desired_version || "none"} assigned`,
-    DevEUI: collar.dev_eui,
-    Flags: collar.flags.join(", ").replaceAll("_", " "),
-  });
+  return createFacts(
+    ...Object.entries({
+      Herd: createElement("a", { href: buildLink("herd", collar.herd_id) }, collar.herd_id),
+      "Last heard": joinDetails(formatAge(contactAt, ranch), contactAt && formatDateTime(contactAt, ranch)),
+      "Last position": collar.position ? createPositionLink(collar.position) : "Unknown",
+      Gateway: collar.gateway_id,
+      Battery: collar.battery_percent !== null && `${collar.battery_percent}%`,
+      "Fence version": `${collar.confirmed_version || "None"} confirmed, ${collar.desired_version || "none"} assigned`,
+      DevEUI: collar.dev_eui,
+      Flags: collar.flags.join(", ").replaceAll("_", " "),
+    }),
+  );
 }
 
 /** A geo: link opens the phone's navigation application. */

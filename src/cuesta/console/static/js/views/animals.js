@@ -11,8 +11,9 @@ import {
   createStack,
 } from "../components.js";
 import { createElement, patchChildren } from "../dom.js";
-import { compareText, formatAge, formatCount, formatNumber, joinDetails } from "../format.js";
-import { createDownloadButton, createField } from "../forms.js";
+import { compareText, formatAge, formatCount, formatNumber, joinDetails, normalizeText } from "../format.js";
+import { createDownloadButton } from "../dialogs.js";
+import { createField } from "../forms.js";
 import {
   CONTAINMENT_LABELS,
   STATUS_LABELS,
@@ -42,9 +43,11 @@ export function createAnimalsView(context, filterName) {
   const results = createStack();
 
   function update() {
-    const query = searchInput.value.trim().toLowerCase();
+    const query = normalizeText(searchInput.value);
     const matchesQuery = (collar) =>
-      [collar.animal_id, collar.dev_eui, collar.herd_id].some((text) => text?.toLowerCase().includes(query));
+      [collar.animal_id, collar.dev_eui, collar.herd_id].some((text) =>
+        normalizeText(text ?? "").includes(query),
+      );
     const collars = store.state.collars.filter(activeFilter.matches).filter(matchesQuery);
     const section = createSection(formatCount(collars.length, "animal"), createAnimalList(context, collars));
     patchChildren(results, collars.length ? section : createEmptyState("No animals match."));

@@ -1,7 +1,7 @@
 // Edits that need a confirmation but no drawing. Each dialog has one idempotency key for all its attempts.
 
-import { createRandomId } from "../api.js";
-import { confirmAction, createRadioGroup } from "../forms.js";
+import { confirmAction } from "../dialogs.js";
+import { createRadioGroup } from "../forms.js";
 
 const SCHEDULED_MOVE_OPTIONS = {
   keep: ["Keep them", "They still happen"],
@@ -17,9 +17,12 @@ export function createScheduledMovesField(herd) {
 }
 
 function confirmEdit({ api, store }, { path, buildBody, buildQuery, ...texts }, ...fields) {
-  const idempotencyKey = createRandomId();
-  async function onConfirm(formData) {
-    await api.saveOnce(path, buildBody?.(formData), idempotencyKey, buildQuery?.(formData));
+  async function onConfirm(formData, saveOnce) {
+    await saveOnce(
+      api,
+      { path, body: buildBody?.(formData), query: buildQuery?.(formData) },
+      texts.submitLabel,
+    );
     await store.refresh();
   }
   confirmAction({ ...texts, onConfirm }, fields);

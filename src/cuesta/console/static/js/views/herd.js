@@ -43,7 +43,7 @@ export function createHerdView(context, herdId) {
       createElement("div.gate", {}, createGateStatus(gate)),
       // Screen readers announce a change of verdict, but not every change of the counts.
       createElement("span.visually-hidden", { role: "status" }, gate.title),
-      createActions(context, herd),
+      context.canEdit && createActions(context, herd),
       createHerdFacts(herd, store.state.ranch),
       cancelledMoveWarning.render(herd),
       herd.scheduled_edits.length > 0 && createScheduleSection(context, herd),
@@ -71,12 +71,14 @@ function createActions(context, herd) {
 
 function createHerdFacts({ current_edit: edit, collars }, ranch) {
   const containedCount = collars.filter((collar) => collar.contained).length;
-  return createFacts({
-    Fence: joinDetails(describeFence(edit), edit && `version ${edit.version}`, edit?.urgent && "urgent"),
-    Saved: edit && `${formatDateTime(edit.created_at, ranch)} by ${edit.author}`,
-    "Expected by": edit?.estimated_completion_at && formatDateTime(edit.estimated_completion_at, ranch),
-    Contained: `${formatNumber(containedCount)} of ${formatCount(collars.length, "animal")}`,
-  });
+  return createFacts(
+    ...Object.entries({
+      Fence: joinDetails(describeFence(edit), edit && `version ${edit.version}`, edit?.urgent && "urgent"),
+      Saved: edit && `${formatDateTime(edit.created_at, ranch)} by ${edit.author}`,
+      "Expected by": edit?.estimated_completion_at && formatDateTime(edit.estimated_completion_at, ranch),
+      Contained: `${formatNumber(containedCount)} of ${formatCount(collars.length, "animal")}`,
+    }),
+  );
 }
 
 function createScheduleSection(context, herd) {

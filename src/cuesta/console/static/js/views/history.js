@@ -9,7 +9,7 @@ import {
 } from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { describeFence, formatDateTime, formatNumber, joinDetails } from "../format.js";
-import { createDownloadButton } from "../forms.js";
+import { createDownloadButton } from "../dialogs.js";
 
 const PAGE_SIZE = 20;
 const KIND_LABELS = {

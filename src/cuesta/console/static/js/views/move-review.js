@@ -1,6 +1,5 @@
 // The second step of a move: exactly what collars will enforce, its warnings, and the button that saves it.
 
-import { createRandomId } from "../api.js";
 import { createButton, createFacts, createNotice, createSection, createWarning } from "../components.js";
 import { formatArea, formatCount, formatDateTime } from "../format.js";
 import { createChoice, createForm } from "../forms.js";
@@ -9,7 +8,6 @@ import { createPoint } from "../map/coordinates.js";
 export function createMoveReview({ api, store, map, navigate }, { path, request, preview, onBack }) {
   const { transit, destination = preview } = preview;
   const warnings = [...(transit?.warnings ?? []), ...destination.warnings];
-  const idempotencyKey = createRandomId();
   map.showOverlay([
     { geometry: transit?.geometry, style: "reference" },
     { geometry: destination.geometry, style: "draft" },
@@ -19,14 +17,9 @@ export function createMoveReview({ api, store, map, navigate }, { path, request,
   ]);
   map.fitHerd(store.findHerd(request.herd_id), destination.geometry);
 
-  async function saveMove(formData) {
-    try {
-      await api.saveOnce([path], { ...request, confirm_far_fence: formData.has("far") }, idempotencyKey);
-    } catch (error) {
-      if (error.code !== "stale_version") throw error;
-      const message = "Not saved: the herd's fence was changed meanwhile. Open the herd to see the change.";
-      throw new Error(message, { cause: error });
-    }
+  async function saveMove(formData, saveOnce) {
+    const body = { ...request, confirm_far_fence: formData.has("far") };
+    await saveOnce(api, { path: [path], body }, `Move ${request.herd_id}`);
     await store.refresh();
     navigate("herd", request.herd_id);
   }
@@ -54,7 +47,7 @@ function createPreviewSection(title, { area_ha: areaHa, activate_at: activateAt,
     : "As each collar receives it";
   return createSection(
     title,
-    createFacts({ Area: formatArea(areaHa), Applies: applies }),
+    createFacts(...Object.entries({ Area: formatArea(areaHa), Applies: applies })),
     warnings.length
       ? warnings.map(({ message }) => createWarning(message))
       : createNotice("good", "No warnings"),

@@ -2,7 +2,7 @@
 
 import { createEmptyState, createStack, createViewHeader } from "../components.js";
 import { createElement } from "../dom.js";
-import { formatArea, formatInputTime, joinDetails } from "../format.js";
+import { convertToLocalTime, formatArea, joinDetails } from "../format.js";
 import { createField, createForm, createRadioGroup, showStep } from "../forms.js";
 import { MAX_FENCE_CORNER_COUNT, PolygonEditor } from "../map/polygon-editor.js";
 import { createScheduledMovesField } from "./herd-actions.js";
@@ -41,9 +41,11 @@ export function createMoveView(context, herdId) {
       activate_at_local: formData.get("activate_at_local"),
       scheduled_moves: formData.get("scheduled_moves"),
     };
-    const preview = await api.send("POST", [path, "dry-run"], { ...request, confirm_far_fence: true });
+    const preview = await context.map.markErrors(
+      api.send("POST", [path, "dry-run"], { ...request, confirm_far_fence: true }),
+    );
     if (!step.isConnected) return;
-    destination.editor.clear();
+    destination.editor.setHidden(true);
     function onBack() {
       showStep(step, form);
       destination.showSelection(fence.geometry);
@@ -52,11 +54,11 @@ export function createMoveView(context, herdId) {
   }
 
   const element = createStack(createViewHeader(`Move ${herd.id}`, buildLink("herd", herd.id)), step);
-  return { element, dispose: () => destination.editor.dispose() };
+  return { element, hasUnsavedChanges: () => destination.editor.isModified };
 }
 
-function createDestinationField({ store, map }, herd) {
-  const editor = new PolygonEditor(map, MAX_FENCE_CORNER_COUNT);
+function createDestinationField({ store, map, signal }, herd) {
+  const editor = new PolygonEditor(map, MAX_FENCE_CORNER_COUNT, signal);
   const currentGeometry = herd.current_edit?.geometry;
   const paddocks = store.state.features.filter((feature) => feature.kind === "paddock");
   const choices = [
@@ -74,8 +76,8 @@ function createDestinationField({ store, map }, herd) {
     const { paddock, geometry } = choices[select.selectedIndex];
     map.showOverlay([{ geometry: paddock?.geometry, style: "draft" }]);
     map.fitHerd(herd, paddock?.geometry, draftGeometry);
-    if (paddock) editor.clear();
-    else editor.start(draftGeometry ?? geometry);
+    editor.setHidden(Boolean(paddock));
+    editor.start(draftGeometry ?? geometry);
   }
 
   function getFence() {
@@ -91,7 +93,7 @@ function createTimingField(ranch) {
   const input = createElement("input", {
     type: "datetime-local",
     name: "activate_at_local",
-    value: formatInputTime(ranch, DEFAULT_DELAY_S),
+    value: convertToLocalTime(Date.parse(ranch.time) + 1000 * DEFAULT_DELAY_S, ranch),
     required: true,
   });
   const timeField = createField(`Destination applies from (${ranch.time_zone} time)`, input);

@@ -1,0 +1,103 @@
+// Writes in progress. A write that is slow or is being retried stays visible, and can be stopped, whichever
+// view or dialog the user opens meanwhile.
+
+import { ApiError } from "./api.js";
+import { createButton, createNotice } from "./components.js";
+import { createElement, patchChildren } from "./dom.js";
+import { translate } from "./i18n.js";
+import { describeError } from "./problems.js";
+
+const SAVE_TIMEOUT_MS = 45_000; // Longer than a database failover.
+const RETRY_INTERVAL_MS = 1_000;
+const DISPLAY_DELAY_MS = 700;
+
+class Outbox {
+  #entries = new Set();
+
+  get hasPendingRequests() {
+    return [...this.#entries].some((entry) => !entry.outcome);
+  }
+
+  /**
+   * Send `request`, which is { method, path, body, query, headers, idempotencyKey }, until its outcome is
+   * known. `label` names it. If the element `origin` has left the page by then, the outbox shows the outcome.
+   */
+  async saveOnce(api, request, label, origin) {
+    const entry = { label, controller: new AbortController(), isVisible: false, outcome: null };
+    this.#entries.add(entry);
+    const timer = setTimeout(() => this.#updateEntry(entry, { isVisible: true }), DISPLAY_DELAY_MS);
+    const outcome = await sendWithRetries(api, request, entry.controller.signal).then(
+      (result) => ({ result }),
+      (error) => ({ error }),
+    );
+    clearTimeout(timer);
+    if (origin.isConnected) this.#removeEntry(entry);
+    else this.#updateEntry(entry, { isVisible: true, outcome });
+    if (outcome.error) throw outcome.error;
+    return outcome.result;
+  }
+
+  /** Return a new element that lists the entries. A modal dialog needs its own, as the page is inert. */
+  createRegion() {
+    return createElement("div.outbox", { role: "status" }, this.#renderEntries());
+  }
+
+  clear() {
+    for (const entry of this.#entries) entry.controller.abort();
+    this.#entries.clear();
+  }
+
+  #updateEntry(entry, fields) {
+    Object.assign(entry, fields);
+    this.#updateRegions();
+  }
+
+  #removeEntry(entry) {
+    this.#entries.delete(entry);
+    this.#updateRegions();
+  }
+
+  #updateRegions() {
+    for (const region of document.querySelectorAll(".outbox")) patchChildren(region, this.#renderEntries());
+  }
+
+  #renderEntries() {
+    return [...this.#entries]
+      .filter((entry) => entry.isVisible)
+      .map((entry) => {
+        const notice = createEntryNotice(entry);
+        notice.append(
+          entry.outcome
+            ? createButton(translate("Close"), () => this.#removeEntry(entry))
+            : createButton(translate("Stop"), () => entry.controller.abort()),
+        );
+        return notice;
+      });
+  }
+}
+
+function createEntryNotice({ label, outcome }) {
+  if (!outcome) return createNotice("waiting", label, translate("Not saved yet. Still trying…"));
+  if (outcome.error) return createNotice("bad", label, describeError(outcome.error));
+  return createNotice("good", label, translate("Saved."));
+}
+
+async function sendWithRetries(api, { method = "POST", path, body, query, ...request }, signal) {
+  const headers = { ...request.headers, "Idempotency-Key": request.idempotencyKey };
+  // The wall clock, so that a phone that wakes up hours later does not send an old request.
+  const deadline = Date.now() + SAVE_TIMEOUT_MS;
+  let mayHaveArrived = false;
+  while (Date.now() < deadline && !signal.aborted) {
+    const wasOnline = navigator.onLine;
+    try {
+      return await api.send(method, path, body, { query, headers, signal });
+    } catch (error) {
+      if (!error.isTransient) throw error;
+      mayHaveArrived ||= wasOnline || navigator.onLine;
+      if (!signal.aborted) await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+    }
+  }
+  throw new ApiError({ status: 0, code: mayHaveArrived ? "outcome_unknown" : "not_sent" });
+}
+
+export const outbox = new Outbox();

@@ -1,0 +1,86 @@
+// The console's own text for the API's problem and warning codes. The API's text is written for programmers,
+// in English.
+
+import { ApiError } from "./api.js";
+import { formatNames } from "./format.js";
+import { translate } from "./i18n.js";
+import { IMPORT_PROBLEMS } from "./views/import-problems.js";
+
+const describeOutage = () => translate("The server is not available at the moment.");
+
+// Each entry is (parameters, error) => text.
+const PROBLEMS = {
+  network_error: () => translate("The server cannot be reached. Check your connection."),
+  server_unavailable: describeOutage,
+  store_unavailable: describeOutage,
+  not_sent: () => translate("Not sent: there was no connection. Nothing has changed."),
+  outcome_unknown: () =>
+    translate("No answer arrived, so this may or may not have been saved. Check when you have a connection."),
+
+  unauthorized: () => translate("This link or token is not valid. It may have been revoked."),
+  token_expired: () => translate("This access has expired. Ask the ranch's owner for a new invitation."),
+  invitation_used: () => translate("This invitation has already been used. Ask for a new one."),
+  invitation_expired: () => translate("This invitation has expired. Ask for a new one."),
+  forbidden: () => translate("Your role does not allow this."),
+  not_found: () => translate("This no longer exists. Someone may have removed it."),
+  invalid_request: (_, { errors }) => describeInvalidFields(errors),
+  too_large: () => translate("This is too large for the server."),
+
+  stale_version: () => translate("Not saved: the herd's fence was changed meanwhile."),
+  queue_full: () => translate("Not saved: too many collars are still waiting for their fences."),
+  activation_in_past: () => translate("That time has already passed. Choose a later one."),
+  ambiguous_local_time: () => translate("The clocks change at that time. Choose another hour."),
+
+  self_intersection: () => translate("Two edges cross at the red circle. Move a corner to separate them."),
+  misplaced_hole: () =>
+    translate("The exclusion zone at the red circle must lie inside the fence, clear of the others."),
+  zero_area: () => translate("The corners lie on one line. Move one so that they enclose some land."),
+  too_wide: () => translate("This is far larger than a paddock. Zoom in and draw it again."),
+  too_many_corners: () => translate("There are more corners than a collar can hold. Delete some."),
+};
+
+// By the last part of the invalid field's location.
+const FIELD_PROBLEMS = [
+  [/^(name|animal_id)$/, translate("Enter a name of 1 to 200 characters.")],
+  [/herd_id$/, translate("A herd's name has 1 to 64 characters, has no / and does not start with a dot.")],
+  [/^dev_eui$/, translate("A collar's DevEUI has 16 characters: digits and the letters A to F.")],
+  [/^key$/, translate("A collar's key has 32 characters: digits and the letters A to F.")],
+  [/(^|_)(at|until|date)(_local)?$/, translate("Enter a valid date and time, before the year 2100.")],
+];
+
+const WARNINGS = {
+  far_from_herd: ({ parameters }) =>
+    translate("The fence is {distance_km} km from where the animals were last seen.", parameters),
+  animals_outside: ({ dev_euis: { length: count } }) =>
+    translate(
+      "{count} animal is outside this fence, which holds it only once it has walked in.|{count} animals are outside this fence, which holds each only once it has walked in.",
+      { count },
+    ),
+  hazard_overlap: ({ parameters }) =>
+    translate("The fence touches a hazard: {names}.", { names: formatNames(parameters.names) }),
+  no_water: () => translate("None of the ranch's water points is inside this fence."),
+  acute_corner: () => translate("An animal can be trapped in the sharp corner at the red circle."),
+  narrow_corridor: () => translate("The fence is too narrow for animals at the red circle."),
+};
+
+export function describeError(error) {
+  if (!(error instanceof ApiError)) return error.message;
+  if (error.isFileError) return IMPORT_PROBLEMS[error.code]?.(error.parameters, error) ?? error.message;
+  if (Object.hasOwn(PROBLEMS, error.code)) return PROBLEMS[error.code](error.parameters, error);
+  if (error.status === 409)
+    return translate("This conflicts with a recent change. Look at it and try again.");
+  if (error.status === 429) return translate("The server is busy.");
+  return error.status < 500 ? describeInvalidFields([]) : describeOutage();
+}
+
+function describeInvalidFields(errors) {
+  const fieldNames = errors.map(({ location }) => location.split(".").at(-1));
+  const texts = FIELD_PROBLEMS.filter(([pattern]) => fieldNames.some((name) => pattern.test(name)));
+  return (
+    texts.map(([, text]) => text).join(" ") || translate("The server refused this. Check what you entered.")
+  );
+}
+
+export function describeWarning(warning) {
+  return WARNINGS[warning.code]?.(warning) ?? warning.message;
+}

@@ -1,0 +1,46 @@
+// The account, and links to the ranch's settings.
+
+import {
+  createButton,
+  createFacts,
+  createList,
+  createRow,
+  createSection,
+  createStack,
+} from "../../components.js";
+import { confirmAction } from "../../dialogs.js";
+import { formatDateTime } from "../../format.js";
+import { translate } from "../../i18n.js";
+import { describeIdentity, hasRole } from "../../roles.js";
+import { createIcon } from "../../symbols.js";
+
+export function createMoreView({ session, store, buildLink }) {
+  const { identity } = session;
+  const { ranch } = store.state;
+  const createLinkRow = (route, title, detail) =>
+    createRow({ href: buildLink(route), title, details: [detail], trailing: createIcon("forward") });
+  const rows = [
+    hasRole(identity, "owner") &&
+      createLinkRow("people", translate("People"), translate("Invite someone, or end their access")),
+  ];
+  const facts = createFacts(
+    [translate("Signed in as"), describeIdentity(identity)],
+    [translate("Access ends"), identity.expires_at && formatDateTime(identity.expires_at, ranch)],
+    [translate("Time zone"), ranch.time_zone],
+  );
+  const account = createSection(translate("Account"), facts, createSignOutButton(session));
+  return { element: createStack(createList(rows.filter(Boolean)), account) };
+}
+
+export function createSignOutButton(session, variant) {
+  const confirmSignOut = () =>
+    confirmAction({
+      title: translate("Sign out"),
+      explanation: translate(
+        "Every tab on this device signs out. To return, you need a token or a new invitation.",
+      ),
+      submitLabel: translate("Sign out"),
+      onConfirm: session.signOut,
+    });
+  return createButton(translate("Sign out"), confirmSignOut, variant);
+}

@@ -1,0 +1,79 @@
+"""The console on a connection that fails, hangs or loses responses."""
+
+from playwright.sync_api import expect
+
+from tests.support.browser import (
+    CORNERS,
+    check_screen,
+    click_button,
+    draw_ring,
+    follow_link,
+    send_move,
+    start_move,
+)
+
+
+def send_move_offline(ranch, page):
+    ranch.sign_in(page)
+    start_move(page, "cows", "River")
+    click_button(page, "Review move")
+    expect(page.get_by_role("button", name="Send to")).to_be_visible()
+    page.context.set_offline(True)
+    click_button(page, "Send to")
+    expect(page.locator(".outbox")).to_contain_text("Not saved yet")
+
+
+def test_verdict_is_withdrawn_within_5_s_when_requests_hang(ranch, phone):
+    ranch.move_herd("cows", "Home")
+    ranch.deliver_fences()
+    phone.clock.install()
+    ranch.sign_in(phone)
+    follow_link(phone, "cows")
+    expect(phone.locator(".gate")).to_contain_text("You may open the gate")
+    phone.route("**/v1/**", lambda route: None)
+    phone.clock.run_for(5_000)
+    assert "Status unknown" in phone.locator(".gate").inner_text()
+    phone.unroute_all(behavior="ignoreErrors")
+
+
+def test_no_verdict_is_shown_while_offline(ranch, desktop):
+    ranch.move_herd("cows", "Home")
+    ranch.send_uplink("Bella")
+    ranch.sign_in(desktop)
+    follow_link(desktop, "cows")
+    for is_offline, verdict in [(True, "Status unknown"), (False, "Keep the gate closed")]:
+        desktop.context.set_offline(is_offline)
+        expect(desktop.locator(".gate")).to_contain_text(verdict)
+
+
+def test_move_is_saved_once_when_its_response_is_lost(ranch, desktop):
+    def drop_response(route):
+        assert route.fetch().status == 201
+        route.abort()
+
+    ranch.sign_in(desktop)
+    desktop.route("**/edits", drop_response, times=1)
+    start_move(desktop, "cows", "River")
+    send_move(desktop)
+    assert len(ranch.list_items("edits")) == 1
+
+
+def test_pending_move_can_be_stopped_from_another_view(ranch, phone):
+    send_move_offline(ranch, phone)
+    phone.get_by_role("link", name="Back").click()
+    expect(phone.locator(".gate")).to_contain_text("Status unknown")
+    check_screen(phone, "offline")
+    click_button(phone, "Stop")
+    phone.context.set_offline(False)
+    expect(phone.locator(".outbox")).to_contain_text("Nothing has changed")
+    assert ranch.list_items("edits") == []
+
+
+def test_move_that_is_saved_late_says_so_and_keeps_the_current_drawing(ranch, desktop):
+    send_move_offline(ranch, desktop)
+    follow_link(desktop, "Paddocks", "Add paddock")
+    draw_ring(desktop, CORNERS)
+    desktop.context.set_offline(False)
+    expect(desktop.locator(".outbox")).to_contain_text("Saved.")
+    expect(desktop.locator(".fence-label")).to_have_text("cows")
+    expect(desktop.locator(".corner-handle")).to_have_count(len(CORNERS))

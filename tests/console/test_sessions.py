@@ -1,0 +1,70 @@
+"""Signing in and out, roles and invitations."""
+
+from playwright.sync_api import expect
+
+from tests.support.browser import PHONE, check_screen, click_button, confirm_dialog, follow_link, open_page
+
+
+def test_wrong_token_is_explained_and_a_valid_one_signs_in(ranch, phone):
+    phone.goto(ranch.console_url)
+    phone.get_by_label("Access token").fill("contraseña €")
+    click_button(phone, "Sign in")
+    expect(phone.get_by_role("alert")).to_contain_text("not valid")
+    check_screen(phone, "sign-in")
+    phone.get_by_label("Access token").fill(ranch.create_token()["token"])
+    click_button(phone, "Sign in")
+    expect(phone.get_by_role("banner")).to_contain_text("La LomaAna (Farmer)")
+
+
+def test_signing_out_ends_the_session_of_open_and_of_unloaded_tabs(ranch, desktop):
+    open_tab, unloaded_tab = desktop.context.new_page(), desktop.context.new_page()
+    for tab in (open_tab, unloaded_tab, desktop):
+        ranch.sign_in(tab)
+    unloaded_tab.goto("about:blank")
+    follow_link(desktop, "More")
+    click_button(desktop, "Sign out")
+    confirm_dialog(desktop, "Sign out")
+    unloaded_tab.go_back()
+    for tab in (desktop, open_tab, unloaded_tab):
+        expect(tab.get_by_label("Access token")).to_be_visible()
+
+
+def test_revoked_link_is_explained_and_keeps_the_valid_session(ranch, phone):
+    revoked = ranch.create_token("Old")
+    ranch.call_api("DELETE", f"/tokens/{revoked['id']}")
+    ranch.sign_in(phone)
+    phone.goto(f"{ranch.console_url}#token={revoked['token']}")
+    expect(phone.get_by_role("alert")).to_contain_text("revoked")
+    click_button(phone, "Keep my current sign-in")
+    expect(phone.get_by_role("banner")).to_contain_text("Ana")
+
+
+def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, page):
+    ranch.sign_in(page, role="owner")
+    follow_link(page, "More")
+    check_screen(page, "more")
+    follow_link(page, "People")
+    click_button(page, "Invite someone")
+    page.get_by_label("Name").fill("Vet")
+    page.get_by_label("Viewer").check()
+    page.get_by_label("Access lasts").select_option(label="7 days")
+    check_screen(page, "invite")
+    click_button(page, "Create link")
+    link = page.get_by_label("Invitation link").input_value()
+    confirm_dialog(page, "Close")
+    expect(page.locator(".row", has_text="Vet")).to_contain_text("Access until")
+    check_screen(page, "people")
+
+    with open_page(browser, PHONE) as guest:
+        guest.goto(link)
+        click_button(guest, "Accept invitation")
+        expect(guest.get_by_role("banner")).to_contain_text("Vet (Viewer)")
+        follow_link(guest, "cows")
+        expect(guest.locator(".gate")).to_be_visible()
+        expect(guest.locator("header button, .panel button, .button.primary")).to_have_count(0)
+        click_button(page, "Revoke")
+        confirm_dialog(page, "Revoke")
+        expect(guest.get_by_role("alert")).to_contain_text("revoked")
+        guest.goto(link)
+        click_button(guest, "Accept invitation")
+        expect(guest.get_by_role("alert")).to_contain_text("not valid")
