@@ -61,7 +61,7 @@ def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, p
         expect(guest.get_by_role("banner")).to_contain_text("Vet (Viewer)")
         follow_link(guest, "cows")
         expect(guest.locator(".gate")).to_be_visible()
-        expect(guest.locator("header button, .panel button, .button.primary")).to_have_count(0)
+        expect(guest.locator("header button, .panel button, .panel .primary")).to_have_count(0)
         click_button(page, "Revoke")
         confirm_dialog(page, "Revoke")
         expect(guest.get_by_role("alert")).to_contain_text("revoked")
