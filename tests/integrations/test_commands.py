@@ -80,6 +80,24 @@ async def test_tts_check_says_what_to_change(tts, parameters, setting, expected_
     assert expected_advice in get_advice(findings)[setting]
 
 
+async def test_tts_check_waits_while_it_is_rate_limited(tts):
+    await run_command("tts", tts, *SETUP)
+    tts.rate_limited_count = 2
+    assert (await run_command("tts", tts, "check"))[0] == 0
+
+
+async def test_tts_check_reports_an_unhealthy_webhook(tts):
+    await run_command("tts", tts, *SETUP)
+    details = {"name": "request", "attributes": {"status_code": 401}}
+    tts.webhook["health_status"] = {
+        "unhealthy": {"failed_attempts": "12", "last_failed_attempt_details": details}
+    }
+    exit_code, findings = await run_command("tts", tts, "check")
+    assert exit_code == 1
+    assert findings[0]["value"].startswith("unhealthy: 12 failed attempts")
+    assert "status 401" in findings[0]["value"]
+
+
 async def test_tts_settings_are_unknown_before_the_first_join(tts):
     tts.add_device("00C0FFEE00000011", {})
     tts.mac_parameters = None

@@ -9,58 +9,92 @@ import pytest
 from chirpstack_api import api
 
 from cuesta.integrations.dialect import Dialect
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
+from cuesta.integrations.errors import (
+    NetworkServerError,
+    NetworkServerUnavailableError,
+    NotFoundError,
+    RateLimitedError,
+)
 from cuesta.integrations.queue_client import FAILURE_THRESHOLD, QueueClient
 from cuesta.lorawan.events import QueueUpdate
 from tests.support.network_servers import API_KEY, FakeChirpStack, FakeTts
 
-UPDATE = QueueUpdate("collars/collar-17", 10, b"\x01")
-REPLACE_PATH = "/api/v3/as/applications/collars/devices/collar-17/down/replace"
+ADDRESS = "collars/collar-17"
+UPDATE = QueueUpdate(ADDRESS, 10, b"\x01", may_be_queued=False)
+PUSH_PATH = "/api/v3/as/applications/collars/devices/collar-17/down/push"
 DEV_EUI = "00c0ffee00000011"
+FOREIGN_TTS_ITEM = {"f_port": 99, "frm_payload": "Bw==", "confirmed": True, "correlation_ids": ["vendor:1"]}
 
 
 def open_client(url, dialect=Dialect.TTS, ranch_urls=(), key=API_KEY, timeout_s=60):
     return aclosing(QueueClient(dialect, url, dict(ranch_urls), key, timeout_s))
 
 
-async def send_updates(client, count, ranch_id="north"):
-    """Send `count` updates concurrently, and return the type of each one's error or None."""
+def build_tts_item(encoded_payload):
+    return {"f_port": 10, "frm_payload": encoded_payload, "priority": "HIGH"}
+
+
+async def send_updates(client, count, ranch_id="north", application_id="collars"):
+    """Update `count` devices concurrently, and return the type of each update's error or None."""
+    updates = [QueueUpdate(f"{application_id}/collar-{index}", 10, b"\x01", False) for index in range(count)]
     outcomes = await asyncio.gather(
-        *(client.update_queue(ranch_id, UPDATE) for _ in range(count)), return_exceptions=True
+        *(client.update_queue(ranch_id, update) for update in updates), return_exceptions=True
     )
     return [outcome and type(outcome) for outcome in outcomes]
 
 
-async def test_tts_update_replaces_the_queue_at_high_priority(tts):
+async def test_tts_update_of_a_queue_without_an_own_item_is_one_push(tts):
     async with open_client(tts.url + "/") as client:
         await client.update_queue("north", UPDATE)
-        await client.update_queue("north", QueueUpdate(UPDATE.queue_address, 10, None))
-    item = {"f_port": 10, "frm_payload": "AQ==", "priority": "HIGH"}
-    assert tts.requests == [(REPLACE_PATH, {"downlinks": [item]}), (REPLACE_PATH, {"downlinks": []})]
+    assert tts.requests == [(PUSH_PATH, {"downlinks": [build_tts_item("AQ==")]})]
 
 
-async def test_chirpstack_update_flushes_and_reuses_one_item_id_per_device(chirpstack):
+async def test_tts_updates_keep_the_items_of_other_services(tts):
+    tts.queue = [FOREIGN_TTS_ITEM]
+    async with open_client(tts.url) as client:
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x01"))
+        assert tts.requests[-1][0] == PUSH_PATH
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x02"))
+        assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("Ag==")]
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+    assert tts.queue == [FOREIGN_TTS_ITEM]
+
+
+async def test_tts_key_that_cannot_list_the_queue_still_delivers_and_deletes_nothing(tts):
+    tts.queue, tts.statuses_by_path = [FOREIGN_TTS_ITEM], {"GET ": 403}
+    async with open_client(tts.url) as client:
+        with pytest.raises(NetworkServerError, match="can read application traffic"):
+            await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x01"))
+    assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
+
+
+async def test_concurrent_updates_of_a_device_leave_only_the_newest_item(tts):
+    async with open_client(tts.url) as client:
+        updates = [QueueUpdate(ADDRESS, 10, bytes([number])) for number in (1, 2, 3)]
+        await asyncio.gather(
+            *(client.update_queue("north", each) for each in updates), return_exceptions=True
+        )
+    assert tts.queue == [build_tts_item("Aw==")]
+
+
+async def test_chirpstack_updates_keep_one_own_item_and_those_of_other_services(chirpstack):
+    foreign_item = api.DeviceQueueItem(id=str(uuid.UUID(int=1)), dev_eui=DEV_EUI, f_port=99, data=b"\x07")
+    chirpstack.queue = [foreign_item]
     async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
-        for dev_eui, payload in [
-            (DEV_EUI, b"\x01"),
-            (DEV_EUI, b"\x02"),
-            ("f" * 16, b"\x01"),
-            (DEV_EUI, None),
-        ]:
-            await client.update_queue("north", QueueUpdate(dev_eui, 10, payload))
-    *enqueues, flush = chirpstack.requests
-    first, second, other = (request.queue_item for request in enqueues)
-    assert all(request.flush_queue for request in enqueues)
-    assert second == api.DeviceQueueItem(id=first.id, dev_eui=DEV_EUI, f_port=10, data=b"\x02")
-    assert uuid.UUID(other.id) != uuid.UUID(first.id)
-    assert flush == api.FlushDeviceQueueRequest(dev_eui=DEV_EUI)
+        # The third update is that of a new owner, which does not know of the second.
+        for payload, may_be_queued in [(b"\x01", False), (b"\x02", True), (b"\x03", False)]:
+            await client.update_queue("north", QueueUpdate(DEV_EUI, 10, payload, may_be_queued))
+            assert [item.data for item in chirpstack.queue] == [b"\x07", payload]
+        for _ in range(2):
+            await client.update_queue("north", QueueUpdate(DEV_EUI, 10, None))
+    assert chirpstack.queue == [foreign_item]
 
 
 async def test_ranch_url_overrides_the_template(tts):
     async with open_client(tts.url + "/{ranch_id}", ranch_urls={"south": tts.url + "/other"}) as client:
         await client.update_queue("north", UPDATE)
         await client.update_queue("south", UPDATE)
-    assert [path for path, _ in tts.requests] == ["/north" + REPLACE_PATH, "/other" + REPLACE_PATH]
+    assert [path for path, _ in tts.requests] == ["/north" + PUSH_PATH, "/other" + PUSH_PATH]
 
 
 async def test_ranch_without_a_url_is_an_error():
@@ -85,7 +119,7 @@ async def test_identifiers_from_a_webhook_cannot_alter_the_path(tts, address):
     [
         (307, NetworkServerError),
         (404, NotFoundError),
-        (429, NetworkServerUnavailableError),
+        (429, RateLimitedError),
         (503, NetworkServerUnavailableError),
     ],
 )
@@ -99,7 +133,7 @@ async def test_tts_refusal_is_neither_retried_nor_redirected(tts, status, error_
 async def test_chirpstack_rate_limit_and_invalid_key(chirpstack):
     chirpstack.queue_code = grpc.StatusCode.RESOURCE_EXHAUSTED
     async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
-        assert await send_updates(client, 1) == [NetworkServerUnavailableError]
+        assert await send_updates(client, 1) == [RateLimitedError]
     async with open_client(chirpstack.url, Dialect.CHIRPSTACK, key="wrong") as client:
         with pytest.raises(NetworkServerError, match="API key is invalid"):
             await client.update_queue("north", UPDATE)
@@ -127,12 +161,22 @@ async def test_unresponsive_server_times_out(dialect):
 
 async def test_open_circuit_breaker_admits_one_probe_and_closes_on_its_success(tts):
     async with open_client(tts.url + "/{ranch_id}") as client:
-        tts.queue_status = 429
+        tts.queue_status = 503
         await send_updates(client, FAILURE_THRESHOLD)
         tts.queue_status = 200
         assert await send_updates(client, 2, "south") == [None, None]
         assert await send_updates(client, 2) == [None, NetworkServerUnavailableError]
         assert await send_updates(client, 2) == [None, None]
+
+
+async def test_rate_limit_slows_only_its_application(tts):
+    async with open_client(tts.url) as client:
+        tts.statuses_by_path = {"/limited/": 429}
+        await send_updates(client, FAILURE_THRESHOLD, application_id="limited")
+        tts.statuses_by_path = {}
+        assert await send_updates(client, 3) == [None] * 3
+        assert await send_updates(client, 2, application_id="limited") == [None, RateLimitedError]
+        assert await send_updates(client, 2, application_id="limited") == [None, None]
 
 
 async def test_unknown_devices_do_not_open_the_circuit_breaker(tts):

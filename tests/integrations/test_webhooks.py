@@ -84,7 +84,7 @@ def test_tts_uplink_without_counter_port_or_payload():
 
 
 def test_tts_downlink_and_join_events():
-    assert parse_tts(TTS["downlink_sent"]) == DownlinkSent(TTS_EUI, 1799377031.139613)
+    assert parse_tts(TTS["downlink_sent"]) == DownlinkSent(TTS_EUI, 1799377031.139613, port=10)
     assert parse_tts(TTS["downlink_failed"]) == DownlinkFailed(TTS_EUI, 1799377034.413749, "transmission")
     assert parse_tts(TTS["join_accept"]) == Join(TTS_EUI, 1799377000.625788)
 
@@ -135,8 +135,25 @@ def test_chirpstack_uplink_ignores_the_gateway_clock(parse_chirpstack):
         receptions,
         message["devAddr"],
     )
-    with pytest.raises(WebhookError, match="nsTime"):
-        parse_chirpstack("up", change_field(message, "rxInfo.0.nsTime", None))
+
+
+def test_chirpstack_roaming_uplink_has_the_event_time(parse_chirpstack):
+    message = CHIRPSTACK["up"] | {"time": "2027-01-08T00:00:00Z", "rxInfo": [{"rssi": -100}]}
+    uplink = parse_chirpstack("up", message)
+    assert (uplink.received_at, uplink.payload) == (1799366400, b"report")
+    assert [reception.gateway_id for reception in uplink.receptions] == ["roaming"]
+
+
+def test_events_of_another_service_are_recognised(parse_chirpstack):
+    foreign_id = "7b0c1f52-3a44-4c1e-9d10-000000000001"
+    for event in [
+        parse_tts(change_field(TTS["downlink_sent"], "downlink_sent.f_port", 99)),
+        parse_tts(change_field(TTS["downlink_failed"], "downlink_failed.downlink", {"f_port": 99})),
+        parse_chirpstack("txack", CHIRPSTACK["txack"] | {"queueItemId": foreign_id}),
+        parse_chirpstack("log", CHIRPSTACK["log"] | {"context": {"queue_item_id": foreign_id}}),
+    ]:
+        assert not event.is_own(10)
+    assert parse_tts(TTS["downlink_sent"]).is_own(10)
 
 
 def test_chirpstack_uplink_without_payload_or_lora_modulation(parse_chirpstack):

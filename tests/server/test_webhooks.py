@@ -182,6 +182,21 @@ async def test_a_failed_enqueue_fails_no_webhook_and_is_repeated(harness, collar
     await collar.receive_version(version)
 
 
+async def test_a_slow_queue_api_gets_every_enqueue(harness, monkeypatch):
+    collars = [await harness.create_collar() for _ in range(30)]
+    for collar in collars:
+        await collar.save_edit()
+    monkeypatch.setattr(harness, "queue_response", QueueResponse(200, delay_s=1.3))
+    for group in (collars[:20], collars[20:]):
+        assert set(await asyncio.gather(*(collar.send_uplink() for collar in group))) == {204}
+
+    async def has_every_enqueue():
+        enqueued = {request.dev_eui for request in harness.queue_requests if request.items}
+        return enqueued >= {collar.dev_eui for collar in collars}
+
+    await asyncio.wait_for(wait_until("every collar has an enqueue", has_every_enqueue), 20)
+
+
 async def test_an_unregistered_device_is_ignored(harness):
     assert await ScriptedCollar(harness, 10**6).send_uplink() == 204
     assert await count_webhooks(harness, "unknown_collar") == 1

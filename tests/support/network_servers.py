@@ -1,5 +1,6 @@
 """Stand-ins for the servers' APIs on loopback sockets. Their responses have the shapes of the real ones."""
 
+import asyncio
 import contextlib
 import json
 
@@ -19,6 +20,10 @@ class FakeTts:
         self.url = None
         self.requests = []  # Path and JSON body.
         self.queue_status = 200
+        self.queue = []
+        self.statuses_by_path = {}  # A status for every request whose path contains the key.
+        self.rate_limited_count = 0  # This many of the next requests get 429.
+        self.delay_s = 0
         self.devices = []
         self.mac_parameters = {"rx1_delay": 5, "rx2_data_rate_index": 3}
         self.webhook = None
@@ -37,15 +42,28 @@ class FakeTts:
         request = Request(scope, receive)
         body = json.loads(await request.body() or "null")
         self.requests.append((scope["raw_path"].decode(), body))
+        await asyncio.sleep(self.delay_s)
         status, content = self._route_request(request, body)
         await JSONResponse(content, status, {"Location": "/redirected"})(scope, receive, send)
+
+    def _route_queue_request(self, request_line, body):
+        statuses = (status for key, status in self.statuses_by_path.items() if key in request_line)
+        if (status := next(statuses, self.queue_status)) != 200:
+            return status, {"message": "queue response"}
+        if body is None:
+            return 200, {"downlinks": self.queue} if self.queue else {}
+        self.queue = ([] if request_line.endswith("/replace") else self.queue) + body["downlinks"]
+        return 200, {}
 
     def _route_request(self, request, body):
         path = request.url.path
         if request.headers["authorization"] != f"Bearer {API_KEY}":
             return 401, {"message": "invalid token"}
-        if path.endswith("/down/replace"):
-            return self.queue_status, {"message": "queue response"}
+        if self.rate_limited_count:
+            self.rate_limited_count -= 1
+            return 429, {"message": "rate limit exceeded"}
+        if "/down" in path:
+            return self._route_queue_request(f"{request.method} {path}", body)
         if path == "/api/v3/as/webhooks/collars/cuesta":
             self.webhook = body["webhook"] if request.method == "PUT" else self.webhook
             return (200, self.webhook) if self.webhook else (404, {"message": "entity not found"})
@@ -65,6 +83,8 @@ class FakeChirpStack:
         self.url = None
         self.requests = []
         self.queue_code = None
+        self.queue = []
+        self.delay_s = 0
         self.devices = []
         self.profile = api.DeviceProfile(name="collar", rx1_delay=5)
         self.integration = None
@@ -75,7 +95,7 @@ class FakeChirpStack:
     @contextlib.asynccontextmanager
     async def serve(self):
         devices, profiles = api.DeviceServiceServicer(), api.DeviceProfileServiceServicer()
-        devices.Enqueue = devices.FlushQueue = self._update_queue
+        devices.Enqueue = devices.FlushQueue = devices.DeleteQueueItem = self._update_queue
         devices.List, profiles.Get = self._list_devices, self._get_profile
         applications = api.ApplicationServiceServicer()
         applications.Get, applications.GetHttpIntegration = self._get_application, self._get_integration
@@ -95,8 +115,20 @@ class FakeChirpStack:
         self.requests.append(request)
         if self.queue_code:
             await context.abort(self.queue_code, "queue response")
-        is_enqueue = isinstance(request, api.EnqueueDeviceQueueItemRequest)
-        return api.EnqueueDeviceQueueItemResponse() if is_enqueue else Empty()
+        await asyncio.sleep(self.delay_s)
+        if isinstance(request, api.FlushDeviceQueueRequest) or getattr(request, "flush_queue", False):
+            self.queue.clear()
+        queued_ids = [item.id for item in self.queue]
+        if isinstance(request, api.EnqueueDeviceQueueItemRequest):
+            if request.queue_item.id in queued_ids:
+                await context.abort(grpc.StatusCode.INTERNAL, "duplicate key value")
+            self.queue.append(request.queue_item)
+            return api.EnqueueDeviceQueueItemResponse()
+        if isinstance(request, api.DeleteDeviceQueueItemRequest):
+            if request.id not in queued_ids:
+                await context.abort(grpc.StatusCode.NOT_FOUND)
+            del self.queue[queued_ids.index(request.id)]
+        return Empty()
 
     async def _list_devices(self, request, context):
         return api.ListDevicesResponse(result=self.devices[request.offset : request.offset + request.limit])

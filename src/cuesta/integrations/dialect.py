@@ -18,6 +18,9 @@ class Dialect(StrEnum):
 
 
 class QueueApi(Protocol):
+    def get_application_id(self, queue_address: str) -> str | None:
+        """Return the application whose rate limit applies to the device, if the address names it."""
+
     async def update_queue(self, update: QueueUpdate) -> None: ...
 
     async def aclose(self) -> None: ...

@@ -10,7 +10,19 @@ class NetworkServerError(Exception):
 
 
 class NetworkServerUnavailableError(NetworkServerError):
-    """The server is unreachable, timed out, or is rate limiting. The call may still have taken effect."""
+    """The server is unreachable, failing or too slow. The call may still have taken effect."""
+
+
+class RateLimitedError(NetworkServerError):
+    """The server refused the call without executing it."""
+
+    def __init__(self, message: str, retry_after_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.retry_after_s = retry_after_s
+
+
+class PermissionDeniedError(NetworkServerError):
+    """The API key lacks a right that the call requires."""
 
 
 class NotFoundError(NetworkServerError):

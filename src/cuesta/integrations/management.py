@@ -10,10 +10,10 @@ from cuesta.integrations.dialect import Dialect
 @contextlib.asynccontextmanager
 async def open_application(access: ServerAccess, application_id: str) -> AsyncIterator[Application]:
     if access.dialect == Dialect.TTS:
-        from cuesta.integrations.tts.api import TtsApi
+        from cuesta.integrations.tts.api import RetryingTtsApi
         from cuesta.integrations.tts.application import TtsApplication
 
-        async with contextlib.aclosing(TtsApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)) as tts:
+        async with contextlib.aclosing(RetryingTtsApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)) as tts:
             yield TtsApplication(tts, application_id)
     else:
         from cuesta.integrations.chirpstack.api import ChirpStackApi

@@ -40,7 +40,18 @@ class Uplink(Struct, frozen=True, gc=False, tag=True):
     session_id: str = ""  # It changes with each join. Sessions have no order.
 
 
-class DownlinkSent(Struct, frozen=True, gc=False, tag=True):
+class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, kw_only=True):
+    """Other services share a device's queue. One server names the item's port, and the other its id."""
+
+    port: int | None = None
+    has_foreign_id: bool = False
+
+    def is_own(self, own_port: int) -> bool:
+        """Return False if the event is known to concern another service's item."""
+        return not self.has_foreign_id and self.port in (None, own_port)
+
+
+class DownlinkSent(_DownlinkEvent, frozen=True):
     """A gateway accepted the queued item. The Things Stack supplies none of the optional fields."""
 
     dev_eui: str
@@ -51,7 +62,7 @@ class DownlinkSent(Struct, frozen=True, gc=False, tag=True):
     bandwidth_hz: int | None = None
 
 
-class DownlinkFailed(Struct, frozen=True, gc=False, tag=True):
+class DownlinkFailed(_DownlinkEvent, frozen=True):
     """The network server or the gateway refused the queued item."""
 
     dev_eui: str
@@ -70,8 +81,10 @@ NetworkEvent = Uplink | DownlinkSent | DownlinkFailed | Join
 
 
 class QueueUpdate(Struct, frozen=True, gc=False):
-    """Replaces a device's whole downlink queue with one item, or empties it if `payload` is None."""
+    """Makes `payload` the backend's only item in a device's queue; None removes it. Other items stay."""
 
     queue_address: str
     port: int
     payload: bytes | None
+    may_be_queued: bool = True  # An earlier item of the backend. False saves a request.
+    expires_at: float | None = None  # Only ChirpStack discards an item that is unsent by then.

@@ -151,6 +151,9 @@ class NetworkServerSettings(_Table, frozen=True):
     queue_api_delay_s: Seconds = 0.0
     queue_api_error_probability: Fraction = 0.0
     queue_api_rate_limit_probability: Fraction = 0.0
+    queue_api_requests_per_minute: Annotated[int, Meta(ge=0)] = 0  # 0 means no limit.
+    other_downlink_probability: Fraction = 0.0
+    missing_ns_time_probability: Fraction = 0.0
     queue_api_outage_s: tuple[Seconds, Seconds] = (0.0, 0.0)
 
     def __post_init__(self) -> None:

@@ -237,6 +237,40 @@ def test_slow_queue_api_misses_the_receive_windows():
     assert list_payloads(driver) == [b"a"]
 
 
+def test_rate_limit_admits_a_burst_and_then_its_rate_for_each_method():
+    driver = create_single_collar("network_server.queue_api_requests_per_minute=3")
+    responses = [enqueue_items(driver, b"a") for _ in range(4)]
+    assert [(each.status, each.retry_after_s) for each in responses] == [(200, 0)] * 3 + [(429, 20)]
+    assert enqueue_items(driver, b"a", replace=False).status == 200
+    driver.advance_by(20)
+    assert [enqueue_items(driver, b"a").status for _ in range(2)] == [200, 429]
+
+
+def test_item_ids_are_unique_and_select_the_item_to_delete():
+    driver = create_single_collar(CHIRPSTACK)
+    enqueue = QueueRequest(DEV_EUI, [QueueItem(10, b"a", item_id="own")], False)
+    deletion = QueueRequest(DEV_EUI, [], False, "own")
+    enqueue_items(driver, b"other")
+    for request, expected_status in [(enqueue, 200), (enqueue, 409), (deletion, 200), (deletion, 404)]:
+        assert driver.cell.update_queue(request).status == expected_status
+        driver.advance_by(0.001)
+    listing = driver.cell.update_queue(QueueRequest(DEV_EUI, [], False))
+    assert [item.payload for item in listing.queue] == [b"other"]
+
+
+@both_dialects
+def test_another_service_has_its_downlinks_sent_and_reported(dialect):
+    driver = create_single_collar(dialect, "network_server.other_downlink_probability=1")
+    driver.advance_by(1000)
+    assert {downlink.port for downlink in driver.select_outputs(DownlinkTransmitted)} == {99}
+    assert {event.is_own(10) for event in driver.select_events(DownlinkSent)} == {False}
+
+
+def test_roaming_uplink_has_no_server_time():
+    driver = create_single_collar(CHIRPSTACK, "network_server.missing_ns_time_probability=1")
+    assert b"nsTime" not in driver.advance_to_uplink().body
+
+
 def test_unknown_device_gets_404():
     assert create_single_collar().cell.update_queue(QueueRequest("F" * 16, [], True)).status == 404
 

@@ -1,5 +1,6 @@
 """Transport for ChirpStack's gRPC API."""
 
+from contextlib import suppress
 from typing import Any
 from urllib.parse import urlsplit
 from uuid import UUID
@@ -7,16 +8,27 @@ from uuid import UUID
 import grpc
 from chirpstack_api import api
 
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
+from cuesta.integrations.chirpstack.queue_items import get_item_id
+from cuesta.integrations.errors import (
+    NetworkServerError,
+    NetworkServerUnavailableError,
+    NotFoundError,
+    RateLimitedError,
+)
 from cuesta.lorawan.events import QueueUpdate
 
-# INTERNAL is no outage: ChirpStack returns it to the loser of two concurrent updates of one device.
+
+class _InternalError(NetworkServerError):
+    """No outage: ChirpStack reports a duplicate item id in this way."""
+
+
 _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.NOT_FOUND: NotFoundError,
     grpc.StatusCode.UNAVAILABLE: NetworkServerUnavailableError,
     grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
     grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,  # The server's report of an expired deadline.
-    grpc.StatusCode.RESOURCE_EXHAUSTED: NetworkServerUnavailableError,
+    grpc.StatusCode.RESOURCE_EXHAUSTED: RateLimitedError,
+    grpc.StatusCode.INTERNAL: _InternalError,
 }
 # gRPC's default reconnection backoff grows to 120 s, which would extend an outage by that much.
 _CHANNEL_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]
@@ -58,26 +70,27 @@ class ChirpStackApi:
                 f"{type(request).__name__} to {self._url} returned {code.name}: {details}"
             ) from error
 
+    def get_application_id(self, queue_address: str) -> None:
+        """ChirpStack has no rate limits, though a proxy in front of it may."""
+
     async def update_queue(self, update: QueueUpdate) -> None:
+        if update.payload is not None and not update.may_be_queued:
+            with suppress(_InternalError):  # Another node's item is still queued.
+                return await self._enqueue_item(update)
         dev_eui = update.queue_address
-        if update.payload is None:
-            await self.send_request(self.devices.FlushQueue, api.FlushDeviceQueueRequest(dev_eui=dev_eui))
-            return
-        item = api.DeviceQueueItem(
-            id=_get_item_id(dev_eui), dev_eui=dev_eui, f_port=update.port, data=update.payload
-        )
-        request = api.EnqueueDeviceQueueItemRequest(queue_item=item, flush_queue=True)
-        await self.send_request(self.devices.Enqueue, request)
+        with suppress(NotFoundError):
+            request = api.DeleteDeviceQueueItemRequest(dev_eui=dev_eui, id=get_item_id(dev_eui))
+            await self.send_request(self.devices.DeleteQueueItem, request)
+        return None if update.payload is None else await self._enqueue_item(update)
 
     async def aclose(self) -> None:
         await self.channel.close()
 
-
-def _get_item_id(dev_eui: str) -> str:
-    """Return the one UUID that all of a device's queue items use.
-
-    Flush and insert are separate statements, so only this primary key keeps concurrent updates from queueing
-    two items. It also lets the transmit acknowledgement of an item that was replaced in flight find a row.
-    Without one, ChirpStack does not advance FCntDown, and the device discards the next downlink as a replay.
-    """
-    return f"c0e57a00-0000-8000-{dev_eui[:4]}-{dev_eui[4:]}"
+    async def _enqueue_item(self, update: QueueUpdate) -> None:
+        dev_eui = update.queue_address
+        item = api.DeviceQueueItem(
+            id=get_item_id(dev_eui), dev_eui=dev_eui, f_port=update.port, data=update.payload
+        )
+        if update.expires_at is not None:
+            item.expires_at.FromMicroseconds(round(update.expires_at * 1e6))
+        await self.send_request(self.devices.Enqueue, api.EnqueueDeviceQueueItemRequest(queue_item=item))

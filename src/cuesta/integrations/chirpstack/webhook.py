@@ -8,7 +8,7 @@ import re
 from collections.abc import Callable
 from datetime import UTC
 from sys import intern
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 from chirpstack_api import integration
@@ -16,6 +16,7 @@ from google.protobuf.message import DecodeError
 from msgspec import Struct
 
 from cuesta.integrations import fields
+from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.errors import WebhookError
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
 
@@ -23,6 +24,9 @@ _PROTOBUF_CONTENT_TYPE = b"application/octet-stream"
 _DOWNLINK_FAILURE_CODES = frozenset({"DOWNLINK_PAYLOAD_SIZE", "DOWNLINK_GATEWAY", "F_CNT_DOWN", "EXPIRED"})
 _LOG_CODE_NAMES = {number: name for name, number in integration.LogCode.items()}
 _EVENT_PARAMETER = re.compile(rb"(?:^|&)event=([^&]*)")
+# A roaming partner may withhold its gateway's id.
+_GatewayId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9A-Za-z_-]{0,64}\Z")]
+_UNNAMED_GATEWAY_ID = "roaming"
 
 
 class _Message(Struct, frozen=True, gc=False, rename="camel"):
@@ -31,6 +35,9 @@ class _Message(Struct, frozen=True, gc=False, rename="camel"):
 
 class _DeviceInfo(_Message, frozen=True):
     dev_eui: fields.Eui
+
+    def is_foreign_item(self, queue_item_id: str) -> bool:
+        return bool(queue_item_id) and queue_item_id != get_item_id(self.dev_eui)
 
 
 class _Lora(_Message, frozen=True):
@@ -48,7 +55,7 @@ class _TxInfo(_Message, frozen=True):
 
 
 class _RxInfo(_Message, frozen=True):
-    gateway_id: fields.GatewayId
+    gateway_id: _GatewayId = ""
     ns_time: fields.Timestamp | None = None  # Absent from a roaming partner's reception.
     rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
@@ -56,6 +63,7 @@ class _RxInfo(_Message, frozen=True):
 
 class _UplinkEvent(_Message, frozen=True):
     device_info: _DeviceInfo
+    time: fields.Timestamp | None = None
     rx_info: tuple[_RxInfo, ...] = ()
     tx_info: _TxInfo = _TxInfo()
     f_cnt: fields.Uint32 = 0
@@ -75,46 +83,59 @@ class _UplinkEvent(_Message, frozen=True):
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            [Reception(intern(info.gateway_id), info.rssi, info.snr) for info in self.rx_info],
+            [
+                Reception(intern(info.gateway_id or _UNNAMED_GATEWAY_ID), info.rssi, info.snr)
+                for info in self.rx_info
+            ],
             self.dev_addr,
         )
 
     def _get_server_time(self) -> float:
-        """The event's own `time` is a gateway's clock; only `nsTime` is the server's."""
+        """Only `nsTime` is always the server's clock. The event's own `time` can be a gateway's."""
         for info in self.rx_info:
             if info.ns_time is not None:
                 return info.ns_time.timestamp()
-        raise ValueError("no `rxInfo` entry has `nsTime`")
+        if self.time is None:
+            raise ValueError("it has neither `time` nor `nsTime`")
+        return self.time.timestamp()
 
 
 class _TxAckEvent(_Message, frozen=True):
     device_info: _DeviceInfo
     time: fields.Timestamp
-    gateway_id: fields.GatewayId
     tx_info: _TxInfo
+    gateway_id: _GatewayId = ""
+    queue_item_id: str = ""
 
     def to_event(self) -> DownlinkSent:
         lora = self.tx_info.modulation.lora
         return DownlinkSent(
             self.device_info.dev_eui.upper(),
             self.time.timestamp(),
-            self.gateway_id,
+            self.gateway_id or _UNNAMED_GATEWAY_ID,
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,
+            has_foreign_id=self.device_info.is_foreign_item(self.queue_item_id),
         )
+
+
+class _LogContext(Struct, frozen=True, gc=False):
+    queue_item_id: str = ""
 
 
 class _LogEvent(_Message, frozen=True):
     device_info: _DeviceInfo
     time: fields.Timestamp
     code: str | None = None
+    context: _LogContext = _LogContext()
 
     def to_event(self) -> DownlinkFailed | None:
         if self.code not in _DOWNLINK_FAILURE_CODES:
             return None
         dev_eui = self.device_info.dev_eui.upper()
-        return DownlinkFailed(dev_eui, self.time.timestamp(), self.code)
+        is_foreign = self.device_info.is_foreign_item(self.context.queue_item_id)
+        return DownlinkFailed(dev_eui, self.time.timestamp(), self.code, has_foreign_id=is_foreign)
 
 
 class _JoinEvent(_Message, frozen=True):
@@ -139,6 +160,7 @@ def _read_uplink(body: bytes) -> dict[str, Any]:
     message = integration.UplinkEvent.FromString(body)
     return {
         "deviceInfo": {"devEui": message.device_info.dev_eui},
+        "time": message.time.ToDatetime(UTC) if message.HasField("time") else None,
         "rxInfo": [
             {
                 "gatewayId": info.gateway_id,
@@ -160,13 +182,17 @@ def _read_tx_ack(body: bytes) -> dict[str, Any]:
     message = integration.TxAckEvent.FromString(body)
     return _read_common_fields(message) | {
         "gatewayId": message.gateway_id,
+        "queueItemId": message.queue_item_id,
         "txInfo": _read_tx_info(message.tx_info),
     }
 
 
 def _read_log(body: bytes) -> dict[str, Any]:
     message = integration.LogEvent.FromString(body)
-    return _read_common_fields(message) | {"code": _LOG_CODE_NAMES.get(message.code)}
+    return _read_common_fields(message) | {
+        "code": _LOG_CODE_NAMES.get(message.code),
+        "context": dict(message.context),
+    }
 
 
 def _read_join(body: bytes) -> dict[str, Any]:

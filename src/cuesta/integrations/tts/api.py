@@ -1,5 +1,6 @@
 """Transport for The Things Stack's HTTP API."""
 
+import asyncio
 import re
 from datetime import timedelta
 from http import HTTPStatus
@@ -9,17 +10,35 @@ import msgspec
 from pyreqwest.client import ClientBuilder
 from pyreqwest.exceptions import PyreqwestError
 
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
+from cuesta.integrations.errors import (
+    NetworkServerError,
+    NetworkServerUnavailableError,
+    NotFoundError,
+    PermissionDeniedError,
+    RateLimitedError,
+)
 from cuesta.lorawan.events import QueueUpdate
 
 # The default priority, LOWEST, may use only 60% of a gateway's duty cycle. HIGH may use all of it.
 DOWNLINK_PRIORITY = "HIGH"
 _IDENTIFIER = re.compile(r"[a-z0-9][a-z0-9-]{1,35}")
 _MAX_ERROR_LENGTH = 300
+_ERROR_TYPES: dict[int, type[NetworkServerError]] = {
+    HTTPStatus.FORBIDDEN: PermissionDeniedError,
+    HTTPStatus.NOT_FOUND: NotFoundError,
+}
+# A limit is a rate per minute, so even the lowest admits a request within this time.
+MAX_RATE_LIMIT_WAIT_S = 120.0
+# The server rounds X-Rate-Limit-Retry down to whole seconds, so it is 0 for limits above 60 per minute.
+_RETRY_MARGIN_S = 0.5
 
 
 class _ErrorBody(msgspec.Struct):
     message: str
+
+
+class _Queue(msgspec.Struct):
+    downlinks: list[dict[str, Any]] = []
 
 
 def validate_identifier(identifier: str) -> str:
@@ -58,7 +77,13 @@ class TtsApi:
         status = response.status
         if status < HTTPStatus.MULTIPLE_CHOICES:
             return content
-        raise _get_error_type(status)(f"{method} {url} returned {status}: {_get_error_message(content)}")
+        message = f"{method} {url} returned {status}: {_get_error_message(content)}"
+        if status == HTTPStatus.TOO_MANY_REQUESTS:
+            retry_after = response.get_header("X-Rate-Limit-Retry") or ""
+            raise RateLimitedError(message, int(retry_after) if retry_after.isdecimal() else 0)
+        if status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            raise NetworkServerUnavailableError(message)
+        raise _ERROR_TYPES.get(status, NetworkServerError)(message)
 
     async def fetch_json(self, path: str) -> dict[str, Any]:
         content = await self.send_request("GET", path)
@@ -67,24 +92,60 @@ class TtsApi:
         except ValueError:
             raise NetworkServerError(f"{self._url} is not The Things Stack: {path} is not JSON") from None
 
+    def get_application_id(self, queue_address: str) -> str:
+        """Since version 3.35.2, pushes and replacements are limited per application."""
+        return queue_address.partition("/")[0]
+
     async def update_queue(self, update: QueueUpdate) -> None:
+        """The API cannot delete one item, so a removal writes the other services' items back."""
         application_id, _, device_id = update.queue_address.partition("/")
         path = (
             f"as/applications/{validate_identifier(application_id)}/devices/{validate_identifier(device_id)}"
         )
         item = {"f_port": update.port, "frm_payload": update.payload, "priority": DOWNLINK_PRIORITY}
-        await self.send_request(
-            "POST", f"{path}/down/replace", {"downlinks": [] if update.payload is None else [item]}
-        )
+        own_items = [] if update.payload is None else [item]
+        try:
+            queued_items = await self._fetch_queue(path) if update.may_be_queued else []
+        except PermissionDeniedError as error:
+            await self._push_items(path, own_items)
+            raise PermissionDeniedError(
+                f"superseded fragments stay queued until the API key can read application traffic: {error}"
+            ) from None
+        foreign_items = [each for each in queued_items if each.get("f_port") != update.port]
+        if len(foreign_items) < len(queued_items):
+            await self.send_request("POST", f"{path}/down/replace", {"downlinks": foreign_items + own_items})
+        else:
+            await self._push_items(path, own_items)
 
     async def aclose(self) -> None:
         await self._client.close()
 
+    async def _fetch_queue(self, device_path: str) -> list[dict[str, Any]]:
+        content = await self.send_request("GET", f"{device_path}/down")
+        try:
+            return msgspec.json.decode(content or b"{}", type=_Queue).downlinks
+        except ValueError as error:
+            raise NetworkServerError(f"{device_path}/down is not a downlink queue: {error}") from None
 
-def _get_error_type(status: int) -> type[NetworkServerError]:
-    if status == HTTPStatus.TOO_MANY_REQUESTS or status >= HTTPStatus.INTERNAL_SERVER_ERROR:
-        return NetworkServerUnavailableError
-    return NotFoundError if status == HTTPStatus.NOT_FOUND else NetworkServerError
+    async def _push_items(self, device_path: str, items: list[dict[str, Any]]) -> None:
+        if items:
+            await self.send_request("POST", f"{device_path}/down/push", {"downlinks": items})
+
+
+class RetryingTtsApi(TtsApi):
+    """For an operator's commands, which have no receive window to meet: waits while it is rate limited."""
+
+    async def send_request(self, method: str, path: str, body: object = None) -> bytes:
+        waited_s = 0.0
+        while True:
+            try:
+                return await super().send_request(method, path, body)
+            except RateLimitedError as error:
+                delay_s = error.retry_after_s + _RETRY_MARGIN_S
+                waited_s += delay_s
+                if waited_s > MAX_RATE_LIMIT_WAIT_S:
+                    raise
+                await asyncio.sleep(delay_s)
 
 
 def _get_error_message(content: bytes) -> str:

@@ -24,6 +24,20 @@ _PRIORITY_ADVICE = (
     "Keep ns.downlink-priorities.max-application-downlink at its default, high. "
     "A lower cap withholds up to 40% of each gateway's duty cycle."
 )
+_UNHEALTHY_ADVICE = (
+    "The server may be dropping every uplink. Check that it reaches the webhook's URL with the right token, "
+    "then run `cuesta network-server setup`, which resets the status."
+)
+
+
+def _describe_failures(failures: dict[str, Any]) -> str:
+    details = failures.get("last_failed_attempt_details") or {}
+    status_code = (details.get("attributes") or {}).get("status_code")
+    cause = f"status {status_code}" if status_code else details.get("name", "unknown cause")
+    return (
+        f"unhealthy: {failures.get('failed_attempts', 0)} failed attempts, "
+        f"the last at {failures.get('last_failed_attempt_at', 'an unknown time')} ({cause})"
+    )
 
 
 class TtsApplication:
@@ -69,7 +83,7 @@ class TtsApplication:
         return devices
 
     async def _check_webhook(self) -> Finding:
-        field_mask = ",".join(("base_url", "paused", *_MESSAGE_TYPES))
+        field_mask = ",".join(("base_url", "paused", "health_status", *_MESSAGE_TYPES))
         try:
             webhook = await self._api.fetch_json(f"{self._webhook_path}?field_mask={field_mask}")
         except NotFoundError:
@@ -78,6 +92,8 @@ class TtsApplication:
             return Finding("Webhook", "change", "paused", findings.SETUP_REMEDY)
         if missing_types := [name for name in _MESSAGE_TYPES if webhook.get(name) is None]:
             return Finding("Webhook", "change", f"omits {', '.join(missing_types)}", findings.SETUP_REMEDY)
+        if (failures := (webhook.get("health_status") or {}).get("unhealthy")) is not None:
+            return Finding("Webhook", "change", _describe_failures(failures), _UNHEALTHY_ADVICE)
         return Finding("Webhook", "ok", webhook["base_url"])
 
     async def _check_receive_windows(self, rx2_spreading_factor: int) -> list[Finding]:

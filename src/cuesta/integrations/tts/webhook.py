@@ -68,7 +68,12 @@ class _Error(_Message, frozen=True):
     name: str = "unknown"
 
 
+class _Downlink(_Message, frozen=True):
+    f_port: fields.Port | None = None
+
+
 class _DownlinkFailure(_Message, frozen=True):
+    downlink: _Downlink = _Downlink()
     error: _Error = _Error()
 
 
@@ -77,7 +82,7 @@ class _ApplicationUp(_Message, frozen=True):
     received_at: fields.Timestamp | None = None  # The Application Server's clock.
     simulated: bool = False  # A test message from the console or the API, which no device sent.
     uplink_message: _UplinkMessage | None = None
-    downlink_sent: _Message | None = None
+    downlink_sent: _Downlink | None = None
     downlink_failed: _DownlinkFailure | None = None
     join_accept: _Message | None = None
 
@@ -89,6 +94,7 @@ FIELD_MASK_PATHS = (
     "simulated",
     *(f"up.uplink_message.{name}" for name in _UplinkMessage.__struct_fields__),
     "up.downlink_sent.f_port",
+    "up.downlink_failed.downlink.f_port",
     "up.downlink_failed.error.name",
     "up.join_accept.received_at",
 )
@@ -130,10 +136,10 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             uplink.session_key_id + ids.dev_addr,
         )
     if message.downlink_sent is not None:
-        return DownlinkSent(dev_eui, _get_server_time(message.received_at))
-    if message.downlink_failed is not None:
+        return DownlinkSent(dev_eui, _get_server_time(message.received_at), port=message.downlink_sent.f_port)
+    if (failure := message.downlink_failed) is not None:
         return DownlinkFailed(
-            dev_eui, _get_server_time(message.received_at), message.downlink_failed.error.name
+            dev_eui, _get_server_time(message.received_at), failure.error.name, port=failure.downlink.f_port
         )
     if message.join_accept is not None:
         return Join(dev_eui, _get_server_time(message.received_at))

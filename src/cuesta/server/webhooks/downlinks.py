@@ -11,8 +11,8 @@ from cuesta.server.observability.metrics import Metrics
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 
-# Both servers abandon a webhook after 5 s, and its response waits for the update.
-ENQUEUE_TIMEOUT_S = 1.0
+# Per request. With the recommended RX1 delay, an enqueue that takes longer has missed both receive windows.
+ENQUEUE_TIMEOUT_S = 5.5
 MAX_CONCURRENT_REMOVALS = 8  # Per edit, so that a redraw of a large herd leaves connections for enqueues.
 
 
@@ -32,7 +32,7 @@ class Downlinks:
         self._failure_warning = ThrottledWarning("queue_update_failed")
 
     async def update_queue(self, ranch_id: str, update: QueueUpdate) -> bool:
-        """Return whether the network server accepted `update` within `ENQUEUE_TIMEOUT_S`."""
+        """Return whether the network server accepted `update`."""
         try:
             await self._client.update_queue(ranch_id, update)
         except NetworkServerError as error:

@@ -11,7 +11,7 @@ from http import HTTPStatus
 from typing import Literal
 
 from cuesta.domain.clock import Clock
-from cuesta.lorawan.events import NetworkEvent, Uplink
+from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
 from cuesta.reconciler.ranch import Commands
 from cuesta.server.http.asgi import HttpError
 from cuesta.server.membership.peers import Peers
@@ -23,6 +23,8 @@ from cuesta.server.webhooks.receipts import Receipts
 
 # From the arrival of a webhook. The load balancer tries another node after 2.5 s.
 COMMIT_TIMEOUT_S = 1.5
+ENQUEUE_WAIT_S = 1.0  # A queue update continues after its webhook is answered.
+MAX_AWAITED_QUEUE_UPDATES = 64
 # A gateway sends a few downlinks a minute, so only a flood or a replay has this many to wait for. The limit
 # keeps one ranch from filling the commit queue or the connections to the network server.
 MAX_WAITING_WEBHOOKS_PER_RANCH = 256
@@ -50,6 +52,7 @@ class Ingestion:
         self._loop_monitor = loop_monitor
         self._peers = peers
         self._metrics = metrics
+        self._queue_updates: set[asyncio.Task[None]] = set()
 
     def ingest_event(self, ranch_id: str, event: NetworkEvent, is_late: bool) -> Attempt:
         started_at = time.monotonic()
@@ -94,10 +97,13 @@ class Ingestion:
         try:
             commits = self._receipts.start_commits(ranch, commands)
             if commands.queue_update:
-                if await self._downlinks.update_queue(ranch.ranch_id, commands.queue_update):
-                    self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
-                else:
-                    ranch.reconciler.handle_enqueue_failure(dev_eui)
+                task = asyncio.create_task(
+                    self._update_queue(ranch, dev_eui, commands.queue_update, started_at)
+                )
+                self._queue_updates.add(task)
+                task.add_done_callback(self._queue_updates.discard)
+                if len(self._queue_updates) <= MAX_AWAITED_QUEUE_UPDATES:
+                    await asyncio.wait([task], timeout=ENQUEUE_WAIT_S)
             if commits:
                 await asyncio.wait(commits, timeout=started_at + COMMIT_TIMEOUT_S - time.monotonic())
                 if not all(commit.done() and commit.result() for commit in commits):
@@ -105,6 +111,14 @@ class Ingestion:
         finally:
             ranch.waiting_webhook_count -= 1
         return "handled"
+
+    async def _update_queue(
+        self, ranch: LoadedRanch, dev_eui: str, update: QueueUpdate, started_at: float
+    ) -> None:
+        if await self._downlinks.update_queue(ranch.ranch_id, update):
+            self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
+        else:
+            ranch.reconciler.handle_enqueue_failure(dev_eui)
 
 
 async def await_attempt(attempt: Attempt) -> Outcome | None:

@@ -1,5 +1,6 @@
 """Performs the I/O of one cell: sends its webhooks, runs its farmers, and records what happens."""
 
+import asyncio
 import time
 from math import inf
 
@@ -20,6 +21,8 @@ from cuesta.simulator.world.messages import (
     QueueResponse,
     Webhook,
 )
+
+_FOLLOW_UP_FACTOR = 1.1  # Covers the time until the next request of the same queue update.
 
 
 class ConnectedCell:
@@ -44,7 +47,10 @@ class ConnectedCell:
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
         self.clock.synchronize()
-        return self.cell.update_queue(request) if isinstance(self.cell, Cell) else QueueResponse(404)
+        response = self.cell.update_queue(request) if isinstance(self.cell, Cell) else QueueResponse(404)
+        if response.delay_s:  # The webhook may be answered first, and the clock must not skip ahead then.
+            self.clock.start_task(asyncio.sleep(_FOLLOW_UP_FACTOR * response.delay_s))
+        return response
 
     def _handle_output(self, output: Output) -> None:
         if isinstance(output, Webhook):

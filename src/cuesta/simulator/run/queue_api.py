@@ -14,6 +14,7 @@ import grpc
 from chirpstack_api import api
 from google.protobuf.empty_pb2 import Empty
 from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
@@ -24,10 +25,11 @@ from cuesta.simulator.world.network_server import chirpstack_format, tts_format
 QueueHandler = Callable[[QueueRequest], QueueResponse]
 
 _TTS_PATH = re.compile(
-    r"/api/v3/as/applications/[^/]+(?:/webhooks/[^/]+)?/devices/([^/]+)/down/(push|replace)"
+    r"/api/v3/as/applications/[^/]+(?:/webhooks/[^/]+)?/devices/([^/]+)/down(?:/(push|replace))?"
 )
 _GRPC_CODES = {
     404: grpc.StatusCode.NOT_FOUND,
+    409: grpc.StatusCode.INTERNAL,  # ChirpStack does not translate a primary key violation.
     429: grpc.StatusCode.RESOURCE_EXHAUSTED,
     503: grpc.StatusCode.UNAVAILABLE,
 }
@@ -64,21 +66,23 @@ class _TtsServer(_QueueServer):
         return serve_application(self, host, port)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        status = await self._process_request(scope, receive)
-        await send({"type": "http.response.start", "status": status, "headers": [(b"content-length", b"0")]})
-        await send({"type": "http.response.body"})
+        response = await self._process_request(scope, receive)
+        await response(scope, receive, send)
 
-    async def _process_request(self, scope: Scope, receive: Receive) -> int:
+    async def _process_request(self, scope: Scope, receive: Receive) -> Response:
         if not self._is_authorized(dict(scope["headers"]).get(b"authorization", b"")):
-            return HTTPStatus.UNAUTHORIZED
+            return Response(status_code=HTTPStatus.UNAUTHORIZED)
         route = _TTS_PATH.fullmatch(scope["path"])
-        if route is None or scope["method"] != "POST":
-            return HTTPStatus.NOT_FOUND
+        if route is None or scope["method"] != ("POST" if route[2] else "GET"):
+            return Response(status_code=HTTPStatus.NOT_FOUND)
         try:
             request = tts_format.parse_queue_request(route[1], route[2], await Request(scope, receive).body())
         except (ValueError, ClientDisconnect):
-            return HTTPStatus.BAD_REQUEST
-        return (await self._update_queue(request)).status
+            return Response(status_code=HTTPStatus.BAD_REQUEST)
+        response = await self._update_queue(request)
+        if response.status == HTTPStatus.TOO_MANY_REQUESTS.value:
+            return Response(None, response.status, {"X-Rate-Limit-Retry": str(int(response.retry_after_s))})
+        return Response(tts_format.encode_queue(() if route[2] else response.queue), response.status)
 
 
 class _ChirpStackServer(_QueueServer):
@@ -86,6 +90,7 @@ class _ChirpStackServer(_QueueServer):
     async def serve(self, host: str, port: int) -> AsyncIterator[str]:
         service = api.DeviceServiceServicer()
         service.Enqueue, service.FlushQueue = self._enqueue_item, self._flush_queue
+        service.DeleteQueueItem = self._delete_item
         server = grpc.aio.server()
         api.add_DeviceServiceServicer_to_server(service, server)
         port = server.add_insecure_port(f"{host}:{port}")
@@ -98,6 +103,10 @@ class _ChirpStackServer(_QueueServer):
     async def _enqueue_item(self, message: Any, context: Any) -> Any:
         response = await self._process_request(chirpstack_format.parse_enqueue_request(message), context)
         return api.EnqueueDeviceQueueItemResponse(id=response.item_id)
+
+    async def _delete_item(self, message: Any, context: Any) -> Empty:
+        await self._process_request(QueueRequest(message.dev_eui.upper(), [], False, message.id), context)
+        return Empty()
 
     async def _flush_queue(self, message: Any, context: Any) -> Empty:
         await self._process_request(QueueRequest(message.dev_eui.upper(), [], replace=True), context)

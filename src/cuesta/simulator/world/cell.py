@@ -70,7 +70,7 @@ class Cell(RadioCell):
         self._server.webhook_sender.complete_webhook(webhook, succeeded)
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
-        return self._server.update_queue(request)
+        return self._server.queue_service.handle_request(request)
 
     def set_network_server_online(self, is_online: bool) -> None:
         self._server.set_online(is_online)

@@ -76,11 +76,20 @@ class QueueRequest(Struct, frozen=True):
     dev_eui: str
     items: list[QueueItem]
     replace: bool
+    deleted_item_id: str = ""
+
+    @property
+    def method(self) -> Literal["replace", "delete", "push", "list"]:
+        if self.replace or self.deleted_item_id:
+            return "replace" if self.replace else "delete"
+        return "push" if self.items else "list"
 
 
 class QueueResponse(Struct, frozen=True, gc=False):
     """The outcome of a QueueRequest, which the caller receives after `delay_s`."""
 
-    status: Literal[200, 404, 429, 503]
+    status: Literal[200, 404, 409, 429, 503]  # 409: an item with that id is queued.
     delay_s: float = 0.0
     item_id: str = ""  # Of the last item.
+    queue: tuple[QueueItem, ...] = ()  # As it was before the request.
+    retry_after_s: float = 0.0

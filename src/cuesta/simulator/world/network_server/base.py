@@ -1,10 +1,9 @@
-"""The behaviour that both network servers share: deduplication, joins, MAC commands and the queue API."""
+"""The behaviour that both network servers share: deduplication, joins and MAC commands."""
 
 from abc import ABC, abstractmethod
 from typing import ClassVar, Protocol
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.simulator.world.air import GatewayReception, UplinkSignal
@@ -15,8 +14,6 @@ from cuesta.simulator.world.messages import (
     DownlinkTransmitted,
     EventType,
     QueueItem,
-    QueueRequest,
-    QueueResponse,
     ReportedState,
     Webhook,
 )
@@ -27,10 +24,11 @@ from cuesta.simulator.world.network_server.frames import (
     JoinRequest,
     SimulatedMac,
 )
+from cuesta.simulator.world.network_server.queue_service import QueueService
 from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
 from cuesta.simulator.world.network_server.webhook_sender import WebhookSender
 from cuesta.simulator.world.radio_network import RadioNetwork
-from cuesta.simulator.world.randomness import draw_event, draw_uuid
+from cuesta.simulator.world.randomness import draw_event
 
 DEDUPLICATION_WINDOW_S = 0.2
 
@@ -60,7 +58,6 @@ class NetworkServer(ABC):
         self._settings = context.scenario.network_server
         self._encoder = encoder
         self._stream = context.create_stream("network_server")
-        self._is_online = True
         self._sessions = {
             device.dev_eui: Session(device.dev_eui, ranch.ranch_id)
             for ranch in context.layout.ranches
@@ -68,6 +65,7 @@ class NetworkServer(ABC):
         }
         rx1_delay_s = self._settings.rx1_delay_s or self.default_rx1_delay_s
         rx2_spreading_factor = context.scenario.radio.rx2_spreading_factor
+        self.queue_service = QueueService(context, self._sessions, self._stream, self._handle_enqueue)
         self.webhook_sender = WebhookSender(context)
         self.radio = RadioNetwork(
             context, lambda _: SimulatedMac(rx1_delay_s, rx2_spreading_factor), self._receive_uplink
@@ -75,31 +73,12 @@ class NetworkServer(ABC):
 
     def set_online(self, is_online: bool) -> None:
         """A stopped server loses its downlink queues and its unsent webhooks, but keeps its sessions."""
-        self._is_online = is_online
+        self.queue_service.is_online = is_online
         if not is_online:
             self.webhook_sender.discard_webhooks()
             for session in self._sessions.values():
                 session.queue.clear()
                 session.open_uplink = None
-
-    def update_queue(self, request: QueueRequest) -> QueueResponse:
-        settings, time_s = self._settings, self._events.time_s
-        outage_start_s, outage_end_s = settings.queue_api_outage_s
-        if not self._is_online or outage_start_s <= time_s < outage_end_s:
-            return QueueResponse(503)
-        if draw_event(self._stream, settings.queue_api_rate_limit_probability):
-            return QueueResponse(429)
-        delay_s = settings.queue_api_delay_s
-        if draw_event(self._stream, settings.queue_api_error_probability):
-            return QueueResponse(503, delay_s)
-        session = self._sessions.get(request.dev_eui)
-        if session is None:
-            return QueueResponse(404, delay_s)
-        items = [
-            item if item.item_id else replace(item, item_id=draw_uuid(self._stream)) for item in request.items
-        ]
-        self._events.schedule(time_s + delay_s, self._apply_queue_request, session, items, request.replace)
-        return QueueResponse(200, delay_s, items[-1].item_id if items else "")
 
     @abstractmethod
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None: ...
@@ -107,6 +86,9 @@ class NetworkServer(ABC):
     @abstractmethod
     def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
         """Decide when the queue is read for a data uplink."""
+
+    @abstractmethod
+    def _handle_enqueue(self, session: Session) -> None: ...
 
     @abstractmethod
     def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
@@ -119,16 +101,12 @@ class NetworkServer(ABC):
         session.number = session_number
         session.downlink_counter = session.mac_command_bytes = 0
 
-    def _apply_queue_request(self, session: Session, items: list[QueueItem], is_replacement: bool) -> None:
-        if self._is_online:
-            session.queue = items if is_replacement else session.queue + items
-
     def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
         uplink = ReceivedUplink(transmission, receptions)
         self._events.schedule(self._events.time_s + DEDUPLICATION_WINDOW_S, self._process_uplink, uplink)
 
     def _process_uplink(self, uplink: ReceivedUplink) -> None:
-        if not self._is_online:
+        if not self.queue_service.is_online:
             return
         transmission, receptions = uplink.transmission, uplink.receptions
         session, frame = self._sessions[transmission.dev_eui], transmission.uplink.frame
@@ -148,6 +126,7 @@ class NetworkServer(ABC):
             self._send_event(session, event, transmission.report)
         if draw_event(self._stream, self._settings.unknown_event_probability):
             self._send_event(session, self._encoder.encode_unknown_event(session))
+        self.queue_service.draw_other_service_downlink(session)
         session.open_uplink = uplink
         self._open_receive_windows(session, uplink)
 

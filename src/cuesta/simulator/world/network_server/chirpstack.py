@@ -39,6 +39,9 @@ class ChirpStackServer(NetworkServer):
         added_delay_s = uplink.transmission.uplink.rx1_delay_s - self.default_rx1_delay_s
         self._schedule_queue_read(session, DOWNLINK_DATA_DELAY_S + added_delay_s)
 
+    def _handle_enqueue(self, session: Session) -> None:
+        """Only an uplink makes the server read the queue."""
+
     def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
         windows = uplink.transmission.get_receive_windows(self._region)
         item = self._select_item(session, self._get_payload_limit(windows[0]))

@@ -19,7 +19,7 @@ from cuesta.simulator.world.messages import EventType, QueueItem, QueueRequest
 from cuesta.simulator.world.network_server.base import EncodedEvent
 from cuesta.simulator.world.network_server.frames import DataFrame
 from cuesta.simulator.world.network_server.session import Session
-from cuesta.simulator.world.randomness import draw_uuid
+from cuesta.simulator.world.randomness import draw_event, draw_uuid
 
 # The event type and Protobuf message of each value of the `event` query parameter.
 _EVENTS: dict[str, tuple[EventType, Any]] = {
@@ -47,13 +47,16 @@ class ChirpStackEncoder:
         self._epoch = context.epoch
         self._region = context.region
         self._is_protobuf = context.scenario.network_server.webhook_format == "protobuf"
+        self._missing_ns_time_probability = context.scenario.network_server.missing_ns_time_probability
         self._stream = context.create_stream("identifiers")
         self._application_ids = {ranch.ranch_id: draw_uuid(self._stream) for ranch in context.layout.ranches}
 
     def encode_uplink(
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
     ) -> EncodedEvent:
-        received_at = self._format_time(signal.end_s)
+        # Only the server's own gateway backend sets nsTime, so a roaming partner's receptions lack it.
+        is_roaming = draw_event(self._stream, self._missing_ns_time_probability)
+        received_at = "" if is_roaming else self._format_time(signal.end_s)
         fields = {
             "deduplicationId": draw_uuid(self._stream),
             "devAddr": session.device_address.lower(),

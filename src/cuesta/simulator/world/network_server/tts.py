@@ -38,10 +38,8 @@ class TtsServer(NetworkServer):
         if session.queue or session.mac_command_bytes:
             self._schedule_queue_read(session, TASK_DELAY_S)
 
-    def _apply_queue_request(self, session: Session, items: list[QueueItem], is_replacement: bool) -> None:
-        super()._apply_queue_request(session, items, is_replacement)
-        if items:
-            self._schedule_queue_read(session, TASK_DELAY_S)
+    def _handle_enqueue(self, session: Session) -> None:
+        self._schedule_queue_read(session, TASK_DELAY_S)
 
     def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
         windows = self._get_open_windows(uplink)

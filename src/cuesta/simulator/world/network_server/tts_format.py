@@ -57,12 +57,16 @@ _decode_queue_request = msgspec.json.Decoder(_QueueRequestBody).decode
 
 
 def parse_queue_request(device_id: str, operation: str, body: bytes) -> QueueRequest:
-    """Parse a POST to `down/push` or `down/replace`. Raise ValueError if `body` is invalid."""
+    """Parse a request to `down`, `down/push` or `down/replace`. Raise ValueError if `body` is invalid."""
     items = [
         QueueItem(item.f_port, item.frm_payload, item.priority)
-        for item in _decode_queue_request(body).downlinks
+        for item in _decode_queue_request(body or b"{}").downlinks
     ]
     return QueueRequest(device_id.removeprefix(DEVICE_ID_PREFIX).upper(), items, operation == "replace")
+
+
+def encode_queue(queue: tuple[QueueItem, ...]) -> bytes:
+    return msgspec.json.encode({"downlinks": list(map(_build_downlink, queue))} if queue else {})
 
 
 class TtsEncoder:
