@@ -41,6 +41,10 @@ A lower counter is a reset or a replay, and one uplink cannot tell which. Requir
 every reset by that period. Three rising counters alone would accept three restamped duplicates, so the last 16
 uplinks are also remembered by a 4-byte hash. The state is stored with each contact.
 
+A restart just after the server's clock has stepped back has old timestamps, so it is recognised by timestamps that
+advance at the rate of the node's clock. The wrong guess was that no replay does so: webhooks that failed in an outage
+and are retried after equal delays do. Such a series must therefore also last two idle intervals with no other uplink.
+
 ## Clock skew
 
 Comparing with the database only periodically would leave up to a second of wrong decisions after a step, so the

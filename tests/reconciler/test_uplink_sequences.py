@@ -52,6 +52,17 @@ def test_uplinks_are_accepted_again_after_the_counter_restarts(
     assert ranch.reconciler.drain_contacts() == []
 
 
+def test_webhooks_that_are_retried_after_equal_delays_are_no_restart(ranch):
+    collar = ranch.add_collar()
+    *failed_uplinks, latest = [ranch.build_uplink(collar) for _ in range(10)]
+    ranch.handle_event(latest)
+    ranch.reconciler.drain_contacts()
+    for uplink in failed_uplinks:
+        ranch.now = uplink.received_at + 276
+        ranch.handle_event(uplink)
+    assert ranch.reconciler.drain_contacts() == []
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_no_order_of_a_healthy_collars_reports_is_a_storage_loss(ranch, seed, monkeypatch):
     stream, uplinks, handle_event = random.Random(seed), [], ranch.handle_event

@@ -15,6 +15,8 @@ from cuesta.lorawan.events import Uplink
 
 MAX_WEBHOOK_LATENCY_S = 5.0  # It includes the skew of synchronised clocks.
 RESTART_UPLINK_COUNT = 3
+# Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
+_MIN_RESTART_DURATION_S = 540.0  # Two idle report intervals, less their jitter.
 _MAX_FRAME_GAP = 32
 _ENDED_SESSION_COUNT = 4
 _FINGERPRINT_BYTES = 4
@@ -28,6 +30,7 @@ class _Candidate(Struct, frozen=True, gc=False, array_like=True):
     frame_counter: int
     timestamp: float
     arrived_at: float
+    first_arrived_at: float
     uplink_count: int
 
 
@@ -74,7 +77,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         if is_recent and (is_new_session or 0 < frame_gap <= _MAX_FRAME_GAP):
             self.candidate = None
             return True
-        previous, uplink_count = self.candidate, 1
+        previous, first_arrived_at, uplink_count = self.candidate, now, 1
         if previous and previous.session == session and previous.frame_counter <= uplink.frame_counter:
             if previous.frame_counter == uplink.frame_counter:
                 return False
@@ -82,9 +85,12 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             elapsed_s = now - previous.arrived_at
             drift_s = abs(timestamp - previous.timestamp - elapsed_s)
             if is_recent or drift_s <= MAX_WEBHOOK_LATENCY_S <= elapsed_s / 2:
-                uplink_count += previous.uplink_count
-        self.candidate = _Candidate(session, uplink.frame_counter, timestamp, now, uplink_count)
-        return uplink_count >= RESTART_UPLINK_COUNT
+                first_arrived_at, uplink_count = previous.first_arrived_at, previous.uplink_count + 1
+        self.candidate = _Candidate(
+            session, uplink.frame_counter, timestamp, now, first_arrived_at, uplink_count
+        )
+        is_live = is_recent or now - first_arrived_at >= _MIN_RESTART_DURATION_S
+        return is_live and uplink_count >= RESTART_UPLINK_COUNT
 
 
 encode_order = msgspec.msgpack.Encoder().encode
