@@ -6,9 +6,13 @@ from pathlib import Path
 
 import dukpy
 import pytest
+from msgspec import to_builtins
 
+from cuesta.conformance.random_case import check_random_traffic
+from cuesta.conformance.script import Script
 from cuesta.integrations.application import read_decoder_script
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import decode_report
 
@@ -36,11 +40,15 @@ def test_protocol_vector(decode_uplink, step):
     assert decode_uplink(bytes.fromhex(step["expected_uplink"])) == {"data": expected}
 
 
-def test_corrupted_reports_give_the_result_of_the_reference_decoder(decode_uplink):
+@pytest.mark.parametrize("capabilities", [None, REFERENCE_CAPABILITIES])
+def test_genuine_and_corrupted_reports_give_the_result_of_the_reference_decoder(decode_uplink, capabilities):
     stream = random.Random(1)
-    for _ in range(1000):
-        payload = bytearray.fromhex(stream.choice(STEPS)["expected_uplink"])
-        payload[stream.randrange(len(payload))] = stream.randrange(256)
+    check_random_traffic(script := Script(capabilities, stream))
+    for payload in (
+        bytearray.fromhex(reply) for line, reply in script.exchanges if line.startswith("report")
+    ):
+        if stream.random() < 0.7:
+            payload[stream.randrange(len(payload))] = stream.randrange(256)
         result = decode_uplink(payload)
         try:
             report = decode_report(bytes(payload))
@@ -52,6 +60,14 @@ def test_corrupted_reports_give_the_result_of_the_reference_decoder(decode_uplin
             assert result["data"]["active"]["tag"] == report.active.receipt.tag.hex()
         if report.telemetry:
             assert result["data"]["telemetry"]["position"] == convert_to_degrees(report.telemetry.position)
+            offset = result["data"]["telemetry"].get("offset", {})
+            assert list(offset.values()) == [value / 100_000 for value in report.telemetry.offset or ()]
+        if report.status:
+            assert result["data"]["status"].get("capabilities") == to_builtins(report.status.capabilities)
+            assert result["data"]["status"]["handover"] == report.status.handover.name.lower()
+            assert result["data"].get("earlier_stored", []) == [
+                {"version": receipt.version, "tag": receipt.tag.hex()} for receipt in report.earlier_stored
+            ]
 
 
 def test_other_port_and_empty_payload_are_errors(decode_uplink):

@@ -6,11 +6,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.encoding import decode_fence, encode_compact, encode_delta, encode_raw
+from cuesta.protocol.encoding import decode_fence, encode_fence
 from cuesta.protocol.fence import HALF_TURN, MAX_VERSION, NO_FENCE, Assignment, Fence
 from cuesta.protocol.fragment import Transfer
 from cuesta.protocol.report import (
-    MAX_REPORT_BYTES,
+    MAX_PROTOCOL_1_REPORT_BYTES,
     ActiveSection,
     Containment,
     Receipt,
@@ -40,10 +40,10 @@ LONGEST_REPORT = Report(
 def test_every_encoding_is_lossless(fence, activate_at, unrelated):
     expected = fence, activate_at
     assert Fence.from_bytes(fence.to_bytes()) == fence
-    assert decode_fence(encode_raw(*expected), True, []) == expected
-    assert decode_fence(encode_compact(*expected), False, []) == expected
+    assert decode_fence(encode_fence(*expected, is_raw=True), True, []) == expected
+    assert decode_fence(encode_fence(*expected), False, []) == expected
     for base in (fence, advance_strip(fence), unrelated):
-        assert decode_fence(encode_delta(*expected, base), False, [base]) == expected
+        assert decode_fence(encode_fence(*expected, base=base), False, [base]) == expected
 
 
 @SEEDED
@@ -73,7 +73,7 @@ def test_fragment_count(fence, options, expected_count):
 
 def test_longest_report_has_the_stated_size_and_round_trips():
     payload = encode_report(LONGEST_REPORT)
-    assert len(payload) == MAX_REPORT_BYTES
+    assert len(payload) == MAX_PROTOCOL_1_REPORT_BYTES
     assert decode_report(payload) == LONGEST_REPORT
 
 
@@ -92,7 +92,7 @@ def test_arbitrary_bytes_decode_consistently_or_raise_decode_error(payload):
         assert decode_report(encode_report(report)) == report
     with suppress(DecodeError):
         decoded = decode_fence(payload, False, [PADDOCK])
-        assert decode_fence(encode_compact(*decoded), False, []) == decoded
+        assert decode_fence(encode_fence(*decoded), False, []) == decoded
 
 
 def test_containment_agrees_with_shapely_for_a_fence_with_a_hole():

@@ -3,7 +3,7 @@ import pytest
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import Reception
 from cuesta.protocol.fence import Assignment
-from cuesta.protocol.fragment import NO_HINT, decode_fragment
+from cuesta.protocol.fragment import NO_HINT, PollHint, decode_fragment
 from tests.reconciler.harness import START, STRONG, Ranch
 from tests.support.fences import create_paddock
 
@@ -96,7 +96,7 @@ def test_congestion_slows_strong_collars_and_repeats_the_acknowledgements_of_wea
         ranch.update_record(collar, assignments=(NEW,))
     payloads = [ranch.exchange_frames(strong), *(ranch.exchange_frames(weak, **weak_link) for _ in range(2))]
     hints = [decode_fragment(payload).hint for payload in payloads]
-    assert hints == ([(300, 1), NO_HINT, (None, 8)] if poll_hints else [NO_HINT] * 3)
+    assert hints == ([PollHint(300, 1), NO_HINT, PollHint(None, 8)] if poll_hints else [NO_HINT] * 3)
 
 
 def test_gateway_load_and_estimates_follow_the_backlog():

@@ -1,4 +1,4 @@
-// Decodes collar reports (protocol version 1) under the LoRaWAN Payload Codec API, TS013-1.0.0.
+// Decodes collar reports (protocols 1 and 2) under the LoRaWAN Payload Codec API, TS013-1.0.0.
 // ECMAScript 5.1, for the payload formatters of The Things Stack and ChirpStack.
 // Receipt tags are shown but not verified, which needs the collar's key.
 
@@ -6,6 +6,8 @@ var PORT = 10;
 var UNITS_PER_DEGREE = 100000;
 var CONTAINMENTS = ["no_fence", "not_entered", "contained", "escaped"];
 var TRANSFER_STATES = ["idle", "receiving", "delta_failed", "checksum_failed"];
+var HANDOVER_STATES = ["none", "open", "straggling"];
+var KINDS = ["short", "tagged", "full", "announcement"];
 var SECTIONS = [
   { name: "active", mask: 8, read: readActive },
   { name: "progress", mask: 4, read: readProgress },
@@ -26,10 +28,7 @@ function decodeUplink(input) {
 
 function readReport(reader) {
   var presence = readBits(reader, SECTIONS.length);
-  if (presence === 0) {
-    throw new Error("report has no section");
-  }
-  var report = {};
+  var report = presence === 0 ? readProtocol2(reader) : {};
   SECTIONS.forEach(function (section) {
     if (presence & section.mask) {
       report[section.name] = section.read(reader);
@@ -40,6 +39,78 @@ function readReport(reader) {
     throw new Error("payload has trailing data");
   }
   return report;
+}
+
+function readProtocol2(reader) {
+  var status = { has_valid_time: readBits(reader, 1) === 1 };
+  var handover = readBits(reader, 2);
+  var report = { kind: KINDS[readBits(reader, 2)], status: status };
+  if (handover >= HANDOVER_STATES.length) {
+    throw new Error("handover state " + handover + " is reserved");
+  }
+  status.handover = HANDOVER_STATES[handover];
+  if (report.kind !== "announcement") {
+    var isTagged = report.kind !== "short";
+    var containment = CONTAINMENTS[readBits(reader, 2)];
+    report.active = readSmallReceipt(reader, isTagged);
+    report.active.containment = containment;
+    report.progress = readProgress(reader);
+    report.stored = readBits(reader, 1) ? readSmallReceipt(reader, isTagged) : createEmptyReceipt();
+    report.earlier_stored = [];
+    for (var count = report.stored.version && isTagged ? readBits(reader, 3) : 0; count > 0; count--) {
+      report.earlier_stored.push(readSmallReceipt(reader, isTagged));
+    }
+    report.telemetry = readAnyPosition(reader);
+  }
+  if (report.kind === "full") {
+    report.telemetry.battery_percent = readBattery(reader);
+  }
+  if (report.kind === "full" || report.kind === "announcement") {
+    status.capabilities = readCapabilities(reader);
+  }
+  return report;
+}
+
+// An offset is relative to the first corner of the active fence, which a payload formatter does not know.
+function readAnyPosition(reader) {
+  var telemetry = { position: readBits(reader, 1) ? readPosition(reader) : null };
+  if (!telemetry.position && readBits(reader, 1)) {
+    telemetry.offset = {
+      east_degrees: (readBits(reader, 12) - 2048) / UNITS_PER_DEGREE,
+      north_degrees: (readBits(reader, 12) - 2048) / UNITS_PER_DEGREE
+    };
+  }
+  return telemetry;
+}
+
+function readCapabilities(reader) {
+  var librarySize = 8 * readBits(reader, 5);
+  var planSize = readBits(reader, 5);
+  var maxBytes = readBits(reader, 8);
+  var capabilities = { library_size: librarySize, plan_size: planSize, max_downlink_bytes: maxBytes };
+  ["handover", "slotted_uplinks", "short_reports", "timed_hints"].forEach(function (name) {
+    capabilities[name] = readBits(reader, 1) === 1;
+  });
+  readBits(reader, 2);
+  if (!librarySize || !planSize || maxBytes < 51 || maxBytes > 242) {
+    throw new Error(
+      "capabilities are out of range: library_size=" + librarySize + ", plan_size=" + planSize +
+        ", max_downlink_bytes=" + maxBytes
+    );
+  }
+  return capabilities;
+}
+
+function readSmallReceipt(reader, isTagged) {
+  var version = readBits(reader, 1) ? readVersion(reader) : readBits(reader, 13);
+  if (version === 0) {
+    return createEmptyReceipt();
+  }
+  return { version: version, tag: isTagged ? formatTag(readBits(reader, 32)) : "" };
+}
+
+function createEmptyReceipt() {
+  return { version: 0, tag: formatTag(0) };
 }
 
 function readActive(reader) {
@@ -60,16 +131,20 @@ function readProgress(reader) {
 }
 
 function readStored(reader) {
-  return readBits(reader, 1) ? readReceipt(reader) : { version: 0, tag: formatTag(0) };
+  return readBits(reader, 1) ? readReceipt(reader) : createEmptyReceipt();
 }
 
 function readTelemetry(reader) {
   var position = readBits(reader, 1) ? readPosition(reader) : null;
+  return { position: position, battery_percent: readBattery(reader) };
+}
+
+function readBattery(reader) {
   var batteryPercent = readBits(reader, 7);
   if (batteryPercent > 100) {
     throw new Error("battery_percent " + batteryPercent + " is above 100");
   }
-  return { position: position, battery_percent: batteryPercent };
+  return batteryPercent;
 }
 
 function readPosition(reader) {

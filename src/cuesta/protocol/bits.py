@@ -26,6 +26,9 @@ class BitWriter:
         self._value = self._value << width | value
         self.bit_count += width
 
+    def extend(self, other: "BitWriter") -> None:
+        self.write(other._value, other.bit_count)
+
     def write_version(self, version: int) -> None:
         is_long = version >= 1 << SHORT_VERSION_BITS
         self.write(is_long, 1)

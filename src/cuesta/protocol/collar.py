@@ -4,103 +4,127 @@ Rules:
 - A fence is accepted only when it is complete and its checksum is valid under this collar's key.
 - Fragments are combined only if their `Transfer` is equal. A newer version discards a partial older one.
 - A version at or below one that the collar holds is ignored.
-- All persistent state is one immutable `Flash` value, replaced as a whole. Firmware gets the same atomicity
-  from two alternating flash pages.
+- All persistent state is one `Flash` value, replaced as a whole.
+
+Each `now` is a reading of a monotonic timer. Adding `clock_offset_s` gives Unix time.
 """
 
-from dataclasses import dataclass, replace
-
-from msgspec import structs
+from dataclasses import replace
 
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, MIN_LIBRARY_SIZE, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.encoding import decode_fence, is_delta
-from cuesta.protocol.fence import NO_FENCE, Assignment, Fence, Point
-from cuesta.protocol.fragment import NO_HINT, Fragment, Transfer, decode_fragment
+from cuesta.protocol.fence import Assignment, Point
+from cuesta.protocol.flash import Flash
+from cuesta.protocol.fragment import NO_HINT, Fragment, PollHint, Transfer, decode_fragment
+from cuesta.protocol.handover import FixRuns, OpenFence, is_beyond_margin, is_clear_of_zone, is_permitted
+from cuesta.protocol.move_list import (
+    DUE_NOTICE_PREFIX,
+    MoveList,
+    decode_move_list,
+    is_move_list,
+    list_kept_moves,
+)
 from cuesta.protocol.report import (
     MAX_REPORT_BYTES,
     NO_RECEIPT,
     NO_TRANSFER,
     ActiveSection,
     Containment,
+    HandoverState,
     Receipt,
     Report,
+    StatusSection,
     TelemetrySection,
     TransferSection,
     TransferState,
-    encode_report,
 )
-from cuesta.protocol.tags import TAG_BYTES, ReceiptKind, compute_checksum, compute_receipt_tag
+from cuesta.protocol.reporter import Reporter
+from cuesta.protocol.tags import (
+    TAG_BYTES,
+    ReceiptKind,
+    compute_checksum,
+    compute_due_notice_checksum,
+    compute_move_list_checksum,
+    compute_receipt_tag,
+)
 
-HELD_FENCE_COUNT = 8  # At most 266 bytes each.
+HELD_FENCE_COUNT = MIN_LIBRARY_SIZE
 # Ends fast polling when the backend is gone, and clears a partial transfer with a corrupt version.
 TRANSFER_TIMEOUT_S = 12 * 3600
 
-_UNASSIGNED = Assignment(0, NO_FENCE)
-
-
-@dataclass(frozen=True, slots=True)
-class Flash:
-    active: Assignment = _UNASSIGNED
-    active_receipt: Receipt = NO_RECEIPT
-    has_entered: bool = False
-    stored: Assignment | None = None
-    stored_receipt: Receipt = NO_RECEIPT
-    held_fences: tuple[Fence, ...] = ()  # Most recently accepted first.
+_HANDOVER_STATES = tuple(HandoverState)
 
 
 class Collar:
-    def __init__(self, dev_eui: str, key: bytes) -> None:
+    flash: Flash
+
+    def __init__(self, dev_eui: str, key: bytes, capabilities: Capabilities | None = None) -> None:
+        """Without `capabilities`, this is a protocol 1 collar."""
         self.dev_eui = dev_eui
+        self.is_protocol_2 = capabilities is not None
+        self.capabilities = capabilities or NO_CAPABILITIES
+        self.clock_offset_s: float | None = 0.0  # None while the collar has no valid time.
         # These two are in the secure element, and survive the loss of fence storage.
         self._key = key
         self._highest_active_version = 0
-        self.flash = Flash()
-        self.reboot()
+        self._now = 0.0
+        self.erase_storage()
 
     def reboot(self) -> None:
         """Lose all state in RAM."""
         self._set_progress(NO_TRANSFER)
         self._transfer_deadline = 0.0
-        self._hint = NO_HINT
-        self._remaining_acknowledgements = 0
-        self._reported = Report()
-        self._section_rotation = list(Report.__struct_fields__)
+        self._take_hint(NO_HINT)
+        self._reporter = Reporter()
+        self._fix_runs = FixRuns()
 
     def erase_storage(self) -> None:
         """Lose every fence, as after a flash failure."""
-        self.flash = Flash()
+        self._write_flash(Flash())
         self.reboot()
 
     def advance_time(self, now: float) -> None:
-        """Activate a stored fence that is due. Call at its `activate_at`, and before each report."""
-        stored = self.flash.stored
-        if stored and stored.activate_at is not None and stored.activate_at <= now:
-            self._activate(stored, self.flash.held_fences)
+        """Activate the stored moves that are due. Call at each one's time, and before each fix and report."""
+        self._now = now
+        if self.flash.stored_moves and self._is_due(self.flash.stored_moves[0]):
+            self._activate_due_moves(self.flash)
         if self._parts and now >= self._transfer_deadline:
             self._set_progress(NO_TRANSFER)
 
     def receive_downlink(self, payload: bytes, now: float) -> None:
         self.advance_time(now)
+        if len(payload) > (
+            self.capabilities.max_downlink_bytes if self.is_protocol_2 else MAX_DOWNLINK_BYTES
+        ):
+            return
         try:
-            fragment = decode_fragment(payload)
+            fragment = decode_fragment(payload, self.capabilities.timed_hints)
         except DecodeError:
             return
         version = fragment.transfer.version
         partial = self._progress.transfer if self._parts else None
         if version <= (self.flash.stored or self.flash.active).version:
-            # The backend has missed the acknowledgement.
-            self._hint = fragment.hint
+            # The backend has missed the acknowledgement, or says that a stored move is due.
+            if self._is_due_notice(fragment):
+                self._activate_due_moves(self.flash, version)
+            self._take_hint(fragment.hint)
             self._start_acknowledging()
         elif version >= max(self._highest_active_version, partial.version if partial else 0):
-            self._add_fragment(fragment, now)
+            self._add_fragment(fragment)
 
     def observe_position(self, position: Point | None) -> Containment:
-        """Enforce the active fence. The collar stimulates only an animal that is `ESCAPED`."""
+        """Process one fix, or its absence. The collar stimulates only an animal that is `ESCAPED`."""
+        if self.flash.open_fences:
+            self._advance_handover(position)
         flash = self.flash
         if not flash.active.fence.rings:
             return Containment.NO_FENCE
         if position is None:
             return Containment.NOT_ENTERED  # Enforcement is suspended without a GPS fix.
+        if flash.open_fences:
+            fences = (OpenFence(flash.active.fence, flash.armed_zones), *flash.open_fences)
+            return Containment.CONTAINED if is_permitted(position, fences) else Containment.ESCAPED
         if not flash.active.fence.contains(position):
             return Containment.ESCAPED if flash.has_entered else Containment.NOT_ENTERED
         if not flash.has_entered:
@@ -110,102 +134,138 @@ class Collar:
     def build_report(
         self, position: Point | None, battery_percent: int, max_payload_bytes: int = MAX_REPORT_BYTES
     ) -> bytes:
-        """Return the payload of the next uplink."""
-        report = Report(
-            ActiveSection(self.flash.active_receipt, self.observe_position(position)),
-            self._progress,
-            self.flash.stored_receipt,
-            TelemetrySection(position, battery_percent),
+        """Process `position` as a fix, and return the payload of the next uplink."""
+        active = ActiveSection(self._active_receipt, self.observe_position(position))
+        status = None
+        if self.is_protocol_2:
+            handover = _HANDOVER_STATES[min(len(self.flash.open_fences), HandoverState.STRAGGLING)]
+            status = StatusSection(self.clock_offset_s is not None, handover, self.capabilities)
+        receipts = self._stored_receipts
+        telemetry = TelemetrySection(position, battery_percent)
+        state = Report(active, self._progress, receipts[-1], telemetry, status, receipts[:-1])
+        self._reports_since_hint += 1
+        return self._reporter.build_payload(
+            state, self.flash.active.fence, self._now, min(max_payload_bytes, MAX_REPORT_BYTES)
         )
-        payload = encode_report(report)
-        if len(payload) > max_payload_bytes:
-            payload = encode_report(self._select_sections(report, max_payload_bytes))
-        self._remaining_acknowledgements = max(0, self._remaining_acknowledgements - 1)
-        return payload
+
+    @property
+    def is_next_report_timed(self) -> bool:
+        """Whether `get_report_interval` is exact, so that no jitter may be applied."""
+        return self._hint.next_uplink_s is not None and not self._reports_since_hint
 
     def get_report_interval(self, idle_interval_s: float, transfer_interval_s: float) -> float:
         """Return the time to the next uplink, before jitter. Call after the receive windows close."""
-        if self._parts or self._remaining_acknowledgements:
-            return min(self._hint.interval_s or transfer_interval_s, idle_interval_s)
-        return idle_interval_s
+        hint = self._hint
+        if hint.next_uplink_s and self.is_next_report_timed:
+            return min(hint.next_uplink_s, idle_interval_s)
+        if not (self._parts or self._reporter.remaining_acknowledgements):
+            return idle_interval_s
+        factor = 1 << self._reports_since_hint if hint.doubles_interval and not self._parts else 1
+        return min(factor * (hint.interval_s or transfer_interval_s), idle_interval_s)
 
     def _set_progress(self, progress: TransferSection, parts: dict[int, bytes] | None = None) -> None:
         self._progress = progress
         self._parts = parts or {}
 
-    def _add_fragment(self, fragment: Fragment, now: float) -> None:
+    def _take_hint(self, hint: PollHint) -> None:
+        self._hint = hint
+        self._reports_since_hint = 0
+
+    def _start_acknowledging(self) -> None:
+        self._reporter.remaining_acknowledgements = self._hint.acknowledgement_count
+        self._reporter.start_tagging()
+
+    def _is_due(self, move: Assignment) -> bool:
+        offset_s = self.clock_offset_s
+        return move.activate_at is None or (offset_s is not None and move.activate_at <= self._now + offset_s)
+
+    def _is_due_notice(self, fragment: Fragment) -> bool:
+        return self.is_protocol_2 and fragment.data == DUE_NOTICE_PREFIX + compute_due_notice_checksum(
+            self._key, self.dev_eui, fragment.transfer.version
+        )
+
+    def _add_fragment(self, fragment: Fragment) -> None:
         transfer = fragment.transfer
         parts = self._parts if transfer == self._progress.transfer else {}
         parts[fragment.fragment_index] = fragment.data
-        self._hint = fragment.hint
-        self._transfer_deadline = now + TRANSFER_TIMEOUT_S
+        self._take_hint(fragment.hint)
+        self._transfer_deadline = self._now + TRANSFER_TIMEOUT_S
         if len(parts) < transfer.fragment_count:
             bitmap = sum(1 << index for index in parts)
             self._set_progress(TransferSection(TransferState.RECEIVING, transfer, bitmap), parts)
             return
         body = b"".join(parts[index] for index in sorted(parts))
-        if assignment := self._verify_body(transfer, body):
-            self._accept(assignment, now)
+        try:
+            self._accept_body(transfer, body)
             self._set_progress(NO_TRANSFER)
-        else:
+        except DecodeError:
             state = TransferState.DELTA_FAILED if is_delta(body) else TransferState.CHECKSUM_FAILED
             self._set_progress(TransferSection(state, transfer))
         self._start_acknowledging()
 
-    def _verify_body(self, transfer: Transfer, body: bytes) -> Assignment | None:
-        try:
-            fence, activate_at = decode_fence(body[:-TAG_BYTES], transfer.is_raw, self.flash.held_fences)
-        except DecodeError:
-            return None
-        assignment = Assignment(transfer.version, fence, activate_at)
-        is_valid = compute_checksum(self._key, self.dev_eui, assignment) == body[-TAG_BYTES:]
-        return assignment if is_valid else None
-
-    def _accept(self, assignment: Assignment, now: float) -> None:
-        distinct_fences = dict.fromkeys((assignment.fence, *self.flash.held_fences))
-        held_fences = tuple(fence for fence in distinct_fences if fence.rings)[:HELD_FENCE_COUNT]
-        if assignment.activate_at is None or assignment.activate_at <= now:
-            self._activate(assignment, held_fences)
+    def _accept_body(self, transfer: Transfer, body: bytes) -> None:
+        """Store or activate the moves in `body`, or raise `DecodeError` and change nothing."""
+        flash, encoded = self.flash, body[:-TAG_BYTES]
+        kept_moves = []
+        if self.is_protocol_2 and is_move_list(body):
+            timeline = (flash.active, *flash.stored_moves)
+            move_list = decode_move_list(encoded, transfer.version, transfer.is_raw, flash.library, timeline)
+            checksum = compute_move_list_checksum(self._key, self.dev_eui, *move_list)
+            kept_moves = list_kept_moves(flash.stored_moves, move_list.moves[0].activate_at)
         else:
-            receipt = self._build_receipt(ReceiptKind.STORED, assignment)
-            self.flash = replace(
-                self.flash, stored=assignment, stored_receipt=receipt, held_fences=held_fences
+            assignment = Assignment(transfer.version, *decode_fence(encoded, transfer.is_raw, flash.library))
+            move_list, checksum = (
+                MoveList((assignment,)),
+                compute_checksum(self._key, self.dev_eui, assignment),
             )
+        if checksum != body[-TAG_BYTES:]:
+            raise DecodeError("checksum does not match")
+        if not self.capabilities.handover and any(
+            move.previous_fingerprint is not None for move in move_list.moves
+        ):
+            raise DecodeError("handover is not supported")
+        moves, due_version = (*kept_moves, *move_list.moves), transfer.version * move_list.is_first_due
+        future_count = sum(move.version > due_version and not self._is_due(move) for move in moves)
+        if future_count > self.capabilities.plan_size:
+            raise DecodeError(f"{future_count} stored moves exceed plan_size {self.capabilities.plan_size}")
+        flash = flash.add_to_library(move_list.moves, self.capabilities.library_size)
+        self._activate_due_moves(replace(flash, stored_moves=moves), due_version)
 
-    def _activate(self, assignment: Assignment, held_fences: tuple[Fence, ...]) -> None:
-        self.flash = Flash(
-            active=assignment,
-            active_receipt=self._build_receipt(ReceiptKind.CONFIRMED, assignment),
-            has_entered=self.flash.has_entered and assignment.fence == self.flash.active.fence,
-            held_fences=held_fences,
-        )
-        self._highest_active_version = assignment.version
+    def _activate_due_moves(self, flash: Flash, due_version: int = 0) -> None:
+        """Write `flash`, after activating the moves that are due by the clock or at most `due_version`."""
+        for move in flash.stored_moves:
+            if move.version > due_version and not self._is_due(move):
+                break
+            if move.fence != flash.active.fence:
+                self._fix_runs = FixRuns()
+            flash = flash.activate_next_move()
+            self._highest_active_version = move.version
+            self._reporter.start_tagging()
+        self._write_flash(flash)
+
+    def _write_flash(self, flash: Flash) -> None:
+        self.flash = flash
+        self._active_receipt = self._build_receipt(ReceiptKind.CONFIRMED, flash.active)
+        receipts = tuple(self._build_receipt(ReceiptKind.STORED, move) for move in flash.stored_moves)
+        self._stored_receipts = receipts or (NO_RECEIPT,)
 
     def _build_receipt(self, kind: ReceiptKind, assignment: Assignment) -> Receipt:
+        if not assignment.version:
+            return NO_RECEIPT
         return Receipt(assignment.version, compute_receipt_tag(kind, self._key, self.dev_eui, assignment))
 
-    def _start_acknowledging(self) -> None:
-        self._remaining_acknowledgements = self._hint.acknowledgement_count
-
-    def _select_sections(self, report: Report, max_payload_bytes: int) -> Report:
-        """Fill a short report: the state that the backend awaits, changed state, then the longest unsent."""
-        awaited = None
-        if self._parts or (self._remaining_acknowledgements and self._progress.state):
-            awaited = "progress"
-        elif self._remaining_acknowledgements:
-            awaited = "stored" if self.flash.stored else "active"
-
-        def get_rank(name: str) -> tuple[bool, bool]:
-            is_unchanged = name == "telemetry" or getattr(report, name) == getattr(self._reported, name)
-            return name != awaited, is_unchanged
-
-        selected = Report()
-        for name in sorted(self._section_rotation, key=get_rank):
-            section = {name: getattr(report, name)}
-            candidate = structs.replace(selected, **section)
-            if len(encode_report(candidate)) <= max_payload_bytes:
-                selected = candidate
-                self._reported = structs.replace(self._reported, **section)
-                self._section_rotation.remove(name)
-                self._section_rotation.append(name)
-        return selected
+    def _advance_handover(self, position: Point | None) -> None:
+        if position is None:
+            self._fix_runs = FixRuns()
+            return
+        flash, runs = self.flash, self._fix_runs
+        fence = flash.active.fence
+        if runs.add_fix(0, is_beyond_margin(position, fence, flash.open_fences), self._now):
+            self.flash = replace(flash, open_fences=(), armed_zones=frozenset())
+        elif cleared_zones := {
+            index
+            for index in range(1, len(fence.rings))
+            if index not in flash.armed_zones
+            and runs.add_fix(index, is_clear_of_zone(position, fence, index), self._now)
+        }:
+            self.flash = replace(flash, armed_zones=flash.armed_zones | cleared_zones)

@@ -5,6 +5,7 @@ of corners from a fence that the collar holds; a reference to that fence is a de
 """
 
 from collections.abc import Iterable, Sequence
+from heapq import nlargest
 from itertools import islice, pairwise
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError, zigzag_encode
@@ -14,17 +15,19 @@ from cuesta.protocol.fence import (
     MIN_RING_CORNERS,
     Fence,
     Point,
+    add_points,
     subtract_points,
-    wrap_longitude,
 )
+
+TIME_BITS = 32
+FINGERPRINT_BITS = 32
 
 _LONGITUDE_BITS = 26
 _LATITUDE_BITS = 25
-_TIME_BITS = 32
 _RING_COUNT_BITS = 4
 _CORNER_INDEX_BITS = 5
 _RICE_PARAMETER_BITS = 5
-_FINGERPRINT_BITS = 32
+_MAX_BASE_COUNT = 4
 
 
 def write_point(writer: BitWriter, point: Point) -> None:
@@ -40,29 +43,84 @@ def read_point(reader: BitReader) -> Point:
     return longitude, latitude
 
 
-def encode_raw(fence: Fence, activate_at: int | None) -> bytes:
-    writer = _write_preamble(fence, activate_at, is_delta=False)
-    for corner in fence.corners:
-        write_point(writer, corner)
+def encode_fence(
+    fence: Fence, activate_at: int | None, *, is_raw: bool = False, base: Fence | None = None
+) -> bytes:
+    """Return a fence body without its checksum. With a `base`, which must have corners, it is a delta."""
+    writer = BitWriter()
+    writer.write(base is not None, 1)
+    writer.write(activate_at is not None, 1)
+    if activate_at is not None:
+        writer.write(activate_at, TIME_BITS)
+    write_fence(writer, fence, is_raw, base)
     return writer.to_bytes()
 
 
-def encode_compact(fence: Fence, activate_at: int | None) -> bytes:
-    writer = _write_preamble(fence, activate_at, is_delta=False)
-    if corners := fence.corners:
-        offsets = [subtract_points(corner, previous) for previous, corner in pairwise(corners)]
-        write_point(writer, corners[0])
-        parameters = _write_rice_parameters(writer, offsets)
-        for offset in offsets:
-            _write_offset(writer, offset, parameters)
-    return writer.to_bytes()
+def is_delta(encoded: bytes) -> bool:
+    return encoded >= b"\x80"
 
 
-def encode_delta(fence: Fence, activate_at: int | None, base: Fence) -> bytes:
-    """Encode `fence` relative to `base`, which must have corners."""
-    operations = _compute_delta_operations(fence.corners, base.corners)
-    writer = _write_preamble(fence, activate_at, is_delta=True)
-    writer.write(base.fingerprint, _FINGERPRINT_BITS)
+def decode_fence(encoded: bytes, is_raw: bool, library: Iterable[Fence]) -> tuple[Fence, int | None]:
+    """Return the fence and its activation time, or raise `DecodeError`."""
+    reader = BitReader(encoded)
+    has_base = reader.read(1)
+    activate_at = reader.read(TIME_BITS) if reader.read(1) else None
+    fence = read_fence(reader, is_raw, library if has_base else None)
+    reader.read_padding()
+    return fence, activate_at
+
+
+def list_delta_bases(fence: Fence, library: Sequence[Fence]) -> list[Fence]:
+    """Return the fences of `library` that are worth trying as a base: those that share the most corners."""
+    bases = [base for base in library if base.rings]
+    if len(bases) <= _MAX_BASE_COUNT:
+        return bases
+    corners = set(fence.corners)
+    return nlargest(_MAX_BASE_COUNT, bases, key=lambda base: len(corners.intersection(base.corners)))
+
+
+def write_fence(writer: BitWriter, fence: Fence, is_raw: bool, base: Fence | None) -> None:
+    writer.write(len(fence.rings), _RING_COUNT_BITS)
+    for ring in fence.rings:
+        writer.write(len(ring) - MIN_RING_CORNERS, _CORNER_INDEX_BITS)
+    if base:
+        _write_delta_corners(writer, fence.corners, base)
+    elif is_raw or not fence.rings:
+        for corner in fence.corners:
+            write_point(writer, corner)
+    else:
+        _write_compact_corners(writer, fence.corners)
+
+
+def read_fence(reader: BitReader, is_raw: bool, library: Iterable[Fence] | None) -> Fence:
+    """With a `library`, read a delta."""
+    ring_count = reader.read(_RING_COUNT_BITS)
+    ring_sizes = [reader.read(_CORNER_INDEX_BITS) + MIN_RING_CORNERS for _ in range(ring_count)]
+    corner_count = sum(ring_sizes)
+    if library is not None:
+        corners = _read_delta_corners(reader, corner_count, library)
+    elif is_raw or not corner_count:
+        corners = [read_point(reader) for _ in range(corner_count)]
+    else:
+        corners = _read_compact_corners(reader, corner_count)
+    remaining_corners = iter(corners)
+    try:
+        return Fence(tuple(tuple(islice(remaining_corners, size)) for size in ring_sizes))
+    except ValueError as error:
+        raise DecodeError(str(error)) from error
+
+
+def _write_compact_corners(writer: BitWriter, corners: list[Point]) -> None:
+    offsets = [subtract_points(corner, previous) for previous, corner in pairwise(corners)]
+    write_point(writer, corners[0])
+    parameters = _write_rice_parameters(writer, offsets)
+    for offset in offsets:
+        _write_offset(writer, offset, parameters)
+
+
+def _write_delta_corners(writer: BitWriter, corners: list[Point], base: Fence) -> None:
+    operations = _compute_delta_operations(corners, base.corners)
+    writer.write(base.fingerprint, FINGERPRINT_BITS)
     parameters = _write_rice_parameters(writer, [item for item in operations if isinstance(item, tuple)])
     for operation in operations:
         writer.write(isinstance(operation, range), 1)
@@ -71,45 +129,6 @@ def encode_delta(fence: Fence, activate_at: int | None, base: Fence) -> bytes:
             writer.write(len(operation) - 1, _CORNER_INDEX_BITS)
         else:
             _write_offset(writer, operation, parameters)
-    return writer.to_bytes()
-
-
-def is_delta(encoded: bytes) -> bool:
-    return encoded >= b"\x80"
-
-
-def decode_fence(encoded: bytes, is_raw: bool, held_fences: Iterable[Fence]) -> tuple[Fence, int | None]:
-    """Return the fence and its activation time, or raise `DecodeError`."""
-    reader = BitReader(encoded)
-    has_base = reader.read(1)
-    activate_at = reader.read(_TIME_BITS) if reader.read(1) else None
-    ring_count = reader.read(_RING_COUNT_BITS)
-    ring_sizes = [reader.read(_CORNER_INDEX_BITS) + MIN_RING_CORNERS for _ in range(ring_count)]
-    corner_count = sum(ring_sizes)
-    if has_base:
-        corners = _read_delta_corners(reader, corner_count, held_fences)
-    elif is_raw or not corner_count:
-        corners = [read_point(reader) for _ in range(corner_count)]
-    else:
-        corners = _read_compact_corners(reader, corner_count)
-    reader.read_padding()
-    remaining_corners = iter(corners)
-    try:
-        return Fence(tuple(tuple(islice(remaining_corners, size)) for size in ring_sizes)), activate_at
-    except ValueError as error:
-        raise DecodeError(str(error)) from error
-
-
-def _write_preamble(fence: Fence, activate_at: int | None, *, is_delta: bool) -> BitWriter:
-    writer = BitWriter()
-    writer.write(is_delta, 1)
-    writer.write(activate_at is not None, 1)
-    if activate_at is not None:
-        writer.write(activate_at, _TIME_BITS)
-    writer.write(len(fence.rings), _RING_COUNT_BITS)
-    for ring in fence.rings:
-        writer.write(len(ring) - MIN_RING_CORNERS, _CORNER_INDEX_BITS)
-    return writer
 
 
 def _choose_rice_parameter(values: Iterable[int]) -> int:
@@ -137,8 +156,7 @@ def _write_offset(writer: BitWriter, offset: Point, parameters: list[int]) -> No
 
 
 def _read_next_corner(reader: BitReader, previous: Point, parameters: list[int]) -> Point:
-    longitude = wrap_longitude(previous[0] + reader.read_rice(parameters[0]))
-    return longitude, previous[1] + reader.read_rice(parameters[1])
+    return add_points(previous, (reader.read_rice(parameters[0]), reader.read_rice(parameters[1])))
 
 
 def _read_compact_corners(reader: BitReader, corner_count: int) -> list[Point]:
@@ -164,9 +182,9 @@ def _compute_delta_operations(corners: list[Point], base_corners: list[Point]) -
     return operations
 
 
-def _read_delta_corners(reader: BitReader, corner_count: int, held_fences: Iterable[Fence]) -> list[Point]:
-    fingerprint = reader.read(_FINGERPRINT_BITS)
-    base_corners = next((fence.corners for fence in held_fences if fence.fingerprint == fingerprint), None)
+def _read_delta_corners(reader: BitReader, corner_count: int, library: Iterable[Fence]) -> list[Point]:
+    fingerprint = reader.read(FINGERPRINT_BITS)
+    base_corners = next((fence.corners for fence in library if fence.fingerprint == fingerprint), None)
     if not base_corners:
         raise DecodeError(f"base fence {fingerprint:08x} is not held")
     parameters = _read_rice_parameters(reader)

@@ -2,7 +2,7 @@
 
 import struct
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 GRID_UNITS_PER_DEGREE = 100_000  # One unit is at most 1.11 m, below GPS error.
@@ -33,6 +33,10 @@ def snap_point(longitude_degrees: float, latitude_degrees: float) -> Point:
 
 def convert_to_degrees(point: Point) -> tuple[float, float]:
     return point[0] / GRID_UNITS_PER_DEGREE, point[1] / GRID_UNITS_PER_DEGREE
+
+
+def add_points(origin: Point, offset: Point) -> Point:
+    return wrap_longitude(origin[0] + offset[0]), origin[1] + offset[1]
 
 
 def subtract_points(point: Point, origin: Point) -> Point:
@@ -121,6 +125,12 @@ class Assignment:
     version: int
     fence: Fence
     activate_at: int | None = None  # Unix seconds; None activates on arrival.
-    # These affect scheduling only, and are not transmitted.
+    # These two affect scheduling only, and are not transmitted.
     urgent: bool = False
-    assigned_at: float = 0.0  # On the ranch's clock.
+    assigned_at: float = 0.0  # On the backend's clock.
+    # A handover: the fence that stays open until the animal has entered `fence`. Tags cover it.
+    previous_fingerprint: int | None = None
+
+    def remove_handover(self) -> "Assignment":
+        """Return the assignment as a collar without the handover capability receives it."""
+        return self if self.previous_fingerprint is None else replace(self, previous_fingerprint=None)

@@ -4,21 +4,31 @@ A body is split evenly, so the collar and a header's `Transfer` determine every 
 transfer on any node. A delta depends on the base that a node chose, so it is never split.
 """
 
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from cuesta.protocol.bits import SHORT_VERSION_BITS, BitReader, BitWriter, DecodeError
-from cuesta.protocol.encoding import encode_compact, encode_delta, encode_raw
+from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES
+from cuesta.protocol.encoding import encode_fence, list_delta_bases
 from cuesta.protocol.fence import Assignment, Fence
-from cuesta.protocol.tags import TAG_BYTES, compute_checksum
+from cuesta.protocol.move_list import DUE_NOTICE_PREFIX, MoveList, encode_move_list
+from cuesta.protocol.tags import (
+    TAG_BYTES,
+    compute_checksum,
+    compute_due_notice_checksum,
+    compute_move_list_checksum,
+)
 
-PORT = 10  # The LoRaWAN FPort of protocol version 1, in both directions.
-MAX_FRAGMENT_BYTES = 51  # Fits every downlink data rate of EU868, US915 and AU915.
+PORT = 10  # The LoRaWAN FPort, in both directions.
+MAX_FRAGMENT_BYTES = MIN_DOWNLINK_BYTES  # What every collar accepts.
+TIMED_HINT_BYTES = 2
 HINT_INTERVALS_S = (None, 60, 120, 300)
 HINT_ACKNOWLEDGEMENT_COUNTS = (1, 2, 4, 8)
 
 _INDEX_BITS = 3
 _HINT_FIELD_BITS = 2
+_NEXT_UPLINK_BITS = 11
 
 
 class Transfer(NamedTuple):
@@ -34,9 +44,13 @@ class PollHint(NamedTuple):
 
     interval_s: int | None = None  # None selects the collar's own transfer interval.
     acknowledgement_count: int = 1  # Reports at that interval once the transfer is complete.
+    # These two need the `timed_hints` capability, and TIMED_HINT_BYTES more in the fragment.
+    next_uplink_s: int | None = None  # The exact first interval, from the start of the answered uplink.
+    doubles_interval: bool = False  # Each acknowledgement doubles the interval before the next one.
 
 
 NO_HINT = PollHint()
+_TIMED_HINT_MARKER = PollHint(HINT_INTERVALS_S[-1], HINT_ACKNOWLEDGEMENT_COUNTS[-1])
 
 
 class Fragment(NamedTuple):
@@ -47,19 +61,36 @@ class Fragment(NamedTuple):
 
 
 class TransferPlan(NamedTuple):
-    """An encoded assignment. It lacks only the checksum, which differs for each collar."""
+    """An encoded body. It lacks only the checksum, which differs for each collar."""
 
-    assignment: Assignment
+    compute_checksum: Callable[[bytes, str], bytes]  # From a key and a DevEUI.
     transfer: Transfer
     encoded: bytes
     data_bytes: int  # Of the body in each fragment; the last one may have fewer.
     payload_bytes: int  # The same with the header.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
-        body = self.encoded + compute_checksum(key, dev_eui, self.assignment)
+        body = self.encoded + self.compute_checksum(key, dev_eui)
         size = self.data_bytes
         data = body[fragment_index * size : (fragment_index + 1) * size]
         return encode_fragment(Fragment(self.transfer, fragment_index, hint, data))
+
+
+def split_body(
+    version: int,
+    encoded: bytes,
+    compute_checksum: Callable[[bytes, str], bytes],
+    is_raw: bool = False,
+    max_payload_bytes: int = MAX_FRAGMENT_BYTES,
+) -> TransferPlan:
+    """Fragments exceed `max_payload_bytes` only if the body would need more than a transfer can have."""
+    header_bytes = 4 if version < 1 << SHORT_VERSION_BITS else 5
+    body_bytes = len(encoded) + TAG_BYTES
+    max_fragment_count = (1 << _INDEX_BITS) - is_raw  # 8 raw fragments identify the storage probe.
+    fragment_count = min(-(-body_bytes // (max_payload_bytes - header_bytes)), max_fragment_count)
+    data_bytes = -(-body_bytes // fragment_count)
+    transfer = Transfer(version, is_raw, fragment_count)
+    return TransferPlan(compute_checksum, transfer, encoded, data_bytes, header_bytes + data_bytes)
 
 
 @lru_cache(4096)  # A herd's collars share one plan. A million collars are about 9,000 herds.
@@ -70,20 +101,53 @@ def plan_transfer(
     held_fences: tuple[Fence, ...] = (),
     max_payload_bytes: int = MAX_FRAGMENT_BYTES,
 ) -> TransferPlan:
-    """Choose the shortest encoding: a one-fragment delta on one of `held_fences`, or the full fence."""
-    fence, activate_at = assignment.fence, assignment.activate_at
-    header_bytes = 4 if assignment.version < 1 << SHORT_VERSION_BITS else 5
-    capacity = max_payload_bytes - header_bytes
-    if is_raw:
-        encoded = encode_raw(fence, activate_at)
-    else:
-        deltas = (encode_delta(fence, activate_at, base) for base in held_fences if base.rings)
-        short_deltas = (delta for delta in deltas if len(delta) + TAG_BYTES <= capacity)
-        encoded = min([encode_compact(fence, activate_at), *short_deltas], key=len)
-    body_bytes = len(encoded) + TAG_BYTES
-    transfer = Transfer(assignment.version, is_raw, fragment_count=-(-body_bytes // capacity))
-    data_bytes = -(-body_bytes // transfer.fragment_count)
-    return TransferPlan(assignment, transfer, encoded, data_bytes, header_bytes + data_bytes)
+    """Plan the shortest fence body: a one-fragment delta on one of `held_fences`, or the full fence."""
+
+    def plan_encoding(base: Fence | None) -> TransferPlan:
+        encoded = encode_fence(assignment.fence, assignment.activate_at, is_raw=is_raw, base=base)
+        checksum = partial(compute_checksum, assignment=assignment.remove_handover())
+        return split_body(assignment.version, encoded, checksum, is_raw, max_payload_bytes)
+
+    deltas = map(plan_encoding, list_delta_bases(assignment.fence, () if is_raw else held_fences))
+    short_deltas = (delta for delta in deltas if delta.transfer.fragment_count == 1)
+    return min([plan_encoding(None), *short_deltas], key=lambda plan: len(plan.encoded))
+
+
+@lru_cache(4096)
+def plan_move_list(
+    move_list: MoveList,
+    *,
+    is_raw: bool = False,
+    held_fences: tuple[Fence, ...] = (),
+    preceding_fingerprint: int | None = None,
+    max_payload_bytes: int = MAX_FRAGMENT_BYTES,
+) -> TransferPlan:
+    """Plan as many of the moves as fit in one fragment, or else the first one in full."""
+    moves, is_first_due = move_list
+
+    def plan_prefix(move_count: int, library: tuple[Fence, ...]) -> TransferPlan:
+        prefix = MoveList(moves[:move_count], is_first_due)
+        encoded = encode_move_list(prefix, is_raw, library, preceding_fingerprint)
+        checksum = partial(compute_move_list_checksum, moves=prefix.moves, is_first_due=is_first_due)
+        return split_body(moves[0].version, encoded, checksum, is_raw, max_payload_bytes)
+
+    longest = None
+    for move_count in range(1, len(moves) + 1):
+        plan = plan_prefix(move_count, held_fences)
+        if plan.transfer.fragment_count > 1:
+            break
+        longest = plan
+    return longest or plan_prefix(1, ())
+
+
+def plan_due_notice(version: int) -> TransferPlan:
+    return split_body(version, DUE_NOTICE_PREFIX, partial(compute_due_notice_checksum, version=version))
+
+
+def remove_timing(hint: PollHint) -> PollHint:
+    """Return the nearest hint that needs no extra bytes, and that every collar reads alike."""
+    hint = PollHint(hint.interval_s, hint.acknowledgement_count)
+    return PollHint(hint.interval_s) if hint == _TIMED_HINT_MARKER else hint
 
 
 def write_transfer(writer: BitWriter, transfer: Transfer) -> None:
@@ -100,20 +164,37 @@ def encode_fragment(fragment: Fragment) -> bytes:
     writer = BitWriter()
     write_transfer(writer, fragment.transfer)
     writer.write(fragment.fragment_index, _INDEX_BITS)
-    writer.write(HINT_INTERVALS_S.index(fragment.hint.interval_s), _HINT_FIELD_BITS)
-    writer.write(HINT_ACKNOWLEDGEMENT_COUNTS.index(fragment.hint.acknowledgement_count), _HINT_FIELD_BITS)
+    hint = fragment.hint
+    if hint.next_uplink_s or hint.doubles_interval:
+        _write_hint(writer, _TIMED_HINT_MARKER)
+        writer.write(hint.next_uplink_s or 0, _NEXT_UPLINK_BITS)
+        writer.write(hint.doubles_interval, 1)
+    _write_hint(writer, hint)
     return writer.to_bytes() + fragment.data
 
 
-def decode_fragment(payload: bytes) -> Fragment:
+def decode_fragment(payload: bytes, has_timed_hints: bool = False) -> Fragment:
+    """`has_timed_hints` is the receiving collar's capability."""
     reader = BitReader(payload)
     transfer = read_transfer(reader)
     fragment_index = reader.read(_INDEX_BITS)
-    interval_s = HINT_INTERVALS_S[reader.read(_HINT_FIELD_BITS)]
-    hint = PollHint(interval_s, HINT_ACKNOWLEDGEMENT_COUNTS[reader.read(_HINT_FIELD_BITS)])
+    hint = _read_hint(reader)
+    if has_timed_hints and hint == _TIMED_HINT_MARKER:
+        next_uplink_s, doubles_interval = reader.read(_NEXT_UPLINK_BITS) or None, bool(reader.read(1))
+        hint = _read_hint(reader)._replace(next_uplink_s=next_uplink_s, doubles_interval=doubles_interval)
     data = payload[reader.bit_offset // 8 :]
     if fragment_index >= transfer.fragment_count:
         raise DecodeError(f"fragment index {fragment_index} is not below count {transfer.fragment_count}")
     if not data:
         raise DecodeError("fragment has no data")
     return Fragment(transfer, fragment_index, hint, data)
+
+
+def _write_hint(writer: BitWriter, hint: PollHint) -> None:
+    writer.write(HINT_INTERVALS_S.index(hint.interval_s), _HINT_FIELD_BITS)
+    writer.write(HINT_ACKNOWLEDGEMENT_COUNTS.index(hint.acknowledgement_count), _HINT_FIELD_BITS)
+
+
+def _read_hint(reader: BitReader) -> PollHint:
+    interval_s = HINT_INTERVALS_S[reader.read(_HINT_FIELD_BITS)]
+    return PollHint(interval_s, HINT_ACKNOWLEDGEMENT_COUNTS[reader.read(_HINT_FIELD_BITS)])

@@ -1,18 +1,25 @@
-"""The collar's uplink report: four self-contained sections, each absent (None) only for lack of space."""
+"""The collar's uplink report, in both protocols. A section is absent (None) only for lack of space."""
 
 from enum import IntEnum
 
 from msgspec import Struct
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
+from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
 from cuesta.protocol.encoding import read_point, write_point
 from cuesta.protocol.fence import Point
 from cuesta.protocol.fragment import Transfer, read_transfer, write_transfer
 from cuesta.protocol.tags import TAG_BYTES
 
-MAX_REPORT_BYTES = 29
+MAX_PROTOCOL_1_REPORT_BYTES = 29
+MAX_FULL_REPORT_BYTES = 34  # Of protocol 2, without earlier receipts.
+MAX_REPORT_BYTES = 51
+MAX_EARLIER_RECEIPT_COUNT = 7
+MAX_OFFSET_UNITS = 2048
 
 _BATTERY_BITS = 7
+_OFFSET_BITS = 12
+_SMALL_VERSION_BITS = 13
 
 
 class Containment(IntEnum):
@@ -29,11 +36,17 @@ class TransferState(IntEnum):
     CHECKSUM_FAILED = 3  # A full encoding was malformed, or failed its checksum.
 
 
+class HandoverState(IntEnum):
+    NONE = 0
+    OPEN = 1  # The previous fence is still open.
+    STRAGGLING = 2  # Several earlier fences are.
+
+
 class Receipt(Struct, frozen=True, gc=False):
     """A version that the collar holds, with the tag that proves it. Version 0 means none."""
 
     version: int = 0
-    tag: bytes = bytes(TAG_BYTES)
+    tag: bytes = bytes(TAG_BYTES)  # Empty in a short report, which proves nothing.
 
 
 class ActiveSection(Struct, frozen=True, gc=False):
@@ -49,7 +62,16 @@ class TransferSection(Struct, frozen=True, gc=False):
 
 class TelemetrySection(Struct, frozen=True, gc=False):
     position: Point | None
-    battery_percent: int
+    battery_percent: int | None  # Only a full report of protocol 2 has it.
+    offset: Point | None = None  # Replaces `position`. It is relative to the active fence's first corner.
+
+
+class StatusSection(Struct, frozen=True, gc=False):
+    """Present exactly in the reports of protocol 2."""
+
+    has_valid_time: bool
+    handover: HandoverState
+    capabilities: Capabilities | None = None  # In full reports and announcements.
 
 
 class Report(Struct, frozen=True, gc=False):
@@ -57,26 +79,49 @@ class Report(Struct, frozen=True, gc=False):
     progress: TransferSection | None = None
     stored: Receipt | None = None
     telemetry: TelemetrySection | None = None
+    status: StatusSection | None = None
+    earlier_stored: tuple[Receipt, ...] = ()  # Of stored moves before the newest, which is `stored`.
+
+    @property
+    def is_whole_protocol_1(self) -> bool:
+        """Whether only a protocol 1 collar can have sent this."""
+        return not self.status and bool(self.active and self.progress and self.stored and self.telemetry)
 
 
 NO_RECEIPT = Receipt()
 NO_TRANSFER = TransferSection()
 _CONTAINMENTS = tuple(Containment)
 _TRANSFER_STATES = tuple(TransferState)
+_HANDOVER_STATES = tuple(HandoverState)
+_SHORT, _TAGGED, _FULL, _ANNOUNCEMENT = range(4)
 
 
 def encode_report(report: Report) -> bytes:
     writer = BitWriter()
+    if report.status:
+        writer.write(0, 4)
+        _write_protocol_2(writer, report, report.status)
+    else:
+        _write_protocol_1(writer, report)
+    return writer.to_bytes()
+
+
+def decode_report(payload: bytes) -> Report:
+    reader = BitReader(payload)
+    sections = reader.read(4)
+    report = _read_protocol_1(reader, sections) if sections else _read_protocol_2(reader)
+    reader.read_padding()
+    return report
+
+
+def _write_protocol_1(writer: BitWriter, report: Report) -> None:
     for section in (report.active, report.progress, report.stored, report.telemetry):
         writer.write(section is not None, 1)
     if active := report.active:
         _write_receipt(writer, active.receipt)
         writer.write(active.containment, 2)
-    if progress := report.progress:
-        writer.write(progress.state, 2)
-        if progress.transfer:
-            write_transfer(writer, progress.transfer)
-            writer.write(progress.bitmap, progress.transfer.fragment_count)
+    if report.progress:
+        _write_progress(writer, report.progress)
     if stored := report.stored:
         writer.write(stored.version > 0, 1)
         if stored.version:
@@ -85,23 +130,60 @@ def encode_report(report: Report) -> bytes:
         writer.write(telemetry.position is not None, 1)
         if telemetry.position:
             write_point(writer, telemetry.position)
-        writer.write(telemetry.battery_percent, _BATTERY_BITS)
-    return writer.to_bytes()
+        writer.write(telemetry.battery_percent or 0, _BATTERY_BITS)
 
 
-def decode_report(payload: bytes) -> Report:
-    reader = BitReader(payload)
-    sections = reader.read(4)
-    if not sections:
-        raise DecodeError("report has no section")
-    report = Report(
+def _read_protocol_1(reader: BitReader, sections: int) -> Report:
+    return Report(
         ActiveSection(_read_receipt(reader), _CONTAINMENTS[reader.read(2)]) if sections & 0b1000 else None,
         _read_progress(reader) if sections & 0b0100 else None,
         (_read_receipt(reader) if reader.read(1) else NO_RECEIPT) if sections & 0b0010 else None,
         _read_telemetry(reader) if sections & 0b0001 else None,
     )
-    reader.read_padding()
-    return report
+
+
+def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) -> None:
+    active, progress, stored, telemetry = report.active, report.progress, report.stored, report.telemetry
+    writer.write(status.has_valid_time << 2 | status.handover, 3)
+    if not (active and progress and stored and telemetry):
+        writer.write(_ANNOUNCEMENT, 2)
+    else:
+        kind = _FULL if status.capabilities else _TAGGED if active.receipt.tag and stored.tag else _SHORT
+        writer.write(kind << 2 | active.containment, 4)
+        _write_small_receipt(writer, active.receipt)
+        _write_progress(writer, progress)
+        writer.write(stored.version > 0, 1)
+        if stored.version:
+            _write_small_receipt(writer, stored)
+            if kind != _SHORT:
+                writer.write(len(report.earlier_stored), 3)
+                for receipt in report.earlier_stored:
+                    _write_small_receipt(writer, receipt)
+        _write_position(writer, telemetry)
+        if kind == _FULL:
+            writer.write(telemetry.battery_percent or 0, _BATTERY_BITS)
+    if status.capabilities:
+        writer.write(status.capabilities.to_int(), CAPABILITY_BITS)
+
+
+def _read_protocol_2(reader: BitReader) -> Report:
+    has_valid_time, handover, kind = bool(reader.read(1)), reader.read(2), reader.read(2)
+    if handover >= len(_HANDOVER_STATES):
+        raise DecodeError(f"handover state {handover} is reserved")
+    active = progress = stored = telemetry = None
+    earlier_stored: tuple[Receipt, ...] = ()
+    if kind != _ANNOUNCEMENT:
+        containment, is_tagged = _CONTAINMENTS[reader.read(2)], kind != _SHORT
+        active = ActiveSection(_read_small_receipt(reader, is_tagged), containment)
+        progress = _read_progress(reader)
+        stored = _read_small_receipt(reader, is_tagged) if reader.read(1) else NO_RECEIPT
+        if stored.version and is_tagged:
+            earlier_stored = tuple(_read_small_receipt(reader, is_tagged) for _ in range(reader.read(3)))
+        position, offset = _read_position(reader)
+        telemetry = TelemetrySection(position, _read_battery(reader) if kind == _FULL else None, offset)
+    capabilities = Capabilities.from_int(reader.read(CAPABILITY_BITS)) if kind >= _FULL else None
+    status = StatusSection(has_valid_time, _HANDOVER_STATES[handover], capabilities)
+    return Report(active, progress, stored, telemetry, status, earlier_stored)
 
 
 def _write_receipt(writer: BitWriter, receipt: Receipt) -> None:
@@ -113,6 +195,30 @@ def _read_receipt(reader: BitReader) -> Receipt:
     return Receipt(reader.read_version(), reader.read(8 * TAG_BYTES).to_bytes(TAG_BYTES))
 
 
+def _write_small_receipt(writer: BitWriter, receipt: Receipt) -> None:
+    if receipt.version < 1 << _SMALL_VERSION_BITS:
+        writer.write(receipt.version, 1 + _SMALL_VERSION_BITS)
+    else:
+        writer.write(1, 1)
+        writer.write_version(receipt.version)
+    if receipt.version:
+        writer.write(int.from_bytes(receipt.tag), 8 * len(receipt.tag))
+
+
+def _read_small_receipt(reader: BitReader, is_tagged: bool) -> Receipt:
+    version = reader.read_version() if reader.read(1) else reader.read(_SMALL_VERSION_BITS)
+    if not version:
+        return NO_RECEIPT
+    return Receipt(version, reader.read(8 * TAG_BYTES).to_bytes(TAG_BYTES) if is_tagged else b"")
+
+
+def _write_progress(writer: BitWriter, progress: TransferSection) -> None:
+    writer.write(progress.state, 2)
+    if progress.transfer:
+        write_transfer(writer, progress.transfer)
+        writer.write(progress.bitmap, progress.transfer.fragment_count)
+
+
 def _read_progress(reader: BitReader) -> TransferSection:
     state = _TRANSFER_STATES[reader.read(2)]
     if not state:
@@ -121,9 +227,34 @@ def _read_progress(reader: BitReader) -> TransferSection:
     return TransferSection(state, transfer, reader.read(transfer.fragment_count))
 
 
+def _write_position(writer: BitWriter, telemetry: TelemetrySection) -> None:
+    writer.write(telemetry.position is not None, 1)
+    if telemetry.position:
+        write_point(writer, telemetry.position)
+        return
+    writer.write(telemetry.offset is not None, 1)
+    for value in telemetry.offset or ():
+        writer.write(value + MAX_OFFSET_UNITS, _OFFSET_BITS)
+
+
+def _read_position(reader: BitReader) -> tuple[Point | None, Point | None]:
+    """Return an absolute position or an offset, or neither."""
+    if reader.read(1):
+        return read_point(reader), None
+    if reader.read(1):
+        return None, (
+            reader.read(_OFFSET_BITS) - MAX_OFFSET_UNITS,
+            reader.read(_OFFSET_BITS) - MAX_OFFSET_UNITS,
+        )
+    return None, None
+
+
 def _read_telemetry(reader: BitReader) -> TelemetrySection:
-    position = read_point(reader) if reader.read(1) else None
+    return TelemetrySection(read_point(reader) if reader.read(1) else None, _read_battery(reader))
+
+
+def _read_battery(reader: BitReader) -> int:
     battery_percent = reader.read(_BATTERY_BITS)
     if battery_percent > 100:
         raise DecodeError(f"battery_percent {battery_percent} is above 100")
-    return TelemetrySection(position, battery_percent)
+    return battery_percent

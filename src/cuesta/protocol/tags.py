@@ -2,6 +2,7 @@
 
 import hmac
 import struct
+from collections.abc import Sequence
 from enum import Enum
 
 from cryptography.hazmat.primitives.ciphers.algorithms import AES128
@@ -21,7 +22,10 @@ class ReceiptKind(Enum):
 # Distinct domains keep a downlink's checksum from being replayed as a receipt.
 _CHECKSUM_DOMAIN = 1
 _RECEIPT_DOMAINS = {ReceiptKind.CONFIRMED: 2, ReceiptKind.STORED: 3}
+_MOVE_LIST_DOMAIN = 4
+_DUE_NOTICE_DOMAIN = 5
 _PREFIX = struct.Struct(">B8sII")
+_HANDOVER_SUFFIX = struct.Struct(">xI")  # No ring starts with a zero byte.
 
 
 def derive_collar_key(fleet_key: bytes, dev_eui: str) -> bytes:
@@ -42,8 +46,25 @@ def verify_receipt_tag(
     return hmac.compare_digest(compute_receipt_tag(kind, key, dev_eui, assignment), tag)
 
 
+def compute_move_list_checksum(
+    key: bytes, dev_eui: str, moves: Sequence[Assignment], is_first_due: bool
+) -> bytes:
+    checksums = b"".join(compute_checksum(key, dev_eui, move) for move in moves)
+    return _compute_cmac(_MOVE_LIST_DOMAIN, key, dev_eui, moves[0].version, is_first_due, checksums)
+
+
+def compute_due_notice_checksum(key: bytes, dev_eui: str, version: int) -> bytes:
+    return _compute_cmac(_DUE_NOTICE_DOMAIN, key, dev_eui, version, 0, b"")
+
+
 def _compute_tag(domain: int, key: bytes, dev_eui: str, assignment: Assignment) -> bytes:
+    data = assignment.fence.to_bytes()
+    if assignment.previous_fingerprint is not None:
+        data += _HANDOVER_SUFFIX.pack(assignment.previous_fingerprint)
+    return _compute_cmac(domain, key, dev_eui, assignment.version, assignment.activate_at or 0, data)
+
+
+def _compute_cmac(domain: int, key: bytes, dev_eui: str, version: int, argument: int, data: bytes) -> bytes:
     cmac = CMAC(AES128(key))
-    cmac.update(_PREFIX.pack(domain, bytes.fromhex(dev_eui), assignment.version, assignment.activate_at or 0))
-    cmac.update(assignment.fence.to_bytes())
+    cmac.update(_PREFIX.pack(domain, bytes.fromhex(dev_eui), version, argument) + data)
     return cmac.finalize()[:TAG_BYTES]

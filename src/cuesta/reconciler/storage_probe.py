@@ -21,4 +21,10 @@ class StorageProbe(Assignment):
     def plan_transfer(self) -> TransferPlan:
         transfer = build_probe_transfer(self.version)
         payload_bytes = len(encode_fragment(Fragment(transfer, 0, NO_HINT, bytes(1))))
-        return TransferPlan(self, transfer, bytes(_FRAGMENT_COUNT), data_bytes=1, payload_bytes=payload_bytes)
+        return TransferPlan(
+            lambda _key, _dev_eui: b"",
+            transfer,
+            bytes(_FRAGMENT_COUNT),
+            data_bytes=1,
+            payload_bytes=payload_bytes,
+        )

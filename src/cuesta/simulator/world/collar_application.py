@@ -11,7 +11,7 @@ from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT, decode_fragment
-from cuesta.protocol.report import MAX_REPORT_BYTES, decode_report
+from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
@@ -65,7 +65,7 @@ class CollarApplication:
             return faulty_payload
         data = collar.build_report(self.animal.point, self._battery_percent, max_payload_bytes)
         self._observe_enforcement()
-        state = self._get_reported_state(data, max_payload_bytes)
+        state = self._get_reported_state(data)
         self._reported_state = state if any(state) else None
         return ApplicationPayload(PORT, data)
 
@@ -96,10 +96,7 @@ class CollarApplication:
         self._events.cancel(self._activation_event_id)
         self._activation_event_id = None
 
-    def _get_reported_state(self, data: bytes, max_payload_bytes: int) -> ReportedState:
-        if max_payload_bytes >= MAX_REPORT_BYTES:  # The report has every section.
-            flash = self._collar.flash
-            return ReportedState(flash.active_receipt.version, flash.stored_receipt.version)
+    def _get_reported_state(self, data: bytes) -> ReportedState:
         report = decode_report(data)
         return ReportedState(
             report.active.receipt.version if report.active else 0,

@@ -16,7 +16,7 @@ from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_a
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import RX2_OFFSET_S, Channel, Region
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
-from cuesta.protocol.report import MAX_REPORT_BYTES
+from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication
 from cuesta.simulator.world.context import CellContext
@@ -133,7 +133,7 @@ class EndDevice:
         max_payload_bytes = self._region.uplink_payload_limits[data_rate]
         # The payload is built only once a channel is free, so this assumes the longest report.
         start_s, frequency_hz = self._select_channel(
-            compute_uplink_airtime_s(min(MAX_REPORT_BYTES, max_payload_bytes), data_rate)
+            compute_uplink_airtime_s(min(MAX_PROTOCOL_1_REPORT_BYTES, max_payload_bytes), data_rate)
         )
         if start_s > time_s:
             self._schedule_uplink(start_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular)

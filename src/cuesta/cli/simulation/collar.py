@@ -1,0 +1,86 @@
+"""``cuesta collar``: tools for firmware engineers."""
+
+import asyncio
+import shlex
+import shutil
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
+from cuesta.conformance.runner import CaseResult, ImplementationError, run_cases
+from cuesta.conformance.shell import CollarShell
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.report import decode_report
+
+app = typer.Typer()
+
+_CONTEXT_LINE_COUNT = 6
+
+
+@app.command("test", context_settings={"allow_interspersed_args": False})
+def test_collar(
+    command: Annotated[list[str], typer.Argument(help="The program to test, and its arguments.")],
+    seed: Annotated[int, typer.Option(help="Selects the keys, fences and random traffic.")] = 0,
+    timeout_s: Annotated[float, typer.Option("--timeout", min=0.1, help="Seconds to wait for a reply.")] = 10,
+    output_directory: Annotated[
+        Path | None, typer.Option("--output", help="Write each failed case's commands and replies here.")
+    ] = None,
+) -> None:
+    """Test a collar implementation over standard input and output. Exit status 1 means a failed case."""
+    try:
+        arguments = shlex.split(command[0]) if len(command) == 1 and not shutil.which(command[0]) else command
+    except ValueError as error:
+        raise CommandError(f"cannot parse COMMAND: {error}") from error
+
+    async def count_failures() -> int:
+        failure_count = 0
+        async for result in run_cases(arguments or command, seed, timeout_s):
+            print(f"{'pass' if result.actual_reply is None else 'FAIL'}  {result.name}", flush=True)
+            if result.actual_reply is not None:
+                failure_count += 1
+                _report_failure(result, result.actual_reply, output_directory)
+        return failure_count
+
+    try:
+        failure_count = asyncio.run(count_failures())
+    except ImplementationError as error:
+        raise CommandError(f"{shlex.join(arguments)}: {error}", EXIT_FAILURE) from error
+    print(f"Failed cases: {failure_count}." if failure_count else "All cases passed.")
+    raise typer.Exit(EXIT_FAILURE if failure_count else 0)
+
+
+@app.command("reference")
+def run_reference(protocol: Annotated[int, typer.Option(min=1, max=2, help="1 or 2.")] = 2) -> None:
+    """Run the reference collar on standard input and output."""
+    shell = CollarShell(REFERENCE_CAPABILITIES if protocol == 2 else None)
+    for line in filter(str.strip, sys.stdin):
+        try:
+            print(shell.execute_command(line), flush=True)
+        except (ValueError, KeyError) as error:
+            raise CommandError(f"cannot execute {line.strip()!r}: {error}") from error
+
+
+def _report_failure(result: CaseResult, actual_reply: str, output_directory: Path | None) -> None:
+    print(f"      {result.rule}")
+    numbered_exchanges = list(enumerate(result.exchanges, 1))
+    for number, (line, _) in numbered_exchanges[-_CONTEXT_LINE_COUNT:]:
+        print(f"      {number:>8}  {line}")
+    line, expected_reply = result.exchanges[-1]
+    for label, reply in (("expected", expected_reply), ("actual", actual_reply)):
+        print(f"      {label:>8}  {reply}")
+        if line.startswith("report"):
+            print(f"{'':16}{_describe_report(reply)}")
+    if output_directory:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for suffix, lines in zip(("input", "expected"), zip(*result.exchanges, strict=True), strict=True):
+            (output_directory / f"{result.name}.{suffix}").write_text("\n".join(lines) + "\n")
+
+
+def _describe_report(reply: str) -> str:
+    try:
+        return repr(decode_report(bytes.fromhex(reply)))
+    except ValueError as error:
+        return f"malformed: {error}"

@@ -1,0 +1,127 @@
+"""Test cases for handovers. A collar without the capability must refuse each of these moves."""
+
+from collections.abc import Iterable
+from itertools import pairwise
+
+from cuesta.conformance.script import CENTER, Script, create_rectangle
+from cuesta.protocol.fence import HALF_TURN, NO_FENCE, Fence, Point, add_points
+from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
+
+
+def _create_paddock(index: int, origin: Point = CENTER) -> Fence:
+    """Return one of a row of squares that runs east from `origin`."""
+    return Fence((create_rectangle(200 * index, -100, 200 * index + 200, 100, origin),))
+
+
+_FIRST, _SECOND, _THIRD = map(_create_paddock, range(3))
+
+
+def _start_handover(script: Script, old: Fence = _FIRST, new: Fence = _SECOND) -> None:
+    script.send_fence(NO_FENCE)
+    script.send_fence(old)
+    script.check_fixes([old.rings[0][0]])
+    script.send_moves(script.create_move(new, previous=old))
+
+
+def _check_walk(
+    script: Script,
+    eastings: Iterable[int | None],
+    interval_s: int = 30,
+    northing: int = 0,
+    origin: Point = CENTER,
+) -> None:
+    for easting in eastings:
+        script.advance_time(interval_s)
+        script.check_state(None if easting is None else add_points(origin, (easting, northing)))
+
+
+def check_handover_entry(script: Script) -> None:
+    """The previous fence closes after 3 consecutive fixes beyond the margin that span 60 s."""
+    for interruption in (None, 205, 100, 500):
+        _start_handover(script)
+        _check_walk(script, [100, -5, 300, 300, interruption, 300, 300, 300, 100, 300])
+    for interval_s in (1, 29, 100):
+        _start_handover(script)
+        _check_walk(script, [300] * 5, interval_s)
+    _start_handover(script)
+    _check_walk(script, [300, 300])
+    script.restart()
+    _check_walk(script, [300, 300])
+    script.send_fence(_SECOND)
+    _check_walk(script, [100, 300, 300, 300, 100])
+
+
+def check_handover_margin(script: Script) -> None:
+    """The margin scales with latitude, and is measured only from land that closes."""
+    for origin, margin in (
+        ((0, 0), 12),
+        (CENTER, 15),
+        ((HALF_TURN - 210, -6_090_000), 24),
+        ((0, 8_500_000), 68),
+    ):
+        _start_handover(script, _create_paddock(0, origin), _create_paddock(1, origin))
+        _check_walk(script, [199 + margin] * 4 + [200 + margin] * 4, northing=99, origin=origin)
+    _start_handover(script, new=Fence((create_rectangle(0, 0, 200, 100),)))
+    for northing in (11, 12):
+        _check_walk(script, [100] * 4, northing=northing)
+
+
+def check_handover_seam(script: Script) -> None:
+    """A narrow gap between the two fences is permitted. Land that is near only one of them is not."""
+    for gap in (2, 5, 9):
+        _start_handover(script, new=Fence((create_rectangle(200 + gap, -50, 400, 50),)))
+        script.check_fixes(add_points(CENTER, (x, y)) for x in range(198, 211) for y in (0, 52, 53, 80))
+
+
+def check_handover_zones(script: Script) -> None:
+    """A new exclusion zone applies once the animal is clear of it, and through a later handover."""
+    zones = create_rectangle(110, -20, 150, 20), create_rectangle(110, 50, 150, 70)
+    _start_handover(script, new=(fence := Fence((create_rectangle(100, -100, 400, 100), *zones))))
+    _check_walk(script, [130] * 4)
+    _check_walk(script, [130], northing=60)
+    _check_walk(script, [95, 95, 95, 130, 94, 94, 130, 94, 94, 94, 130])
+    script.restart()
+    _check_walk(script, [130, 50])
+    script.send_moves(script.create_move(_THIRD, previous=fence))
+    _check_walk(script, [130, 50])
+    script.send_moves(script.create_move(_FIRST, previous=fence))
+    _check_walk(script, [130, 500])
+
+
+def check_handover_conditions(script: Script) -> None:
+    """Nothing stays open unless the collar was enforcing the named fence and the new one has rings."""
+    for easting, new, previous in ((-50, _SECOND, _FIRST), (100, _THIRD, _SECOND), (100, NO_FENCE, _FIRST)):
+        script.send_fence(_FIRST)
+        _check_walk(script, [easting])
+        script.send_moves(script.create_move(new, previous=previous))
+        _check_walk(script, [100, -50, 300, 500, 100])
+    for named in (None, _FIRST, _SECOND):
+        _start_handover(script)
+        script.send_moves(script.create_move(_THIRD, previous=named), preceding=named)
+        _check_walk(script, [100, 300, -50])
+    _start_handover(script)
+    script.send_moves(script.create_move(_FIRST, previous=_SECOND))
+    _check_walk(script, [300, 100, 100, 100, 300])
+
+
+def check_stragglers(script: Script) -> None:
+    """A straggler keeps every fence on its route open, up to 8, also when moves activate late."""
+    paddocks = [_create_paddock(index) for index in range(1, MAX_OPEN_FENCE_COUNT + 3)]
+    _start_handover(script)
+    for index, (old, new) in enumerate(pairwise(paddocks), 2):
+        script.send_moves(script.create_move(new, 90, old), preceding=old)
+        _check_walk(script, [200 * index - 100] * 2 + [200 * index + 100, 100, -50, 300])
+    _start_handover(script)
+    for index, (old, new) in enumerate(pairwise(paddocks[:4]), 1):
+        script.send_moves(script.create_move(new, 100 * index, old), preceding=old)
+    _check_walk(script, [100, 500, 700, -50, 900, 900, 900, 700], interval_s=1000)
+
+
+CASES = [
+    check_handover_entry,
+    check_handover_margin,
+    check_handover_seam,
+    check_handover_zones,
+    check_handover_conditions,
+    check_stragglers,
+]

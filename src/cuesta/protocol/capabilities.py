@@ -1,0 +1,52 @@
+"""What a protocol 2 collar announces. The defaults describe a protocol 1 collar."""
+
+from msgspec import Struct
+
+from cuesta.protocol.bits import DecodeError
+
+CAPABILITY_BITS = 24
+MIN_LIBRARY_SIZE = 8  # The field counts in multiples of this.
+MIN_DOWNLINK_BYTES = 51  # Fits every downlink data rate of EU868, US915 and AU915.
+MAX_DOWNLINK_BYTES = 242
+
+
+class Capabilities(Struct, frozen=True, gc=False):
+    library_size: int = MIN_LIBRARY_SIZE  # In fences.
+    plan_size: int = 1  # In stored moves.
+    max_downlink_bytes: int = MIN_DOWNLINK_BYTES
+    handover: bool = False
+    slotted_uplinks: bool = False
+    short_reports: bool = False
+    timed_hints: bool = False
+
+    def to_int(self) -> int:
+        return (
+            self.library_size // MIN_LIBRARY_SIZE << 19
+            | self.plan_size << 14
+            | self.max_downlink_bytes << 6
+            | self.handover << 5
+            | self.slotted_uplinks << 4
+            | self.short_reports << 3
+            | self.timed_hints << 2
+        )
+
+    @classmethod
+    def from_int(cls, value: int) -> "Capabilities":
+        """Decode the field. Its two lowest bits are reserved for later capabilities, and are ignored."""
+        library_size, plan_size = (value >> 19) * MIN_LIBRARY_SIZE, value >> 14 & 0x1F
+        max_downlink_bytes = value >> 6 & 0xFF
+        if not (
+            library_size and plan_size and MIN_DOWNLINK_BYTES <= max_downlink_bytes <= MAX_DOWNLINK_BYTES
+        ):
+            raise DecodeError(
+                f"capabilities are out of range: {library_size=}, {plan_size=}, {max_downlink_bytes=}"
+            )
+        flags = (bool(value >> shift & 1) for shift in (5, 4, 3, 2))
+        return cls(library_size, plan_size, max_downlink_bytes, *flags)
+
+
+NO_CAPABILITIES = Capabilities()
+# Cuesta's firmware, which fits in 32 KiB of flash.
+REFERENCE_CAPABILITIES = Capabilities(
+    library_size=80, plan_size=24, handover=True, slotted_uplinks=True, short_reports=True, timed_hints=True
+)

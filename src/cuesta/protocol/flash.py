@@ -1,0 +1,50 @@
+"""A collar's persistent state: one immutable value, so that a power cut leaves the old one or the new one."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from cuesta.protocol.fence import NO_FENCE, Assignment, Fence
+from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT, OpenFence
+
+_UNASSIGNED = Assignment(0, NO_FENCE)
+
+
+@dataclass(frozen=True, slots=True)
+class Flash:
+    active: Assignment = _UNASSIGNED
+    has_entered: bool = (
+        False  # The collar is enforcing: the active fence, with the open ones if there are any.
+    )
+    stored_moves: tuple[Assignment, ...] = ()  # In activation order.
+    library: tuple[Fence, ...] = ()  # Most recently accepted first.
+    open_fences: tuple[OpenFence, ...] = ()  # Newest first. Empty except during a handover.
+    armed_zones: frozenset[int] = frozenset()  # Of the active fence, during a handover.
+
+    @property
+    def stored(self) -> Assignment | None:
+        """The newest stored move."""
+        return self.stored_moves[-1] if self.stored_moves else None
+
+    def add_to_library(self, moves: Sequence[Assignment], library_size: int) -> "Flash":
+        fences = dict.fromkeys((*(move.fence for move in reversed(moves)), *self.library))
+        return replace(self, library=tuple(fence for fence in fences if fence.rings)[:library_size])
+
+    def activate_next_move(self) -> "Flash":
+        move = self.stored_moves[0]
+        flash = replace(self, active=move, stored_moves=self.stored_moves[1:])
+        if move.fence == self.active.fence:
+            return flash
+        enforced = (OpenFence(self.active.fence, self.armed_zones), *self.open_fences)
+        open_fences = tuple(item for item in enforced if item.fence != move.fence)
+        is_handover = (
+            self.has_entered
+            and bool(move.fence.rings)
+            and any(item.fence.fingerprint == move.previous_fingerprint for item in enforced)
+            and len(open_fences) <= MAX_OPEN_FENCE_COUNT
+        )
+        return replace(
+            flash,
+            has_entered=is_handover,
+            open_fences=open_fences if is_handover else (),
+            armed_zones=frozenset(),
+        )

@@ -1,0 +1,77 @@
+"""The geometry of a handover: earlier fences stay open until the animal has entered a new one."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence, Point, wrap_longitude
+
+MAX_OPEN_FENCE_COUNT = 8
+MARGIN_UNITS = 12  # 13 m.
+SEAM_UNITS = 3  # Bridges the gap between two drawings of one boundary.
+MIN_FIX_COUNT = 3
+MIN_RUN_DURATION_S = 60  # The errors of fixes that are seconds apart are not independent.
+
+_MAX_SCALED_LATITUDE_DEGREES = 80
+_DIRECTIONS = [(x, y) for x in (-1, 0, 1) for y in (-1, 0, 1) if x or y]
+
+
+class OpenFence(NamedTuple):
+    fence: Fence
+    armed_zones: frozenset[int] = frozenset()  # Ring indices. These zones exclude from earlier fences too.
+
+
+class FixRuns:
+    """Tracks, per ring index, the consecutive fixes that satisfy its condition."""
+
+    def __init__(self) -> None:
+        self._runs: dict[int, tuple[int, float]] = {}  # Fix count and start time.
+
+    def add_fix(self, ring_index: int, is_satisfied: bool, now: float) -> bool:
+        """Return whether the condition has held for long enough."""
+        fix_count, started_at = self._runs.pop(ring_index, (0, now))
+        if not is_satisfied:
+            return False
+        self._runs[ring_index] = fix_count + 1, started_at
+        return fix_count + 1 >= MIN_FIX_COUNT and now - started_at >= MIN_RUN_DURATION_S
+
+
+def list_probes(position: Point, distance_units: int) -> list[Point]:
+    """Return 8 points on a square around `position`. Bhaskara's formula stands in for the cosine."""
+    longitude, latitude = position
+    square = min(abs(latitude) // GRID_UNITS_PER_DEGREE, _MAX_SCALED_LATITUDE_DEGREES) ** 2
+    longitude_units = distance_units * (32_400 + square) // (32_400 - 4 * square)
+    return [
+        (wrap_longitude(longitude + x * longitude_units), latitude + y * distance_units)
+        for x, y in _DIRECTIONS
+    ]
+
+
+def is_permitted(position: Point, fences: Sequence[OpenFence]) -> bool:
+    """`fences` holds the active fence and then the open ones, newest first."""
+    for fence, armed_zones in fences:
+        if fence.contains(position):
+            return True
+        if any(_get_zone(fence, index).contains(position) for index in armed_zones):
+            return False
+    probes = list_probes(position, SEAM_UNITS)
+    return sum(any(map(fence.contains, probes)) for fence, _ in fences) >= 2
+
+
+def is_beyond_margin(position: Point, fence: Fence, open_fences: Sequence[OpenFence]) -> bool:
+    """Return whether `position` is in `fence` and clear of all land that closing `open_fences` takes away."""
+    return fence.contains(position) and all(
+        fence.contains(probe) or not any(other.contains(probe) for other, _ in open_fences)
+        for probe in list_probes(position, MARGIN_UNITS)
+    )
+
+
+def is_clear_of_zone(position: Point, fence: Fence, ring_index: int) -> bool:
+    return not any(
+        map(_get_zone(fence, ring_index).contains, [position, *list_probes(position, MARGIN_UNITS)])
+    )
+
+
+@lru_cache(1024)
+def _get_zone(fence: Fence, ring_index: int) -> Fence:
+    return Fence((fence.rings[ring_index],))
