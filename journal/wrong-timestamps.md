@@ -1,5 +1,7 @@
 # Recovering from timestamps in the future
 
+[one-clock.md](one-clock.md) has replaced this design.
+
 ## Problem
 
 An uplink is new only if its timestamp is above the collar's latest, and the ranch clock follows the newest
