@@ -1,10 +1,14 @@
 import json
 import re
+import shlex
 from math import inf
 
 import pytest
 from msgspec.structs import replace
+from typer import Typer
+from typer.testing import CliRunner
 
+from cuesta.cli.simulation import simulate
 from cuesta.simulator.report.ideal import compute_ideal_latencies
 from cuesta.simulator.report.model import FaultResult
 from cuesta.simulator.report.percentiles import Percentiles, compute_percentiles
@@ -48,6 +52,19 @@ def render_report(report, output_directory):
     write_report(report, output_directory)
     html = (output_directory / "report.html").read_text(encoding="utf-8")
     return json.loads((output_directory / "report.json").read_bytes()), html
+
+
+def test_demo_report_suggests_a_complete_command(tmp_path, monkeypatch):
+    demo = load_scenario("demo")
+    ranch_id = demo.fleet.list_ranch_ids()[0]
+    report = summarize_edits(create_edit([create_assignment("a")], ranch_id=ranch_id), scenario=demo)
+    [arguments] = re.findall(r"<pre>cuesta simulate (.*?)</pre>", render_report(report, tmp_path)[1])
+    fleets = []
+    monkeypatch.setattr(simulate, "run_and_print", lambda scenario, *_: fleets.append(scenario.fleet))
+    app = Typer()
+    app.command()(simulate.simulate_scenario)
+    assert CliRunner().invoke(app, shlex.split(arguments)).exit_code == 0
+    assert (list(fleets[0].only_ranches), fleets[0].extra_gateways) == ([ranch_id], {ranch_id: 1})
 
 
 def test_percentiles_use_the_nearest_rank():

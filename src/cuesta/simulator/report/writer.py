@@ -9,6 +9,7 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 
 from cuesta.simulator.report.model import Report
 from cuesta.simulator.report.plots import render_plots
+from cuesta.simulator.scenario import Scenario, list_packaged_scenarios, load_scenario
 
 MAX_LISTED_VIOLATIONS = 50  # report.json has all of them.
 
@@ -35,6 +36,14 @@ def _format_number(value: float | None, specification: str = ",") -> str:
     return "n/a" if value is None else format(value, specification)
 
 
+def _format_command(scenario: Scenario) -> str | None:
+    """Return the command for an unmodified packaged scenario, such as the one that `cuesta demo` runs."""
+    name, seed = scenario.name, scenario.seed
+    if name in list_packaged_scenarios() and scenario == load_scenario(name, seed=seed):
+        return f"cuesta simulate {name} --seed {seed} --output {name}-what-if"
+    return None
+
+
 def _render_html(report: Report) -> str:
     environment = Environment(
         loader=PackageLoader("cuesta.simulator.report"), autoescape=True, undefined=StrictUndefined
@@ -42,6 +51,7 @@ def _render_html(report: Report) -> str:
     environment.filters.update(duration=format_duration, number=_format_number, json=_format_json)
     return environment.get_template("report.html").render(
         report=report,
+        command=_format_command(report.scenario),
         plots=render_plots(report),
         scenario_document=msgspec.to_builtins(report.scenario),
         listed_violations=report.violations[:MAX_LISTED_VIOLATIONS],
