@@ -3,13 +3,8 @@ import asyncio
 import pytest
 
 from cuesta.server.http.asgi import HttpError
-from cuesta.server.webhooks.admission import (
-    MAX_BATCH_SIZE,
-    MAX_QUEUE_LENGTH,
-    MAX_QUEUED_PER_RANCH,
-    AdmissionQueue,
-    Webhook,
-)
+from cuesta.server.overload import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, MAX_QUEUED_PER_RANCH
+from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
 
 
 def add_webhooks(queue, ranch_id, count):

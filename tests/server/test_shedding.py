@@ -2,10 +2,10 @@
 
 import asyncio
 
+from cuesta.server import overload
 from cuesta.server.node import Node
 from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.settings import NodeSettings
-from cuesta.server.webhooks import admission
 from tests.support.node_harness import start_harness
 
 
@@ -40,7 +40,7 @@ async def test_a_late_uplink_is_refused_unless_it_acknowledges_a_fence(tmp_path,
             return await response
 
         timely_report = await send_webhook(report)
-        monkeypatch.setattr(admission, "MAX_QUEUE_DELAY_S", -1)  # Every webhook is late.
+        monkeypatch.setattr(overload, "MAX_QUEUE_DELAY_S", -1)  # Every webhook is late.
         late_report, late_acknowledgement = await send_webhook(report), await send_webhook(acknowledgement)
         await node.aclose()
     assert timely_report is None

@@ -14,9 +14,9 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.http.protocol import WEBHOOK_HEAD
+from cuesta.server.overload import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
 from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
-from cuesta.server.webhooks.ingestion import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database
 from tests.support.node_harness import UPLINK_INTERVAL_S, ScriptedCollar, start_harness

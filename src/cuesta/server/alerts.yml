@@ -30,6 +30,32 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests, because the hosts' clocks disagree. Check NTP."
 
+      - alert: CuestaStoreDiskFull
+        expr: max(cuesta_store_disk_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The database's disk is full, so edits and acknowledgements are refused.
+
+      - alert: CuestaTaskFailing
+        expr: rate(cuesta_task_failures_total[2m]) > 0
+        for: 5m  # A failover makes every task fail for less.
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.task }} keeps failing on {{ $labels.instance }}. The log event task_failed has the cause."
+
+      - alert: CuestaApiFailing
+        expr: sum(rate(cuesta_api_responses_total{status=~"5.."}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: API requests keep failing. See the log events request_failed and api_store_unavailable.
+
+      - alert: CuestaFileDescriptorsLow
+        expr: process_open_fds{job="cuesta"} > 0.8 * process_max_fds
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used 80% of its file descriptors."
+
       - alert: CuestaStandbyMissing
         expr: max(cuesta_store_streaming_standbys) < 2
         for: 5m  # A restart or a failover takes less.

@@ -49,15 +49,14 @@ class Node:
         self.settings = settings
         self.clock = VerifiedClock(clock)  # For every decision. Estimates and gauges read `clock` itself.
         self.is_serving = False
-        self.api_database = Database(settings.database_url)
         self.metrics = metrics = Metrics()
         self._is_registered = self._is_draining = self._has_clock_fault = False
-        self._database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
-        self._tasks = tasks = BackgroundTasks()
+        self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
+        self.tasks = tasks = BackgroundTasks(metrics.registry)
         self._downlinks = Downlinks(settings, tasks, metrics)
         ownership = Ownership(settings.node_address)
         self.ranches = ranches = Ranches(settings, database, ownership, tasks, self._downlinks.send_removals)
-        self.peers = peers = Peers(settings.node_token, tasks, self.get_status, self._update_ring)
+        self.peers = peers = Peers(settings, tasks, self.get_status, self._update_ring)
         self.directory = Directory(database, ranches, peers, tasks)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
         self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
@@ -69,7 +68,9 @@ class Node:
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
         self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, tasks, metrics)
-        metrics.registry.register(StateCollector(ranches, peers, self._loop_monitor, clock, self.clock))
+        metrics.registry.register(
+            StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
+        )
 
     def get_status(self) -> NodeStatus:
         return NodeStatus(
@@ -82,12 +83,12 @@ class Node:
 
     async def prepare(self) -> None:
         """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
-        self._tasks.start_periodic(self._loop_monitor.record_tick, TICK_INTERVAL_S)
+        self.tasks.start_periodic(self._loop_monitor.record_tick, TICK_INTERVAL_S)
         warning = ThrottledWarning("waiting_for_store")
         while True:
             try:
-                await migrate(self._database)
-                await self.clock.measure_skew(self._database)
+                await migrate(self.database)
+                await self.clock.measure_skew(self.database)
                 addresses = await self._exchange_registrations()
                 # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
                 self.ranches.set_nodes([self.settings.node_address, *addresses])
@@ -112,7 +113,7 @@ class Node:
             (self._writes.write_clocks, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
         ]:
-            self._tasks.start_periodic(function, interval_s)
+            self.tasks.start_periodic(function, interval_s)
         await self._renew_registration()
         await self.peers.send_heartbeats()
         logger.info("node_started", address=self.settings.node_address)
@@ -130,15 +131,14 @@ class Node:
         await self.peers.send_heartbeats()
 
     async def aclose(self) -> None:
-        await self._tasks.aclose()
+        await self.tasks.aclose()
         with suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(SHUTDOWN_WRITE_TIMEOUT_S):
                 await self._writes.write_contacts()
                 if self._is_registered:
-                    await remove_node(self._database, self.settings.node_address)
-        await self._database.close()
-        await self.api_database.close()
-        await self._tasks.aclose()  # A change notification may have started a load.
+                    await remove_node(self.database, self.settings.node_address)
+        await self.database.close()
+        await self.tasks.aclose()  # A change notification may have started a load.
         await self._downlinks.aclose()
         await self.peers.aclose()
 
@@ -158,7 +158,7 @@ class Node:
     async def _measure_clock_skew(self) -> None:
         """Hand this node's ranches to its peers for as long as it does not know the time."""
         with suppress(StoreUnavailableError):
-            await self.clock.measure_skew(self._database)
+            await self.clock.measure_skew(self.database)
         fault = self.clock.find_fault()
         if bool(fault) != self._has_clock_fault:
             self._has_clock_fault = bool(fault)
@@ -171,7 +171,7 @@ class Node:
     async def _poll_standbys(self) -> None:
         standby_count = None
         with suppress(StoreUnavailableError):
-            standby_count = await count_streaming_standbys(self._database)
+            standby_count = await count_streaming_standbys(self.database)
         self.metrics.streaming_standbys.set(nan if standby_count is None else standby_count)
 
     async def _renew_registration(self) -> None:
@@ -180,11 +180,11 @@ class Node:
 
     async def _exchange_registrations(self) -> list[str]:
         """Register this node, and monitor and return the other registered nodes."""
-        await register_node(self._database, self.settings.node_address)
+        await register_node(self.database, self.settings.node_address)
         self._is_registered = True
         addresses = [
             address
-            for address, age_s in (await list_nodes(self._database)).items()
+            for address, age_s in (await list_nodes(self.database)).items()
             if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
         ]
         self.peers.set_addresses(addresses)

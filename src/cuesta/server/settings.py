@@ -1,8 +1,11 @@
 """The configuration of one node. An invalid value raises ValueError, which names its variable."""
 
 import re
+import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from hmac import compare_digest
+from pathlib import Path
 
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -11,6 +14,43 @@ MIN_TOKEN_LENGTH = 16
 NODE_ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:]+\]|[A-Za-z0-9._-]+):[0-9]{1,5}\Z"
 
 _WILDCARD_HOSTS = ("0.0.0.0:", "[::]:")
+
+
+class AcceptedTokens:
+    """A token and its optional alternate. During a rotation both are accepted, and only the first is sent."""
+
+    def __init__(self, *tokens: str | None, prefix: str = "Bearer ") -> None:
+        self._values = [(prefix + token).encode() for token in tokens if token]
+
+    def __contains__(self, credentials: bytes) -> bool:
+        return compare_digest(credentials, self._values[0]) or compare_digest(credentials, self._values[-1])
+
+
+@dataclass(frozen=True)
+class TlsFiles:
+    """A directory with the cluster's `authority.crt`, and this host's `member.crt` and `member.key`."""
+
+    directory: Path
+
+    def __post_init__(self) -> None:
+        try:
+            self.create_client_context().load_cert_chain(self.certificate_path, self.key_path)
+        except OSError as error:
+            raise ValueError(
+                f"CUESTA_TLS_DIRECTORY {self.directory} must hold authority.crt, member.crt and "
+                f"member.key: {error}"
+            ) from None
+
+    @property
+    def certificate_path(self) -> Path:
+        return self.directory / "member.crt"
+
+    @property
+    def key_path(self) -> Path:
+        return self.directory / "member.key"
+
+    def create_client_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self.directory / "authority.crt")
 
 
 @dataclass(frozen=True, kw_only=True, repr=False)  # A repr would put the secrets into logs.
@@ -24,6 +64,10 @@ class NodeSettings:
     node_token: str
     fleet_key: bytes
     signing_key: bytes
+    admin_token_alternate: str | None = None
+    webhook_token_alternate: str | None = None
+    node_token_alternate: str | None = None
+    tls: TlsFiles | None = None  # The port and the requests to peers then use only TLS.
     network_server_url: str | None = None
     network_server_urls: Mapping[str, str] = field(default_factory=dict)
     network_server_key: str = ""
@@ -39,6 +83,12 @@ class NodeSettings:
             "CUESTA_ADMIN_TOKEN": self.admin_token,
             "CUESTA_WEBHOOK_TOKEN": self.webhook_token,
             "CUESTA_NODE_TOKEN": self.node_token,
+        }
+        alternates = self.admin_token_alternate, self.webhook_token_alternate, self.node_token_alternate
+        tokens |= {
+            f"{name}_ALTERNATE": alternate
+            for (name, token), alternate in zip(tokens.items(), alternates, strict=True)
+            if alternate and alternate != token
         }
         for name, token in tokens.items():
             if not re.fullmatch(rf"[!-~]{{{MIN_TOKEN_LENGTH},}}", token):

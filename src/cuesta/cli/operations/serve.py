@@ -1,10 +1,10 @@
 """`cuesta serve`: runs one backend node. Each option can also be given as a `CUESTA_*` variable."""
 
+from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 import typer
-import uvloop
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.integrations.dialect import Dialect
@@ -15,10 +15,11 @@ from cuesta.server.http.runner import NodeServer
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import LogLevel, configure_logging
 from cuesta.server.runtime.clock import SystemClock
-from cuesta.server.settings import NodeSettings, format_address, parse_key
+from cuesta.server.settings import NodeSettings, TlsFiles, format_address, parse_key
 from cuesta.storage.errors import SchemaError
 
 _DEFAULTS = DeliverySettings()
+_ALTERNATE_HELP = "Also accepted, during a rotation."
 
 
 def _option(variable: str, description: str, **limits: Any) -> Any:
@@ -38,6 +39,14 @@ def serve(
     node_address: Annotated[
         str | None, _option("NODE_ADDRESS", "HOST:PORT as in nginx's upstream; default: the listen address.")
     ] = None,
+    tls_directory: Annotated[
+        Path | None, _option("TLS_DIRECTORY", "Holds authority.crt, member.crt and member.key; enables TLS.")
+    ] = None,
+    admin_token_alternate: Annotated[str | None, _option("ADMIN_TOKEN_ALTERNATE", _ALTERNATE_HELP)] = None,
+    webhook_token_alternate: Annotated[
+        str | None, _option("WEBHOOK_TOKEN_ALTERNATE", _ALTERNATE_HELP)
+    ] = None,
+    node_token_alternate: Annotated[str | None, _option("NODE_TOKEN_ALTERNATE", _ALTERNATE_HELP)] = None,
     network_server: Annotated[Dialect, _option("NETWORK_SERVER", "The server's dialect.")] = Dialect.TTS,
     network_server_url: Annotated[
         str | None, _option("NETWORK_SERVER_URL", "The downlink API. It may contain {ranch_id}.")
@@ -96,6 +105,10 @@ def serve(
             admin_token=admin_token,
             webhook_token=webhook_token,
             node_token=node_token,
+            admin_token_alternate=admin_token_alternate,
+            webhook_token_alternate=webhook_token_alternate,
+            node_token_alternate=node_token_alternate,
+            tls=TlsFiles(tls_directory) if tls_directory else None,
             fleet_key=parse_key("CUESTA_FLEET_KEY", fleet_key),
             signing_key=parse_key("CUESTA_SIGNING_KEY", signing_key),
             network_server_url=network_server_url,
@@ -112,7 +125,7 @@ def serve(
         raise CommandError(f"cannot listen on {format_address(host, port)}: {error.strerror}") from None
     configure_logging(log_level)
     try:
-        uvloop.run(server.run_node())
+        server.run_node()
     except SchemaError as error:
         raise CommandError(str(error)) from None
 

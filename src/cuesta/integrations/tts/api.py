@@ -2,13 +2,10 @@
 
 import asyncio
 import re
-from datetime import timedelta
 from http import HTTPStatus
 from typing import Any
 
 import msgspec
-from pyreqwest.client import ClientBuilder
-from pyreqwest.exceptions import PyreqwestError
 
 from cuesta.integrations.errors import (
     NetworkServerError,
@@ -18,6 +15,7 @@ from cuesta.integrations.errors import (
     RateLimitedError,
 )
 from cuesta.lorawan.events import QueueUpdate
+from cuesta.network.http1 import Http1Client
 
 # The default priority, LOWEST, may use only 60% of a gateway's duty cycle. HIGH may use all of it.
 DOWNLINK_PRIORITY = "HIGH"
@@ -55,32 +53,26 @@ class TtsApi:
 
     def __init__(self, url: str, key: str, timeout_s: float) -> None:
         self._url = url
-        self._client = (
-            ClientBuilder()
-            .default_headers({"Authorization": f"Bearer {key}", "Content-Type": "application/json"})
-            .timeout(timedelta(seconds=timeout_s))
-            .follow_redirects(False)
-            .build()
-        )
+        self._client = Http1Client(url, key)
+        self._timeout_s = timeout_s
 
     async def send_request(self, method: str, path: str, body: object = None) -> bytes:
         """Return the response body of a request to `path` under `/api/v3/`."""
-        url = f"{self._url}/api/v3/{path}"
+        target = f"/api/v3/{path}"
+        content = b"" if body is None else msgspec.json.encode(body)
         try:
-            request = self._client.request(method, url)
-            if body is not None:
-                request = request.body_bytes(msgspec.json.encode(body))
-            response = await request.build().send()
-            content = (await response.bytes()).to_bytes()
-        except PyreqwestError as error:
-            raise NetworkServerUnavailableError(f"{method} {url} failed: {error.message}") from error
-        status = response.status
+            response = await self._client.send_request(
+                method.encode(), target.encode(), b"application/json", content, self._timeout_s
+            )
+        except OSError as error:
+            raise NetworkServerUnavailableError(f"{method} {self._url}{target} failed: {error}") from error
+        status, content = response.status, response.body
         if status < HTTPStatus.MULTIPLE_CHOICES:
             return content
-        message = f"{method} {url} returned {status}: {_get_error_message(content)}"
+        message = f"{method} {self._url}{target} returned {status}: {_get_error_message(content)}"
         if status == HTTPStatus.TOO_MANY_REQUESTS:
-            retry_after = response.get_header("X-Rate-Limit-Retry") or ""
-            raise RateLimitedError(message, int(retry_after) if retry_after.isdecimal() else 0)
+            retry_after = response.get_header(b"x-rate-limit-retry") or b""
+            raise RateLimitedError(message, int(retry_after) if retry_after.isdigit() else 0)
         if status >= HTTPStatus.INTERNAL_SERVER_ERROR:
             raise NetworkServerUnavailableError(message)
         raise _ERROR_TYPES.get(status, NetworkServerError)(message)
@@ -118,7 +110,7 @@ class TtsApi:
             await self._push_items(path, own_items)
 
     async def aclose(self) -> None:
-        await self._client.close()
+        self._client.close()
 
     async def _fetch_queue(self, device_path: str) -> list[dict[str, Any]]:
         content = await self.send_request("GET", f"{device_path}/down")

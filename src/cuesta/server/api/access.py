@@ -6,7 +6,6 @@ new route is closed to viewers by default.
 """
 
 import hashlib
-import hmac
 from typing import Annotated, get_args
 
 from fastapi import Depends, Request, params
@@ -14,6 +13,7 @@ from fastapi import Depends, Request, params
 from cuesta.schema.people import Identity, Role
 from cuesta.server.api.context import get_context
 from cuesta.server.api.problems import ProblemError
+from cuesta.server.settings import AcceptedTokens
 from cuesta.storage.ranches.tokens import find_token
 
 TOKEN_PREFIX = "cuesta_"
@@ -52,7 +52,8 @@ async def authorize_request(request: Request) -> None:
 
 async def _authenticate(request: Request) -> Identity:
     context, token = await get_context(request), read_bearer_token(request)
-    if hmac.compare_digest(token.encode(), context.settings.admin_token.encode()):
+    settings = context.settings
+    if token.encode() in AcceptedTokens(settings.admin_token, settings.admin_token_alternate, prefix=""):
         return _ADMINISTRATOR
     record = await find_token(context.database, hash_token(token)) if token.startswith(TOKEN_PREFIX) else None
     if record is None or record.status == "revoked":

@@ -7,6 +7,8 @@ from typing import Annotated
 from fastapi import Depends, Request
 
 from cuesta.domain.clock import Clock
+from cuesta.server.api.event_polls import EventPolls
+from cuesta.server.overload import UploadSlots
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import Database
@@ -21,6 +23,8 @@ class ApiContext:
     settings: NodeSettings
     live_view: LiveView
     clock: Clock
+    upload_slots: UploadSlots = field(default_factory=UploadSlots)
+    event_polls: EventPolls = field(default_factory=EventPolls)
     import_semaphore: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_IMPORTS)
     )

@@ -1,5 +1,6 @@
 """Converts every failure of a request to RFC 9457 problem details."""
 
+import errno
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from typing import TypeVar
@@ -12,6 +13,7 @@ from starlette.exceptions import HTTPException
 
 from cuesta.geometry.errors import InputError, InputTooLargeError
 from cuesta.schema.base import FieldError, Problem, RequestModel, convert_validation_errors, summarize_errors
+from cuesta.server.http.asgi import HttpError
 from cuesta.storage import errors
 from cuesta.storage.ranches.features import FeatureExistsError
 
@@ -23,6 +25,7 @@ PROBLEM_MEDIA_TYPE = "application/problem+json"
 
 # A failed attempt is cheap, and a short interval resumes edits as soon as a failover ends.
 _UNAVAILABLE_RETRY_AFTER_S = 1
+_EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT}
 
 _STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
     errors.NotFoundError: (404, "not_found"),
@@ -71,7 +74,13 @@ def validate_input(model: type[RequestT], value: object, source: str) -> Request
 
 def add_problem_handlers(app: FastAPI) -> None:
     # Starlette raises an error again after the handler of Exception, so the server logs only unexpected ones.
-    expected_types = (HTTPException, RequestValidationError, InputError, errors.StoreUnavailableError)
+    expected_types = (
+        HTTPException,
+        HttpError,
+        RequestValidationError,
+        InputError,
+        errors.StoreUnavailableError,
+    )
     for error_type in (*expected_types, *_STORAGE_PROBLEMS, Exception):
         app.add_exception_handler(error_type, _build_response)
 
@@ -89,6 +98,13 @@ def _convert_error(error: Exception) -> ProblemError:
             return error
         case HTTPException(status_code=status):
             return ProblemError(status, HTTPStatus(status).name.lower(), error.detail, error.headers)
+        case HttpError():
+            return convert_http_error(error)
+        case OSError() if error.errno in _EXHAUSTION_ERRNOS:
+            detail = f"the node has run out of a resource: {error.strerror}"
+            return convert_http_error(
+                HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "resources_exhausted", detail)
+            )
         case RequestValidationError():
             field_errors = convert_validation_errors(error.errors())
             return ProblemError(422, "invalid_request", summarize_errors(field_errors), None, field_errors)
@@ -106,6 +122,11 @@ def _convert_refusal(error: errors.RequestError) -> ProblemError:
     status, code = next(_STORAGE_PROBLEMS[base] for base in type(error).__mro__ if base in _STORAGE_PROBLEMS)
     headers = {"Retry-After": str(error.retry_after_s)} if isinstance(error, errors.BackpressureError) else {}
     return ProblemError(status, code, str(error), headers, parameters=error.parameters)
+
+
+def convert_http_error(error: HttpError) -> ProblemError:
+    headers = {name.decode(): value.decode() for name, value in error.headers}
+    return ProblemError(error.status, error.code, str(error), headers)
 
 
 def _convert_outage(error: errors.StoreUnavailableError) -> ProblemError:

@@ -3,6 +3,7 @@
 import hashlib
 import json
 from collections.abc import Callable, Coroutine
+from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Annotated, Any
 
 from fastapi import APIRouter, Depends, Header, Request, Response
@@ -11,10 +12,15 @@ from pydantic_core import from_json
 from starlette.types import Message, Receive
 
 from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES
+from cuesta.server import overload
 from cuesta.server.api.access import authorize_request
-from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.context import ApiContext
+from cuesta.server.api.problems import ProblemError, convert_http_error
+from cuesta.server.http.asgi import HttpError, receive_within
 
 RANCH_PATH = "/ranches/{ranch_id}"
+
+_BODY_TIMEOUT_S = 30.0  # Between two parts of a body, so that a stalled upload releases its slot.
 
 IdempotencyKey = Annotated[str | None, Header(alias="Idempotency-Key", max_length=255, pattern=r"^[ -~]+$")]
 
@@ -60,16 +66,25 @@ class GuardedRoute(APIRoute):
             self._check_body_size(int(request.headers.get("Content-Length", 0)))
             if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
-            return await handle_request(_StrictJsonRequest(request.scope, self._limit_body(request.receive)))
+            async with self._acquire_slot(request):
+                return await handle_request(
+                    _StrictJsonRequest(request.scope, self._limit_body(request.receive))
+                )
 
         return guard_request
+
+    def _acquire_slot(self, request: Request) -> AbstractAsyncContextManager[None]:
+        return nullcontext()
 
     def _limit_body(self, receive: Receive) -> Receive:
         byte_count = 0
 
         async def receive_within_limit() -> Message:
             nonlocal byte_count
-            message = await receive()
+            try:
+                message = await receive_within(receive, _BODY_TIMEOUT_S)
+            except HttpError as error:  # FastAPI passes only an HTTPException through its body parser.
+                raise convert_http_error(error) from None
             byte_count += len(message.get("body", b""))
             self._check_body_size(byte_count)
             return message
@@ -83,6 +98,12 @@ class GuardedRoute(APIRoute):
 
 class UploadRoute(GuardedRoute):
     max_body_bytes = MAX_UPLOAD_BYTES
+
+    def _acquire_slot(self, request: Request) -> AbstractAsyncContextManager[None]:
+        if not overload.is_bulk_request(request.scope):
+            return nullcontext()
+        context: ApiContext = request.app.state.context
+        return context.upload_slots.acquire(overload.get_body_size(request.scope))
 
 
 def create_router(

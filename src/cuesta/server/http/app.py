@@ -1,7 +1,6 @@
 """A node's ASGI application: webhooks, the routes for operators and peers, and the public API."""
 
 from collections.abc import Awaitable, Callable
-from hmac import compare_digest
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -10,11 +9,11 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from cuesta.server.api.app import create_app
 from cuesta.server.http.asgi import HttpError, read_body, send_problem
 from cuesta.server.membership.peers import HEARTBEAT_PATH, NodeStatus
 from cuesta.server.node import Node
 from cuesta.server.ranches.owner_view import RANCH_VIEW_PATH, RanchQuery
+from cuesta.server.settings import AcceptedTokens
 from cuesta.server.webhooks.directory import LOOKUP_PATH
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, build_clock_error
 
@@ -24,10 +23,10 @@ Message = TypeVar("Message")
 
 
 class NodeApp:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, api: ASGIApp) -> None:
         self._node = node
-        self._node_credentials = f"Bearer {node.settings.node_token}".encode()
-        self._api: ASGIApp = create_app(node.api_database, node.settings, node.live_view, node.clock)
+        self._node_tokens = AcceptedTokens(node.settings.node_token, node.settings.node_token_alternate)
+        self._api = api
         self._routes: dict[str, Callable[[Scope, Receive], Awaitable[Response]]] = {
             "/healthz": self._get_health,
             "/readyz": self._get_readiness,
@@ -49,7 +48,12 @@ class NodeApp:
             else:
                 await response(scope, receive, send)
         elif path.startswith("/v1/") and (fault := self._node.clock.find_fault()):
-            await send_problem(send, build_clock_error(fault))
+            refusal = build_clock_error(fault)
+            refusal.headers = [
+                *refusal.headers,
+                (b"x-accel-redirect", b"@reroute"),
+            ]  # nginx tries another node.
+            await send_problem(send, refusal)
         else:
             await self._api(scope, receive, send)
 
@@ -83,7 +87,7 @@ class NodeApp:
     async def _read_peer_message(
         self, scope: Scope, receive: Receive, message_type: type[Message]
     ) -> Message:
-        if not compare_digest(dict(scope["headers"]).get(b"authorization", b""), self._node_credentials):
+        if dict(scope["headers"]).get(b"authorization", b"") not in self._node_tokens:
             raise HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", "this route requires the node token")
         try:
             return msgspec.json.decode(await read_body(receive, MAX_PEER_MESSAGE_BYTES), type=message_type)

@@ -1,17 +1,22 @@
 """Raw ASGI helpers for the webhook route, where a framework would cost more than the work itself."""
 
+import asyncio
 from collections.abc import Sequence
 from http import HTTPStatus
 
-from starlette.types import Receive, Send
+from starlette.types import Message, Receive, Send
 
 from cuesta.schema.base import Problem
+
+BODY_TIMEOUT_S = 5.0  # Both network servers abandon a webhook after this time.
 
 _NO_CONTENT_START = {"type": "http.response.start", "status": HTTPStatus.NO_CONTENT.value}
 _EMPTY_BODY = {"type": "http.response.body"}
 _STATUS_HEADERS: dict[HTTPStatus, Sequence[tuple[bytes, bytes]]] = {
     HTTPStatus.UNAUTHORIZED: [(b"www-authenticate", b"Bearer")],
     HTTPStatus.METHOD_NOT_ALLOWED: [(b"allow", b"POST")],
+    HTTPStatus.REQUEST_TIMEOUT: [(b"connection", b"close")],
+    HTTPStatus.TOO_MANY_REQUESTS: [(b"retry-after", b"5")],
     HTTPStatus.SERVICE_UNAVAILABLE: [(b"retry-after", b"1")],
 }
 
@@ -23,12 +28,22 @@ class HttpError(Exception):
         super().__init__(detail)
         self.status = status
         self.code = code
+        self.headers = _STATUS_HEADERS.get(status, ())
+
+
+async def receive_within(receive: Receive, timeout_s: float) -> Message:
+    try:
+        async with asyncio.timeout(timeout_s):
+            return await receive()
+    except TimeoutError:
+        detail = f"no part of the body arrived for {timeout_s:g} s"
+        raise HttpError(HTTPStatus.REQUEST_TIMEOUT, "request_timeout", detail) from None
 
 
 async def read_body(receive: Receive, max_bytes: int) -> bytes:
     body = b""
     while True:
-        message = await receive()
+        message = await receive_within(receive, BODY_TIMEOUT_S)
         chunk: bytes = message.get("body", b"")
         body += chunk
         if len(body) > max_bytes:
@@ -54,7 +69,7 @@ def encode_problem(error: HttpError) -> tuple[list[tuple[bytes, bytes]], bytes]:
     headers = [
         (b"content-type", b"application/problem+json"),
         (b"content-length", b"%d" % len(body)),
-        *_STATUS_HEADERS.get(status, ()),
+        *error.headers,
     ]
     return headers, body
 

@@ -1,8 +1,9 @@
 """uvicorn's HTTP protocol, with a fast path for the usual webhook (journal/webhook-cost.md).
 
-The fast path takes a request only if the connection is idle and one read holds exactly one webhook, in the
-form that the load balancer gives it. It needs no parser, task or ASGI message. uvicorn handles all other
-input, and both paths call the same `WebhookEndpoint`.
+The fast path takes a request only if the connection is idle and a read starts with the whole head of a
+webhook, in the form that the load balancer gives it. The body may take several reads, as it does with packets
+of 1,500 bytes. It needs no parser, task or ASGI message. uvicorn handles all other input, and both paths call
+the same `WebhookEndpoint`.
 """
 
 import re
@@ -15,8 +16,8 @@ from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
 
 # The headers that nginx.conf.j2 sets, in its order. Five digits are below MAX_WEBHOOK_BYTES.
 WEBHOOK_HEAD = re.compile(
-    rb"POST (%s[\w./-]++)(?:\?([\w=]++))? HTTP/1\.1\r\nHost: node\r\nAuthorization: (Bearer [!-~]+)\r\n"
-    rb"Content-Type: ([!-~]+)\r\nContent-Length: (\d{1,5})\r\n\r\n" % WEBHOOK_PREFIX.encode()
+    rb"POST (%s[\w./-]++)(?:\?([\w=]*+))? HTTP/1\.1\r\nHost: [!-~]++\r\nAuthorization: (Bearer [!-~]++)\r\n"
+    rb"Content-Type: ([!-~]++)\r\nContent-Length: (\d{1,5})\r\n\r\n" % WEBHOOK_PREFIX.encode()
 )
 _NO_CONTENT = b"HTTP/1.1 204 No Content\r\n\r\n"
 
@@ -26,6 +27,7 @@ class NodeProtocol(HttpToolsProtocol):
         super().__init__(**arguments)
         self._endpoint = endpoint
         self._deferred_data: bytes | None = None  # Not None while the fast path has a request in progress.
+        self._partial_request = b""  # A webhook's head, and the start of its body.
         self._has_recent_webhook = False
         self._is_parsing = False  # uvicorn has read a part of a request.
         self._must_close = False
@@ -34,15 +36,23 @@ class NodeProtocol(HttpToolsProtocol):
         if self._deferred_data is not None:
             self._deferred_data += data
             self.flow.pause_reading()
-        elif (
-            (head := WEBHOOK_HEAD.match(data)) and head.end() + int(head[5]) == len(data) and self._is_idle()
-        ):
+            return
+        if self._partial_request:
+            data, self._partial_request = self._partial_request + data, b""
+        head = WEBHOOK_HEAD.match(data)
+        if head is None or not self._is_idle():
+            super().data_received(data)
+            return
+        path, query, credentials, content_type, content_length = head.groups(b"")
+        missing_bytes = head.end() + int(content_length) - len(data)
+        if missing_bytes == 0:
             self._deferred_data = b""
             self._has_recent_webhook = True
-            path, query, credentials, content_type, _ = head.groups(b"")
             self._endpoint.submit_webhook(
                 path.decode(), query, credentials, content_type, data[head.end() :], self._send_response
             )
+        elif missing_bytes > 0 and self._endpoint.identify_sender(credentials):
+            self._partial_request = data
         else:
             super().data_received(data)
 
@@ -62,7 +72,7 @@ class NodeProtocol(HttpToolsProtocol):
             super().timeout_keep_alive_handler()
 
     def shutdown(self) -> None:
-        if self._deferred_data is None:
+        if self._deferred_data is None and not self._partial_request:
             super().shutdown()
         else:
             self._must_close = True
@@ -81,16 +91,19 @@ class NodeProtocol(HttpToolsProtocol):
     def _send_response(self, error: HttpError | None) -> None:
         if self.transport.is_closing():
             return
-        if error is None:
+        must_close = self._must_close or self.server_state.lame_duck
+        if error is None and not must_close:
             self.transport.write(_NO_CONTENT)
         else:
-            headers, content = encode_problem(error)
+            headers, content = encode_problem(error) if error else ([], b"")
+            if must_close:  # Otherwise the client may send its next request into the closed connection.
+                headers.append((b"connection", b"close"))
             lines = [b"%s: %s\r\n" % header for header in headers]
-            self.transport.writelines([STATUS_LINE[error.status], *lines, b"\r\n", content])
+            self.transport.writelines([STATUS_LINE[error.status if error else 204], *lines, b"\r\n", content])
         deferred_data, self._deferred_data = self._deferred_data, None
         if self.timeout_keep_alive_task is None:
             self._start_keep_alive_timer()
-        if self._must_close:
+        if must_close:
             self.transport.close()
         elif deferred_data:
             self.flow.resume_reading()

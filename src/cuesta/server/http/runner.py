@@ -1,6 +1,7 @@
 """Runs a node under uvicorn until SIGTERM or SIGINT."""
 
 import asyncio
+import gc
 import resource
 import signal
 import socket
@@ -8,12 +9,17 @@ from functools import partial
 from typing import cast
 
 import uvicorn
+import uvloop
 
 from cuesta.server.http.app import NodeApp
 from cuesta.server.http.protocol import NodeProtocol
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import logger
+from cuesta.server.overload import LISTEN_QUEUE_LENGTH
 from cuesta.server.runtime.garbage_collection import limit_collection_pauses
+from cuesta.server.workers.fork_server import ForkServer
+from cuesta.server.workers.pool import WorkerPool
+from cuesta.server.workers.worker import ApiWorker
 
 KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
@@ -21,15 +27,19 @@ GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event str
 # libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
 # connection to an overloaded node waited about 10 s.
 LISTENER_COUNT = 64
-LISTEN_QUEUE_LENGTH = 4096  # Above the webhooks that the load balancers admit.
 
 
 class NodeServer(uvicorn.Server):
     """Construction binds the port, so that an unusable one is reported at once, but does not listen on it."""
 
     def __init__(self, node: Node) -> None:
+        self._fork_server = ForkServer(ApiWorker(node.settings, node.clock).run)
+        self._workers = WorkerPool(self._fork_server, node)
+        tls = node.settings.tls
         config = uvicorn.Config(
-            NodeApp(node),
+            NodeApp(node, self._workers),
+            ssl_certfile=tls.certificate_path if tls else None,
+            ssl_keyfile=tls.key_path if tls else None,
             http=cast(type[NodeProtocol], partial(NodeProtocol, node.webhook_endpoint)),
             ws="none",
             backlog=LISTEN_QUEUE_LENGTH,
@@ -49,9 +59,14 @@ class NodeServer(uvicorn.Server):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.bind((node.settings.host, node.settings.port))
 
-    async def run_node(self) -> None:
+    def run_node(self) -> None:
         # Each queued webhook holds a connection, and the usual soft limit is 1,024.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        gc.freeze()  # Later collections skip the imported modules, so the workers keep sharing their pages.
+        with self._fork_server.run(self._socket):
+            uvloop.run(self._serve_node())
+
+    async def _serve_node(self) -> None:
         limit_collection_pauses()
         preparation = asyncio.create_task(self._node.prepare())
 
@@ -74,6 +89,7 @@ class NodeServer(uvicorn.Server):
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets)
+        self._workers.start_health_checks()
         await self._node.join_cluster()
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:

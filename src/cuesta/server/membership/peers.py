@@ -8,24 +8,21 @@ Nodes may disagree about who is live. That gives a ranch two owners, which waste
 import asyncio
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from datetime import timedelta
 from functools import partial
 from http import HTTPStatus
 from typing import Annotated, TypeVar
 
 import msgspec
-from pyreqwest.client import ClientBuilder
-from pyreqwest.exceptions import PyreqwestError
 
+from cuesta.network.http1 import Http1Client
 from cuesta.server.observability.logs import logger
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import NODE_ADDRESS_PATTERN
+from cuesta.server.settings import NODE_ADDRESS_PATTERN, NodeSettings
 
 # A paused or partitioned peer is detected within the sum of these two. A killed one refuses the next request.
 HEARTBEAT_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 1.5
 HEARTBEAT_PATH = "/internal/heartbeat"
-IDLE_CONNECTION_TIMEOUT_S = 60
 
 Reply = TypeVar("Reply")
 
@@ -47,6 +44,7 @@ class PeerError(Exception):
 
 @dataclass
 class _Peer:
+    client: Http1Client
     heartbeat_task: asyncio.Task[None]
     status: NodeStatus | None = None  # None unless the peer is live.
 
@@ -54,7 +52,7 @@ class _Peer:
 class Peers:
     def __init__(
         self,
-        node_token: str,
+        settings: NodeSettings,
         tasks: BackgroundTasks,
         get_own_status: Callable[[], NodeStatus],
         on_change: Callable[[], None],
@@ -64,14 +62,8 @@ class Peers:
         self._get_own_status = get_own_status
         self._on_change = on_change
         self._peers: dict[str, _Peer] = {}
-        self._client = (
-            ClientBuilder()
-            .default_headers({"Authorization": f"Bearer {node_token}"})
-            .pool_idle_timeout(timedelta(seconds=IDLE_CONNECTION_TIMEOUT_S))
-            .follow_redirects(False)
-            .no_proxy()
-            .build()
-        )
+        self._token = settings.node_token
+        self._tls_context = settings.tls.create_client_context() if settings.tls else None
 
     def get_statuses(self) -> dict[str, NodeStatus | None]:
         return {address: peer.status for address, peer in self._peers.items()}
@@ -85,7 +77,9 @@ class Peers:
             self._add_peer(address)
         for address, status in self.get_statuses().items():
             if status is None and address not in addresses:
-                self._peers.pop(address).heartbeat_task.cancel()
+                peer = self._peers.pop(address)
+                peer.heartbeat_task.cancel()
+                peer.client.close()
 
     async def send_heartbeats(self) -> None:
         """Exchange statuses with every peer now."""
@@ -100,25 +94,25 @@ class Peers:
         return self._get_own_status()
 
     async def post(
-        self, address: str, target: str, body: bytes, content_type: str, timeout_s: float
+        self, address: str, target: bytes, body: bytes, content_type: bytes, timeout_s: float
     ) -> tuple[int, bytes]:
         """Return the status and body of the response. A connection failure marks the peer as failed."""
         try:
-            request = self._client.post(f"http://{address}{target}").header("Content-Type", content_type)
-            response = await request.body_bytes(body).timeout(timedelta(seconds=timeout_s)).build().send()
-            status = response.status
-            return status, b"" if status == HTTPStatus.NO_CONTENT else (await response.bytes()).to_bytes()
+            response = await self._add_peer(address).client.send_request(
+                b"POST", target, content_type, body, timeout_s
+            )
         except TimeoutError:
             raise PeerError(f"{address} did not answer within {timeout_s} s") from None
-        except PyreqwestError as error:
-            self._set_status(address, None, error.message)
-            raise PeerError(f"request to {address} failed: {error.message}") from error
+        except OSError as error:
+            self._set_status(address, None, str(error))
+            raise PeerError(f"request to {address} failed: {error}") from error
+        return response.status, response.body
 
     async def call(
         self, address: str, path: str, message: object, reply_type: type[Reply], timeout_s: float
     ) -> Reply:
         status, body = await self.post(
-            address, path, msgspec.json.encode(message), "application/json", timeout_s
+            address, path.encode(), msgspec.json.encode(message), b"application/json", timeout_s
         )
         if status != HTTPStatus.OK:
             raise PeerError(f"{address}{path} returned {status}")
@@ -128,12 +122,14 @@ class Peers:
             raise PeerError(f"{address}{path} returned an invalid body: {error}") from error
 
     async def aclose(self) -> None:
-        await self._client.close()
+        for peer in self._peers.values():
+            peer.client.close()
 
     def _add_peer(self, address: str) -> _Peer:
         if address not in self._peers:
             task = self._tasks.start_periodic(partial(self._send_heartbeat, address), HEARTBEAT_INTERVAL_S)
-            self._peers[address] = _Peer(task)
+            url = f"{'https' if self._tls_context else 'http'}://{address}"
+            self._peers[address] = _Peer(Http1Client(url, self._token, self._tls_context), task)
         return self._peers[address]
 
     async def _send_heartbeat(self, address: str) -> None:

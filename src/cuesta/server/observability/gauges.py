@@ -11,6 +11,7 @@ from cuesta.server.membership.peers import Peers
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
+from cuesta.storage.connection.database import Database
 
 # Each maps a metric name to a field of GatewayLoad and a description.
 _GATEWAY_GAUGES = {
@@ -23,6 +24,7 @@ _GATEWAY_GAUGES = {
 
 @dataclass(eq=False)
 class StateCollector(Collector):
+    database: Database
     ranches: Ranches
     peers: Peers
     loop_monitor: LoopMonitor
@@ -30,9 +32,11 @@ class StateCollector(Collector):
     verified_clock: VerifiedClock
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
-        owned = self.ranches.list_owned()
+        owned, is_disk_full = self.ranches.list_owned(), self.database.is_disk_full
+        is_available = self.ranches.is_store_available and not is_disk_full
         for name, description, value in [
-            ("store_available", "1 if the database answers.", self.ranches.is_store_available),
+            ("store_available", "1 if the database answers and can write.", is_available),
+            ("store_disk_full", "1 if a write recently failed for lack of disk space.", is_disk_full),
             ("clock_valid", "0 while clock skew stops this node.", not self.verified_clock.find_fault()),
             ("clock_skew_seconds", "Lead over the database's clock.", self.verified_clock.get_skew_s()),
             ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),

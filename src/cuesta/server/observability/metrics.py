@@ -15,6 +15,13 @@ class Metrics:
         self.webhooks = self._add_counter("webhooks", "Webhooks received.")
         self.queue_updates = self._add_counter("queue_updates", "Requests to the downlink queue API.")
         self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
+        self.slow_path_webhooks = Counter(
+            "cuesta_slow_path_webhooks", "Webhooks that missed the fast path.", registry=self.registry
+        )
+        self.api_responses = Counter(
+            "cuesta_api_responses", "Responses of the public API.", ["status"], registry=self.registry
+        )
+        self.api_responses.labels(500)
         self.enqueue_duration = self._add_histogram("enqueue", "From reading an uplink to its enqueue.")
         self.commit_duration = self._add_histogram("commit", "One group commit of receipts.")
         self.streaming_standbys = Gauge(

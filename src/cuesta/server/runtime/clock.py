@@ -40,7 +40,7 @@ class VerifiedClock:
 
     def __init__(self, source: Clock) -> None:
         self._source = source
-        self._offset_bounds_s = (-inf, inf)  # Of the database's clock minus the monotonic clock.
+        self.offset_bounds_s = (-inf, inf)  # Of the database's clock minus the monotonic clock.
         self._skewed_until = self._outvoted_until = 0.0
         self._peer_reports: dict[str, tuple[float, bool]] = {}
 
@@ -69,7 +69,7 @@ class VerifiedClock:
 
     def get_skew_s(self) -> float:
         """Return the system clock's lead over the database's, less the uncertainty of the measurement."""
-        low_s, high_s = self._offset_bounds_s
+        low_s, high_s = self.offset_bounds_s
         offset_s = time.time() - time.monotonic()
         return 0.0 if low_s <= offset_s <= high_s else offset_s - (low_s if offset_s < low_s else high_s)
 
@@ -77,7 +77,7 @@ class VerifiedClock:
         started_at = time.monotonic()
         database_time = await read_database_time(database)
         self.detect_skew()  # On the primary's host both clocks step together. The peers need time to object.
-        self._offset_bounds_s = database_time - time.monotonic(), database_time - started_at
+        self.offset_bounds_s = database_time - time.monotonic(), database_time - started_at
 
     def record_peer_report(self, address: str, has_clock_skew: bool) -> None:
         """Count a heartbeat. If most nodes disagree with the database, agreeing with it proves nothing."""

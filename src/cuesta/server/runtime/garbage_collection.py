@@ -12,7 +12,6 @@ YOUNG_COLLECTIONS_PER_FULL = 2400  # Two minutes. A full collection takes about 
 
 
 def limit_collection_pauses() -> None:
-    gc.freeze()  # Later collections skip the imported modules.
     gc.set_threshold(*gc.get_threshold()[:2], YOUNG_COLLECTIONS_PER_FULL)
     _collect_periodically()
 

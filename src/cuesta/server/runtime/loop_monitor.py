@@ -5,9 +5,9 @@ from collections.abc import Callable
 
 from cuesta.server.membership.peers import HEARTBEAT_TIMEOUT_S
 from cuesta.server.observability.logs import logger
+from cuesta.server.overload import OVERLOAD_QUEUE_LENGTH
 
 TICK_INTERVAL_S = 0.05
-OVERLOAD_QUEUE_LENGTH = 256  # A delay of about 20 ms. ChirpStack waits 100 ms for an enqueue.
 # A mean covers about half a second, so that one slow callback is not an overload.
 _SAMPLE_WEIGHT = 0.1
 

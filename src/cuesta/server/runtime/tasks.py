@@ -1,15 +1,30 @@
-"""Background tasks that end with the node. An unexpected exception is logged, and stops no other task."""
+"""Background tasks that end with the node. A failure is logged and counted, and stops no other task."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any
 
-from cuesta.server.observability.logs import logger
+from prometheus_client import CollectorRegistry, Counter
+
+from cuesta.server.observability.logs import ThrottledWarning
+from cuesta.storage.errors import StoreUnavailableError
+
+
+def get_task_name(function: object) -> str:
+    return getattr(function.func if isinstance(function, partial) else function, "__name__", "").lstrip("_")
 
 
 class BackgroundTasks:
-    def __init__(self) -> None:
+    def __init__(self, registry: CollectorRegistry | None = None) -> None:
         self._tasks: set[asyncio.Task[None]] = set()
+        self._failures = Counter(
+            "cuesta_task_failures", "Failed runs of background tasks.", ["task"], registry=registry
+        )
+        self._warnings: defaultdict[str, ThrottledWarning] = defaultdict(
+            partial(ThrottledWarning, "task_failed")
+        )
 
     def start(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
@@ -21,18 +36,23 @@ class BackgroundTasks:
         self, function: Callable[[], Awaitable[None]], interval_s: float
     ) -> asyncio.Task[None]:
         """Call `function` for ever, with `interval_s` before each call."""
+        name = get_task_name(function)
+        self._failures.labels(name)
 
         async def repeat_call() -> None:
-            # pyreqwest can swallow a cancellation that coincides with a response.
-            while not task.cancelling():
+            while True:
                 await asyncio.sleep(interval_s)
                 try:
                     await function()
-                except Exception:
-                    logger.exception("task_failed")
+                except Exception as error:
+                    self.record_failure(name, error)
 
-        task = self.start(repeat_call())
-        return task
+        return self.start(repeat_call())
+
+    def record_failure(self, task_name: str, error: BaseException, **fields: object) -> None:
+        self._failures.labels(task_name).inc()
+        traceback = None if isinstance(error, StoreUnavailableError) else error
+        self._warnings[task_name].log(task=task_name, reason=str(error), exc_info=traceback, **fields)
 
     async def aclose(self) -> None:
         while self._tasks:
@@ -42,5 +62,5 @@ class BackgroundTasks:
 
     def _remove_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
-        if not task.cancelled() and task.exception():
-            logger.error("task_failed", exc_info=task.exception())
+        if not task.cancelled() and (error := task.exception()):
+            self.record_failure(get_task_name(task.get_coro()), error)

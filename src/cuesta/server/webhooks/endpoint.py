@@ -7,8 +7,8 @@ Most webhooks cause no I/O, and are answered within their batch. Only the others
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import cache
-from hmac import compare_digest
 from http import HTTPStatus
+from typing import Literal
 
 from starlette.types import Receive, Scope, Send
 
@@ -19,7 +19,7 @@ from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.runtime.clock import ClockSkewError
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import NodeSettings
+from cuesta.server.settings import AcceptedTokens, NodeSettings
 from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Outcome
@@ -42,8 +42,9 @@ class WebhookEndpoint:
         self._get_counter = cache(metrics.webhooks.labels)
         self._dialect = settings.delivery.network_server
         self._parse_webhook = load_adapter(Dialect(self._dialect)).parse_webhook
-        self._webhook_credentials = f"Bearer {settings.webhook_token}".encode()
-        self._node_credentials = f"Bearer {settings.node_token}".encode()
+        self._webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
+        self._node_tokens = AcceptedTokens(settings.node_token, settings.node_token_alternate)
+        self._slow_path_counter = metrics.slow_path_webhooks
         self._refusal_warning = ThrottledWarning("webhook_refused")
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -51,19 +52,26 @@ class WebhookEndpoint:
         try:
             if scope["method"] != "POST":
                 raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
+            self._slow_path_counter.inc()
             headers = dict(scope["headers"])
+            credentials = headers.get(b"authorization", b"")
             self.submit_webhook(
                 scope["path"],
                 scope["query_string"],
-                headers.get(b"authorization", b""),
+                credentials,
                 headers.get(b"content-type", b""),
-                await read_body(receive, MAX_WEBHOOK_BYTES),
+                await read_body(receive, MAX_WEBHOOK_BYTES) if self.identify_sender(credentials) else b"",
                 response.set_result,
             )
         except HttpError as refusal:
             response.set_result(self._record_failure(refusal))
         error = await asyncio.shield(response)
         await (send_problem(send, error) if error else send_no_content(send))
+
+    def identify_sender(self, credentials: bytes) -> Literal["network_server", "peer"] | None:
+        if credentials in self._webhook_tokens:
+            return "network_server"
+        return "peer" if credentials in self._node_tokens else None
 
     def submit_webhook(
         self,
@@ -76,8 +84,8 @@ class WebhookEndpoint:
     ) -> None:
         """Call `respond` once, now or later, with the error to answer with, or with None for 204."""
         try:
-            is_forwarded = not compare_digest(credentials, self._webhook_credentials)
-            if is_forwarded and not compare_digest(credentials, self._node_credentials):
+            sender = self.identify_sender(credentials)
+            if sender is None:
                 detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
                 raise HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
             dialect, _, ranch_id = path.removeprefix(WEBHOOK_PREFIX).partition("/")
@@ -86,7 +94,7 @@ class WebhookEndpoint:
                     f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {self._router.path}"
                 )
                 raise HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
-            self.queue.add_webhook(Webhook(ranch_id, query, content_type, body, is_forwarded, respond))
+            self.queue.add_webhook(Webhook(ranch_id, query, content_type, body, sender == "peer", respond))
         except HttpError as refusal:
             respond(self._record_failure(refusal))
 

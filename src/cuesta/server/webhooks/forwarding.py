@@ -66,8 +66,8 @@ class WebhookRouter:
         return await await_attempt(self._send_to_owner(ranch_id, webhook, event))
 
     async def _forward_webhook(self, owner: str, ranch_id: str, webhook: Webhook) -> Outcome | None:
-        target = f"{self.path}/{ranch_id}?{webhook.query.decode('latin-1')}"
-        content_type = webhook.content_type.decode("ascii", errors="ignore")
+        target = f"{self.path}/{ranch_id}?".encode() + webhook.query
+        content_type = webhook.content_type or b"application/json"
         status, _ = await self._peers.post(owner, target, webhook.body, content_type, FORWARD_TIMEOUT_S)
         if status == HTTPStatus.NO_CONTENT:
             return "forwarded"

@@ -1,7 +1,7 @@
 """Applies a network server event to its ranch on this node, and carries out the reconciler's commands.
 
-An event has its outcome after the enqueue has finished or timed out, and only if every receipt in it is
-durable. The enqueue never waits for the database.
+An event succeeds only if every receipt in it is durable. Its outcome also waits for its queue update, unless
+the network server is slow. The queue update never waits for a receipt.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from typing import Literal
 from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
 from cuesta.reconciler.ranch import Commands
+from cuesta.server import overload
 from cuesta.server.http.asgi import HttpError
 from cuesta.server.membership.peers import Peers
 from cuesta.server.observability.metrics import Metrics
@@ -24,10 +25,6 @@ from cuesta.server.webhooks.receipts import Receipts
 # From the arrival of a webhook. The load balancer tries another node after 2.5 s.
 COMMIT_TIMEOUT_S = 1.5
 ENQUEUE_WAIT_S = 1.0  # A queue update continues after its webhook is answered.
-MAX_AWAITED_QUEUE_UPDATES = 64
-# A gateway sends a few downlinks a minute, so only a flood or a replay has this many to wait for. The limit
-# keeps one ranch from filling the commit queue or the connections to the network server.
-MAX_WAITING_WEBHOOKS_PER_RANCH = 256
 
 Outcome = Literal["handled", "forwarded", "unknown_collar", "ignored"]
 # None means that the ranch does not exist or lacks the collar. An attempt is awaitable only if it causes I/O.
@@ -76,12 +73,8 @@ class Ingestion:
     ) -> Attempt:
         if not ranch.reconciler.has_collar(event.dev_eui):
             return None
-        if is_late and isinstance(event, Uplink) and not ranch.reconciler.needs_commit(event):
-            detail = "the node is behind, and handles only acknowledgements and escapes"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
-        if ranch.waiting_webhook_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
-            detail = f"ranch {ranch.ranch_id!r} has {MAX_WAITING_WEBHOOKS_PER_RANCH} webhooks in progress"
-            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
+        is_late_report = is_late and isinstance(event, Uplink) and not ranch.reconciler.needs_commit(event)
+        overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count, is_late_report)
         # One node's backlog makes the load balancers refuse the webhooks of all nodes.
         is_overloaded = self._loop_monitor.is_overloaded or self._peers.is_any_overloaded
         if commands := ranch.reconciler.handle_event(
@@ -102,7 +95,7 @@ class Ingestion:
                 )
                 self._queue_updates.add(task)
                 task.add_done_callback(self._queue_updates.discard)
-                if len(self._queue_updates) <= MAX_AWAITED_QUEUE_UPDATES:
+                if len(self._queue_updates) <= overload.MAX_AWAITED_QUEUE_UPDATES:
                     await asyncio.wait([task], timeout=ENQUEUE_WAIT_S)
             if commits:
                 await asyncio.wait(commits, timeout=started_at + COMMIT_TIMEOUT_S - time.monotonic())

@@ -10,6 +10,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, nullcontext
+from math import inf
 from typing import Self
 from weakref import WeakValueDictionary
 
@@ -32,6 +33,7 @@ __all__ = ["BULK_TIMEOUT_S", "Connection", "Database"]
 TIMEOUT_S = 5.0  # For a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # For transactions whose size is that of a ranch.
 RECONNECT_INTERVAL_S = 0.25
+DISK_FULL_DURATION_S = 120.0
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
@@ -44,6 +46,7 @@ class Database:
     """
 
     def __init__(self, url: str, pool_size: int = 8) -> None:
+        self.disk_full_at = -inf  # The monotonic time at which the server last reported a full disk.
         self._urls = split_hosts(url)
         self._pool_size = pool_size
         self._primary: Primary | None = None
@@ -57,6 +60,11 @@ class Database:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    @property
+    def is_disk_full(self) -> bool:
+        """Reads, and writes that fit in existing pages, still succeed. So no success ends this state."""
+        return time.monotonic() - self.disk_full_at < DISK_FULL_DURATION_S
 
     def add_change_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener(ranch_id)` after a ranch's revision rises. Calls are missed while disconnected."""
@@ -119,6 +127,8 @@ class Database:
         except asyncpg.DataError as error:
             raise InvalidInputError(f"the database cannot store a value: {error}") from error
         except SERVER_ERRORS as error:
+            if isinstance(error, asyncpg.DiskFullError):
+                self.disk_full_at = time.monotonic()
             raise StoreUnavailableError(f"the database is unavailable: {describe_error(error)}") from error
 
     async def _get_primary(self) -> Primary:

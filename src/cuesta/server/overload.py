@@ -1,0 +1,120 @@
+"""The node's overload policy: each limit on queued and concurrent work, and what is refused beyond it.
+
+Other modules count their work and ask here. docs/operations.md states the policy, and journal/overload.md and
+journal/api-isolation.md have the measurements. The load balancers admit 3,072 webhooks in all
+(nginx.conf.j2), which is below the limits of one node.
+"""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from http import HTTPStatus
+
+from starlette.types import Scope
+
+from cuesta.schema.base import MAX_UPLOAD_BYTES
+from cuesta.server.http.asgi import HttpError
+
+LISTEN_QUEUE_LENGTH = 4096
+
+# Webhooks.
+MAX_BATCH_SIZE = 64  # Per iteration of the event loop; about 3 ms of work.
+MAX_QUEUE_LENGTH = 4096
+MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 30 ms.
+OVERLOAD_QUEUE_LENGTH = 256  # A mean delay of about 20 ms. ChirpStack waits 100 ms for an enqueue.
+# After this wait, an uplink without a new acknowledgement is refused. A refusal also costs CPU time, so this
+# exceeds the work that the load balancers admit. With the commit timeout of 1.5 s, it must stay below their
+# read timeout of 2.5 s.
+MAX_QUEUE_DELAY_S = 0.9
+# Only a flood or a replay has this many in progress. The limit keeps one ranch from filling the commit queue.
+MAX_WAITING_WEBHOOKS_PER_RANCH = 256
+# With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
+MAX_AWAITED_QUEUE_UPDATES = 64
+MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
+
+# The public API.
+INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one at a time.
+BULK_WORKER_NICENESS = 5
+WORKER_POOL_SIZE = 4  # Database connections.
+MAX_REQUESTS_PER_WORKER = 6144  # Event streams included.
+MAX_REQUESTS_PER_RANCH = 4096
+# These bound the time that the node's event loop spends on a worker in one iteration to about 1 ms.
+MAX_WORKER_MESSAGES_PER_ITERATION = 16
+MAX_RELAYED_CHUNK_BYTES = 128 * 1024
+MAX_INTERACTIVE_BODY_BYTES = 256 * 1024
+MAX_CONCURRENT_UPLOADS = 2  # Each may start a parser process that uses a core and 1 GiB.
+MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # Of running and waiting uploads.
+UPLOAD_QUEUE_TIMEOUT_S = 15.0  # Below the load balancer's read timeout.
+
+_BULK_PATH = re.compile(
+    r"/v1(/ranches/[^/]+)?/(imports|exports|proofs?|forecasts?|collar-keys|events/stream|edits/[^/]+/proof)\b"
+)
+
+
+def _build_overload_error(detail: str) -> HttpError:
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
+
+
+def check_queue_capacity(queue_length: int, ranch_id: str, ranch_count: int) -> None:
+    """An empty `ranch_id` stands for any number of ranches."""
+    if queue_length >= MAX_QUEUE_LENGTH or (ranch_count >= MAX_QUEUED_PER_RANCH and ranch_id):
+        raise _build_overload_error(f"{queue_length} webhooks are queued, {ranch_count} of them for this URL")
+
+
+def check_ranch_capacity(ranch_id: str, waiting_count: int, is_late_report: bool) -> None:
+    """`is_late_report` is true for an uplink with nothing to commit after `MAX_QUEUE_DELAY_S`."""
+    if is_late_report:
+        raise _build_overload_error("the node is behind, and handles only acknowledgements and escapes")
+    if waiting_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
+        raise _build_overload_error(f"ranch {ranch_id!r} has {waiting_count} webhooks in progress")
+
+
+def should_defer_contacts(is_overloaded: bool, deferral_s: float) -> bool:
+    """Writing its contact is the only cost of an idle report that a node can shed."""
+    return is_overloaded and deferral_s <= MAX_CONTACT_DEFERRAL_S
+
+
+def check_worker_capacity(request_count: int, ranch_count: int) -> None:
+    if request_count >= MAX_REQUESTS_PER_WORKER or ranch_count >= MAX_REQUESTS_PER_RANCH:
+        detail = f"{request_count} requests are in progress, {ranch_count} of them for this ranch"
+        raise HttpError(HTTPStatus.TOO_MANY_REQUESTS, "too_many_requests", detail)
+
+
+def get_body_size(scope: Scope) -> int:
+    """Return the declared size of a request's body. A chunked one may have the largest."""
+    headers = dict(scope["headers"])
+    return MAX_UPLOAD_BYTES if b"transfer-encoding" in headers else int(headers.get(b"content-length", 0))
+
+
+def is_bulk_request(scope: Scope) -> bool:
+    """Return whether the request may take seconds of CPU time, or stay open."""
+    return bool(_BULK_PATH.match(scope["path"])) or get_body_size(scope) > MAX_INTERACTIVE_BODY_BYTES
+
+
+class UploadSlots:
+    """Bounds the memory of uploads. One waits for its slot, or is refused, before its body is read."""
+
+    def __init__(self) -> None:
+        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_UPLOADS)
+        self._admitted_bytes = 0
+
+    @asynccontextmanager
+    async def acquire(self, body_bytes: int) -> AsyncIterator[None]:
+        refusal = HttpError(
+            HTTPStatus.TOO_MANY_REQUESTS, "too_many_imports", "the node is busy with other imports"
+        )
+        if self._admitted_bytes + body_bytes > MAX_ADMITTED_UPLOAD_BYTES:
+            raise refusal
+        self._admitted_bytes += body_bytes
+        try:
+            try:
+                await asyncio.wait_for(self._semaphore.acquire(), UPLOAD_QUEUE_TIMEOUT_S)
+            except TimeoutError:
+                raise refusal from None
+            try:
+                yield
+            finally:
+                self._semaphore.release()
+        finally:
+            self._admitted_bytes -= body_bytes

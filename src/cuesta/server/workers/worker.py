@@ -1,0 +1,81 @@
+"""The worker's end of the channel: runs the public API on the requests that the node relays."""
+
+import asyncio
+import os
+import socket
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any, cast
+
+import uvloop
+from starlette.types import Message, Scope
+
+from cuesta.server.api.app import create_app
+from cuesta.server.observability.logs import logger
+from cuesta.server.overload import MAX_RELAYED_CHUNK_BYTES, WORKER_POOL_SIZE
+from cuesta.server.ranches.live_view import LiveView
+from cuesta.server.runtime.clock import VerifiedClock
+from cuesta.server.settings import NodeSettings
+from cuesta.server.workers.channel import Channel
+from cuesta.storage.connection.database import Database
+
+
+class _RemoteLiveView:
+    """Calls each method of the node's `LiveView` through the channel."""
+
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
+
+    def __getattr__(self, method_name: str) -> Callable[..., Awaitable[Any]]:
+        return lambda *arguments, **keywords: self._channel.call(
+            "call_live_view", method_name, arguments, keywords
+        )
+
+
+class ApiWorker:
+    """Construct it before the fork, so that all workers share the application's memory."""
+
+    def __init__(self, settings: NodeSettings, clock: VerifiedClock) -> None:
+        self._clock = clock
+        self._channel = Channel([self.handle_request, self.get_health])
+        self._database = Database(settings.database_url, WORKER_POOL_SIZE)
+        live_view = cast(LiveView, _RemoteLiveView(self._channel))
+        self._app = create_app(self._database, settings, live_view, clock)
+
+    def run(self, connection: socket.socket) -> None:
+        async def serve_channel() -> None:
+            await asyncio.get_running_loop().create_unix_connection(lambda: self._channel, sock=connection)
+            await self._channel.closed.wait()
+
+        uvloop.run(serve_channel())
+
+    async def get_health(self) -> tuple[int, float]:
+        """Return the pid, and the monotonic time at which the database last reported a full disk."""
+        return os.getpid(), self._database.disk_full_at
+
+    async def handle_request(
+        self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]
+    ) -> list[Message]:
+        """Return the response's last messages. Earlier ones wait until the client has room for them."""
+        self._clock.offset_bounds_s = clock_offset_bounds_s
+        messages: list[Message] = []
+
+        async def send_chunk(body: bytes) -> None:
+            chunk = [*messages, {"type": "http.response.body", "body": body, "more_body": True}]
+            messages.clear()
+            await self._channel.call("send_messages", request_id, chunk)
+
+        async def send_message(message: Message) -> None:
+            body, has_more = message.get("body", b""), message.get("more_body", False)
+            if has_more or len(body) > MAX_RELAYED_CHUNK_BYTES:
+                for offset in range(0, len(body), MAX_RELAYED_CHUNK_BYTES):
+                    await send_chunk(body[offset : offset + MAX_RELAYED_CHUNK_BYTES])
+                message = {"type": "http.response.body"}
+            if not has_more:
+                messages.append(message)
+
+        try:
+            await self._app(scope, partial(self._channel.call, "receive_message", request_id), send_message)
+        except Exception:  # The application has sent its response to this.
+            logger.exception("request_failed", method=scope["method"], path=scope["path"])
+        return messages
