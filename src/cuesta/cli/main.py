@@ -48,14 +48,16 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("network-server", "operations.network_server:app", OPERATE, "Connect a LoRaWAN server."),
     CommandEntry("serve", "operations.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
     CommandEntry("cluster", "operations.cluster:app", OPERATE, "Run a complete cluster on this machine."),
-    CommandEntry("deploy", "operations.deploy:app", OPERATE, "Configure three production hosts."),
+    CommandEntry("deploy", "operations.deploy:app", OPERATE, "Install and check three production hosts."),
     CommandEntry("backup", "operations.backup:back_up_database", OPERATE, "Write a backup of the database."),
     CommandEntry("restore", "operations.backup:restore_database", OPERATE, "Restore a backup."),
+    CommandEntry("restore-tokens", "operations.backup:restore_tokens", OPERATE, "Reinstate restored tokens."),
     CommandEntry("prune", "operations.backup:prune_database", OPERATE, "Delete old history."),
     # Commands that generate load.
     CommandEntry("demo", "simulation.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "simulation.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
     CommandEntry("check", "simulation.check:check_history", SIMULATE, "Check a history against P1 to P5."),
+    CommandEntry("collar", "simulation.collar:app", SIMULATE, "Test collar firmware against the protocol."),
     CommandEntry("bench", "simulation.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
     CommandEntry(
         "simulate-udp",

@@ -22,11 +22,13 @@ class InvalidProofError(Exception):
     """The document is malformed, was altered, or was not signed with the trusted key."""
 
 
-def verify_signature(content: bytes, trusted_public_key: bytes) -> Proof:
+def verify_signature(content: bytes, *trusted_public_keys: bytes) -> Proof:
     """Return the proof in ``content``, or raise InvalidProofError."""
     document = _parse_document(content)
-    if document["public_key"] != trusted_public_key.hex():
-        raise InvalidProofError(f"public_key is not the trusted key {trusted_public_key.hex()}")
+    trusted_keys = [key.hex() for key in trusted_public_keys]
+    if document["public_key"] not in trusted_keys:
+        raise InvalidProofError(f"public_key is not the trusted key {' or '.join(trusted_keys)}")
+    trusted_public_key = bytes.fromhex(document["public_key"])
     try:
         signature = bytes.fromhex(document["signature"])
         message = encode_canonical(document["statement"])

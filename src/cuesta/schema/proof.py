@@ -73,6 +73,10 @@ class PublicKey(ResponseModel):
     public_key: str = Field(description="The deployment's Ed25519 public key, in hexadecimal.")
 
 
+class PublicKeys(PublicKey):
+    previous_keys: list[str] = Field([], description="The keys of its earlier proofs, latest first.")
+
+
 class Proof(PublicKey):
     signature: str = Field(description="Ed25519, over the RFC 8785 form of `statement`, in hexadecimal.")
     statement: Statement

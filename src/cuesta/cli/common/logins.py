@@ -18,14 +18,15 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     ranch_id: str | None = None
     # The deployment's proof signing key, as seen at login.
     public_key: str | None = None
+    previous_keys: list[str] = []
 
     def resolve_urls(self) -> list[str]:
         return (
             self.urls if self.data_directory is None else _read_cluster_file(Path(self.data_directory)).urls
         )
 
-    def has_same_scope(self, other: "Login") -> bool:
-        return (self.public_key, self.ranch_id) == (other.public_key, other.ranch_id)
+    def has_same_scope(self, later: "Login") -> bool:
+        return self.ranch_id == later.ranch_id and self.public_key in (later.public_key, *later.previous_keys)
 
 
 class _ClusterFile(msgspec.Struct):

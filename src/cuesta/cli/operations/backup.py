@@ -9,12 +9,13 @@ from typing import Annotated, TypeVar
 import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.output import stderr
-from cuesta.deploy.files import sync_directory
+from cuesta.cli.common.output import print_table, stderr
+from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.versions import VERSION_INTERVAL_S
 from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
+from cuesta.storage.maintenance.restored_tokens import SuspendedToken, list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
 from cuesta.storage.maintenance.schema import migrate
 
@@ -35,7 +36,6 @@ def back_up_database(
     if not file.parent.is_dir():
         raise CommandError(f"directory {file.parent} does not exist")
     manifest = _run_operation(database_url, "Backing up", lambda database: write_backup(database, file))
-    sync_directory(file.parent)
     print(f"Wrote {file}: {_describe_contents(manifest)}.")
 
 
@@ -43,20 +43,49 @@ def restore_database(
     file: Annotated[Path, typer.Argument(help="A file from `cuesta backup`.")],
     database_url: DatabaseUrlOption,
     replace: Annotated[bool, typer.Option("--replace", help="Discard the database's current data.")] = False,
+    fleet_key: Annotated[
+        str | None, typer.Option(envvar="CUESTA_FLEET_KEY", help="Refuse a backup of another fleet key.")
+    ] = None,
 ) -> None:
     """Restore a backup, and advance every version counter beyond any version issued since."""
+    try:
+        key = None if fleet_key is None else parse_key("CUESTA_FLEET_KEY", fleet_key)
+    except ValueError as error:
+        raise CommandError(str(error)) from None
 
-    async def restore(database: Database) -> Manifest:
-        manifest = await restore_backup(database, file, replace=replace)
+    async def restore(database: Database) -> tuple[Manifest, list[SuspendedToken]]:
+        manifest = await restore_backup(database, file, replace=replace, fleet_key=key)
         await asyncio.sleep(VERSION_INTERVAL_S)  # Until every ranch has a version for its next edit.
-        return manifest
+        return manifest, await list_suspended_tokens(database)
 
-    manifest = _run_operation(database_url, "Restoring", restore)
+    manifest, suspended_tokens = _run_operation(database_url, "Restoring", restore)
     print(f"Restored {_describe_contents(manifest)} from {manifest.taken_at:%Y-%m-%d %H:%M:%S %Z}.")
     print(
         "Collars that received a later fence keep it, and are flagged unknown_version until their next edit."
     )
-    print("Tokens that were revoked after the backup are valid again: revoke them again.")
+    if suspended_tokens:
+        print(
+            f"Suspended {len(suspended_tokens):,} tokens, which may have been revoked after the backup. "
+            "Select the valid ones with `cuesta restore-tokens`."
+        )
+
+
+def restore_tokens(
+    database_url: DatabaseUrlOption,
+    token_ids: Annotated[list[str] | None, typer.Argument(help="The tokens to reinstate.")] = None,
+    reinstate_all: Annotated[bool, typer.Option("--all", help="Reinstate every suspended token.")] = False,
+) -> None:
+    """Reinstate ranch tokens that a restore has suspended, and list those that stay suspended."""
+
+    async def reinstate(database: Database) -> list[SuspendedToken]:
+        all_ids = [token.id for token in await list_suspended_tokens(database)]
+        await reinstate_tokens(database, all_ids if reinstate_all else token_ids or [])
+        return await list_suspended_tokens(database)
+
+    if tokens := _run_operation(database_url, "Reading tokens", reinstate):
+        print_table(["Suspended token", "Ranch", "Name", "Role"], tokens)
+    else:
+        print("No token is suspended.")
 
 
 def prune_database(

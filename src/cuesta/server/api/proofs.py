@@ -11,12 +11,13 @@ from fastapi.responses import HTMLResponse
 from cuesta.proof.page import render_page
 from cuesta.proof.signing import derive_public_key, sign_statement
 from cuesta.schema.base import REQUIRE_SUPPORTED_YEAR, DevEui, RanchId, ResourceId
-from cuesta.schema.proof import Proof, ProofEdit, ProofSubject, PublicKey, Statement
+from cuesta.schema.proof import Proof, ProofEdit, ProofSubject, PublicKeys, Statement
 from cuesta.server.api.context import Context
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import RANCH_PATH, create_router
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits import proofs
+from cuesta.storage.maintenance.keys import list_public_keys
 from cuesta.storage.ranches import ranch_records
 
 router = create_router("proofs", prefix="")
@@ -77,5 +78,7 @@ async def get_proof_page(proof: Annotated[Proof, Depends(_build_proof)]) -> str:
 
 
 @router.get("/proof-key")
-async def get_proof_key(context: Context) -> PublicKey:
-    return PublicKey(public_key=derive_public_key(context.settings.signing_key))
+async def get_proof_key(context: Context) -> PublicKeys:
+    public_key = derive_public_key(context.settings.signing_key)
+    previous_keys = [key for key in await list_public_keys(context.database) if key != public_key]
+    return PublicKeys(public_key=public_key, previous_keys=previous_keys)

@@ -26,6 +26,7 @@ else:
 CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 0.5
+RETRY_INTERVAL_S = 0.5
 CHANGE_CHANNEL = "ranch_changed"
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
@@ -180,15 +181,24 @@ class Primary:
 
 
 async def find_primary(urls: dict[str, str], pool_size: int, on_change: Callable[[str], None]) -> Primary:
-    """Try all hosts concurrently, and return the first that passes a barrier."""
-    failures = []
+    """Try all hosts concurrently, and return the first that passes a barrier.
+
+    A host that refuses is tried again until all have failed, so that a silent one does not hide a promotion.
+    """
+    failures: dict[str, str] = {}
+    all_failed = asyncio.Event()
 
     async def try_host(host: str) -> Primary | None:
-        try:
-            return await _open_primary(urls[host], pool_size, on_change)
-        except (*SERVER_ERRORS, asyncpg.PostgresError, ValueError) as error:
-            failures.append(f"{host}: {describe_error(error)}")
-            return None
+        while not all_failed.is_set():
+            try:
+                return await _open_primary(urls[host], pool_size, on_change)
+            except (*SERVER_ERRORS, asyncpg.PostgresError, ValueError) as error:
+                failures[host] = f"{host}: {describe_error(error)}"
+            if len(failures) == len(urls):
+                all_failed.set()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(all_failed.wait(), RETRY_INTERVAL_S)
+        return None
 
     attempts = [asyncio.create_task(try_host(host)) for host in urls]
     primary = None
@@ -202,7 +212,7 @@ async def find_primary(urls: dict[str, str], pool_size: int, on_change: Callable
         for result in await asyncio.gather(*attempts, return_exceptions=True):
             if isinstance(result, Primary) and result is not primary:
                 result.close()
-    raise StoreUnavailableError(f"no database primary is available ({'; '.join(sorted(failures))})")
+    raise StoreUnavailableError(f"no database primary is available ({'; '.join(sorted(failures.values()))})")
 
 
 async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], None]) -> Primary:

@@ -12,9 +12,12 @@ from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 import asyncpg
 import msgspec
 
+from cuesta.deploy.files import sync_directory
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.edits.versions import VERSION_CEILING
 from cuesta.storage.errors import BackupError, SchemaError
+from cuesta.storage.maintenance.replaced_state import ReplacedState
+from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
 
 _MANIFEST_NAME = "manifest.json"
@@ -38,21 +41,27 @@ async def write_backup(database: Database, path: Path) -> Manifest:
             file.flush()
             os.fsync(file.fileno())
         partial_path.replace(path)
+    sync_directory(path.parent)
     return manifest
 
 
-async def restore_backup(database: Database, path: Path, *, replace: bool) -> Manifest:
+async def restore_backup(
+    database: Database, path: Path, *, replace: bool, fleet_key: bytes | None = None
+) -> Manifest:
     """Restore in one transaction, and advance all counters beyond any value issued since the backup.
 
-    A database that contains a ranch is overwritten only if `replace` is true.
+    A database that contains a ranch is overwritten only if `replace` is true. The backup must belong to
+    `fleet_key`, which defaults to that of the nodes that have started on the database.
     """
     try:
         with ZipFile(path) as archive:
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
+                replaced_state = await ReplacedState.fetch(connection)
                 await _create_schema(connection, manifest.schema_version)
                 await _replace_tables(connection, archive, manifest, replace)
                 await apply_migrations(connection, read_migrations())
+                await replaced_state.apply_to_restored_data(connection, fleet_key)
     except (
         BadZipFile,
         KeyError,
@@ -62,6 +71,18 @@ async def restore_backup(database: Database, path: Path, *, replace: bool) -> Ma
     ) as error:
         raise BackupError(f"{path} is not a valid backup: {error}") from error
     return manifest
+
+
+async def finish_archive_restore(database: Database) -> None:
+    """Make a database safe to serve after a point-in-time recovery."""
+    async with database.write(timeout_s=None) as connection:
+        await apply_migrations(connection, read_migrations())
+        written_at = await connection.fetchval(
+            "SELECT greatest(created_at, (SELECT max(seen_at) FROM nodes)) FROM installation"
+        )
+        await _advance_counters(connection, written_at, 0)
+        await suspend_unknown_tokens(connection)
+        await connection.execute("UPDATE installation SET backed_up_at = NULL")
 
 
 async def _dump_tables(database: Database, archive: ZipFile) -> Manifest:

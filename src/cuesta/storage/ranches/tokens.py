@@ -95,7 +95,7 @@ async def list_tokens(database: Database, ranch_id: str, after: str, limit: int)
 async def revoke_token(database: Database, ranch_id: str, token_id: str) -> None:
     async with database.write() as connection:
         is_found = await connection.fetchval(
-            """UPDATE tokens SET revoked_at = coalesce(revoked_at, now())
+            """UPDATE tokens SET revoked_at = coalesce(revoked_at, now()), is_suspended = false
             WHERE ranch_id = $1 AND token_id::text = $2 RETURNING true""",
             ranch_id,
             token_id,

@@ -1,0 +1,71 @@
+"""Binds a database to its fleet key, and records the public keys that have signed its proofs."""
+
+import hmac
+
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.tags import ReceiptKind, derive_collar_key, verify_receipt_tag
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
+from cuesta.storage.errors import SchemaError
+
+SAMPLED_COLLAR_COUNT = 100
+
+
+class FleetKeyError(SchemaError):
+    def __init__(self) -> None:
+        super().__init__(
+            "CUESTA_FLEET_KEY is not the fleet key of this data, so no collar would accept a fence; "
+            "use the key of the deployment that wrote it (fleet_key in its secrets.json)"
+        )
+
+
+def compute_fingerprint(fleet_key: bytes) -> bytes:
+    return hmac.digest(fleet_key, b"cuesta fleet key fingerprint", "sha256")
+
+
+async def register_keys(database: Database, fleet_key: bytes, public_key: str) -> None:
+    """Record a node's keys, or raise FleetKeyError."""
+    query = "SELECT FROM installation, signing_keys WHERE fleet_key_fingerprint = $1 AND public_key = $2"
+    if not await database.fetch(query, compute_fingerprint(fleet_key), public_key):
+        async with database.write(BULK_TIMEOUT_S) as connection:
+            await verify_fleet_key(connection, fleet_key)
+            await connection.execute(
+                "INSERT INTO signing_keys VALUES ($1) ON CONFLICT DO NOTHING", public_key
+            )
+
+
+async def list_public_keys(database: Database) -> list[str]:
+    """Return the latest first."""
+    rows = await database.fetch("SELECT public_key FROM signing_keys ORDER BY first_used_at DESC")
+    return [row[0] for row in rows]
+
+
+async def verify_fleet_key(connection: Connection, fleet_key: bytes) -> None:
+    """Data without a fingerprint takes that of `fleet_key`, unless its receipts contradict the key."""
+    fingerprint = compute_fingerprint(fleet_key)
+    stored = await connection.fetchval("SELECT fleet_key_fingerprint FROM installation FOR UPDATE")
+    if stored is None and await _matches_receipts(connection, fleet_key):
+        await connection.execute("UPDATE installation SET fleet_key_fingerprint = $1", fingerprint)
+    elif stored != fingerprint:
+        raise FleetKeyError
+
+
+async def _matches_receipts(connection: Connection, fleet_key: bytes) -> bool:
+    """One valid tag suffices, because other collars may have had a key of their own at the time."""
+    rows = await connection.fetch(
+        """
+        SELECT c.dev_eui, r.kind, r.tag, r.version, e.fence, e.activate_at
+        FROM collars c, LATERAL (
+            SELECT * FROM receipts WHERE dev_eui = c.dev_eui ORDER BY version DESC LIMIT 1
+        ) r
+        JOIN versions v USING (ranch_id, version) JOIN edits e USING (edit_id)
+        WHERE c.key IS NULL LIMIT $1
+        """,
+        SAMPLED_COLLAR_COUNT,
+    )
+    for dev_eui, kind, tag, version, fence, activate_at in rows:
+        assignment = Assignment(version, Fence.from_bytes(fence), activate_at)
+        if verify_receipt_tag(
+            ReceiptKind(kind), derive_collar_key(fleet_key, dev_eui), dev_eui, assignment, tag
+        ):
+            return True
+    return not rows

@@ -1,0 +1,47 @@
+"""What a restore keeps of the database that it replaces: its fleet key, signing keys and revocations."""
+
+from dataclasses import dataclass
+from typing import Self
+
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.maintenance.keys import FleetKeyError, verify_fleet_key
+from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
+
+
+@dataclass(frozen=True)
+class ReplacedState:
+    """The rows of three tables as JSON, which is independent of the schema version."""
+
+    installation: str
+    signing_keys: str
+    tokens: str
+
+    @classmethod
+    async def fetch(cls, connection: Connection) -> Self:
+        return cls(*[await _dump_table(connection, table) for table in cls.__dataclass_fields__])
+
+    async def apply_to_restored_data(self, connection: Connection, fleet_key: bytes | None) -> None:
+        if fleet_key is not None:
+            await verify_fleet_key(connection, fleet_key)
+        elif await connection.fetchval(
+            """SELECT restored.fleet_key_fingerprint <> replaced.fleet_key_fingerprint
+            FROM installation restored,
+                json_populate_recordset(NULL::installation, $1::text::json) replaced""",
+            self.installation,
+        ):
+            raise FleetKeyError
+        await connection.execute(
+            """INSERT INTO signing_keys
+            SELECT * FROM json_populate_recordset(NULL::signing_keys, $1::text::json)
+            ON CONFLICT DO NOTHING""",
+            self.signing_keys,
+        )
+        await suspend_unknown_tokens(connection, self.tokens)
+
+
+async def _dump_table(connection: Connection, table: str) -> str:
+    if await connection.fetchval("SELECT to_regclass($1) IS NULL", table):
+        return "[]"
+    await connection.execute(f"LOCK {table} IN EXCLUSIVE MODE")
+    rows: str = await connection.fetchval(f"SELECT coalesce(json_agg({table}), '[]')::text FROM {table}")
+    return rows
