@@ -1,5 +1,6 @@
 """The rendered configuration of production hosts."""
 
+import itertools
 import json
 import stat
 import subprocess
@@ -9,12 +10,15 @@ import pytest
 
 from cuesta.cluster.network.ports import PortAllocator
 from cuesta.deploy.credentials import TlsIdentity
-from cuesta.deploy.deployment import write_deployment
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import read_state, write_service_files
+from cuesta.deploy.files import read_environment, read_state, write_service_files
+from cuesta.deploy.hosts.checks import list_untested_packages
+from cuesta.deploy.hosts.installation import validate_host_directory
+from cuesta.deploy.hosts.rendering import write_deployment
+from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
-from cuesta.deploy.programs import link_programs
-from cuesta.deploy.rejoin import RejoinConfig
+from cuesta.deploy.programs import find_program
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 
 HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
@@ -53,7 +57,7 @@ def test_database_unit_checks_its_disk_against_the_other_hosts_before_patroni_st
     host_directory = write_deployment(HOSTS, tmp_path, 443)[1]
     unit = (host_directory / "etc/systemd/system/cuesta-database.service").read_text()
     assert "ExecStart=/opt/cuesta/bin/cuesta deploy start-database /etc/cuesta/database/rejoin.json " in unit
-    config = read_state(host_directory / "etc/cuesta/database/rejoin.json", RejoinConfig)
+    config = read_state(host_directory / "etc/cuesta/database/rejoin.json", DatabaseStartConfig)
     patroni_config = (host_directory / "etc/cuesta/database/patroni.yml").read_text()
     assert f'name: "{config.name}"' in patroni_config
     assert f"data_dir: {config.data_directory}\n" in patroni_config
@@ -61,6 +65,53 @@ def test_database_unit_checks_its_disk_against_the_other_hosts_before_patroni_st
         "database-0": "127.0.1.1:8008",
         "database-2": "127.0.1.3:8008",
     }
+
+
+def render_backend_variables(output_directory):
+    directory = write_deployment(HOSTS, output_directory, 443)[0]
+    return read_environment(directory / "etc/cuesta/backend/generated.env")
+
+
+def test_traffic_between_hosts_requires_verified_tls(tmp_path):
+    variables = render_backend_variables(tmp_path)
+    assert "sslmode=verify-full" in variables["CUESTA_DATABASE_URL"]
+    assert variables["CUESTA_TLS_DIRECTORY"] == "/etc/cuesta/backend"
+    config_root = tmp_path / HOSTS[0] / "etc/cuesta"
+    patroni_config = (config_root / "database/patroni.yml").read_text()
+    assert (patroni_config.count("sslmode: verify-full"), patroni_config.count("- host ")) == (2, 0)
+    assert (config_root / "backend/member.key").read_text() != (config_root / "etcd/member.key").read_text()
+
+
+def test_hosts_at_adjacent_steps_of_a_rotation_accept_each_other(tmp_path):
+    steps = []
+    for _ in range(4):
+        variables = render_backend_variables(tmp_path)
+        steps.append((variables["CUESTA_NODE_TOKEN"], variables.get("CUESTA_NODE_TOKEN_ALTERNATE")))
+        advance_rotation(tmp_path, "node-token")
+    for earlier, later in itertools.pairwise(steps):
+        assert earlier[0] in later
+        assert later[0] in earlier
+    assert steps[0][0] not in steps[-1]
+
+
+def test_installation_refuses_a_directory_that_is_not_for_the_host(tmp_path):
+    installed, other_host, *_ = write_deployment(HOSTS, tmp_path / "first", 443)
+    for directory, expected_message in [
+        (tmp_path / "first", "is not a host directory"),
+        (other_host, "its CUESTA_HOST differs"),
+        (write_deployment(HOSTS, tmp_path / "second", 443)[0], "its CUESTA_FLEET_KEY differs"),
+        (installed, "public.crt is missing"),
+    ]:
+        with pytest.raises(ClusterError, match=expected_message):
+            validate_host_directory(directory, root=installed)
+
+
+def test_package_with_an_untested_version_is_reported(tmp_path, monkeypatch):
+    (tmp_path / "asyncpg-0.1.dist-info").mkdir()
+    (tmp_path / "asyncpg-0.1.dist-info/METADATA").write_text("Name: asyncpg\nVersion: 0.1\n")
+    monkeypatch.setattr(sys, "path", [str(tmp_path)])
+    [problem] = list_untested_packages()
+    assert problem.startswith("asyncpg is 0.1, but")
 
 
 def test_postgres_wrapper_is_executable(tmp_path):
@@ -76,12 +127,12 @@ async def test_linked_nginx_accepts_the_tls_configuration(tmp_path):
     identity = TlsIdentity.generate(HOSTS)
     files = {
         "nginx.conf": config.replace("/etc/cuesta/nginx", ".").replace("listen ", "listen 127.0.0.1:"),
+        "node-authority.crt": (tmp_path / "node-authority.crt").read_text(),
         "public.crt": identity.certificate,
         "public.key": identity.private_key,
     }
     write_service_files(tmp_path / "nginx", files)
-    await link_programs(tmp_path / "bin")
-    arguments = [(tmp_path / "bin/nginx").resolve(), "-t", "-p", "./", "-c", "nginx.conf", "-e", "stderr"]
+    arguments = [await find_program("nginx"), "-t", "-p", "./", "-c", "nginx.conf", "-e", "stderr"]
     await run_command("nginx -t", Command(arguments, service_directory=tmp_path / "nginx"))
     ports.close()
 

@@ -9,7 +9,7 @@ import pytest
 from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.programs import find_program
-from cuesta.deploy.wal_position import read_last_record_position
+from cuesta.deploy.recovery.wal_position import read_last_record_position
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -98,3 +98,37 @@ async def test_crashed_primary_with_an_unreplicated_commit_is_rewound(store):
     await store.database.wait_until_healthy()
     assert await query_condition(node.superuser_url, "SELECT to_regclass('unreplicated') IS NULL")
     assert b"pg_rewind exit code=0" in node.log_path.read_bytes()[log_offset:]
+
+
+async def test_standby_that_needs_removed_wal_is_copied_again(store):
+    primary_index, standby_index, _ = await find_roles(store.database)
+    fault = await store.inject_fault("kill", "database_replica", standby_index)
+    async with connect_database(store.database.nodes[primary_index].superuser_url) as connection:
+        for parameter in ("wal_keep_size", "max_slot_wal_keep_size"):
+            await connection.execute(f"ALTER SYSTEM SET {parameter} = '32MB'")
+        await connection.execute("SELECT pg_reload_conf()")
+        for _ in range(6):
+            await connection.execute("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
+        for statement in ("CHECKPOINT", "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()"):
+            await connection.execute(statement)
+    async with asyncio.timeout(CATCH_UP_TIMEOUT_S):
+        await store.recover_fault(fault)
+        await store.database.wait_until_healthy()
+
+
+async def test_standby_with_more_wal_is_promoted_so_that_no_commit_waits_for_a_rewind(store):
+    primary, lagging, advanced = (store.database.nodes[index] for index in await find_roles(store.database))
+    log_offset = advanced.log_path.stat().st_size
+    async with connect_database(primary.superuser_url) as connection:
+        query = "SELECT pid FROM pg_stat_replication WHERE application_name = $1"
+        os.kill(await connection.fetchval(query, lagging.name), signal.SIGSTOP)
+        await connection.execute("SET synchronous_commit = local; CREATE VIEW half_replicated AS SELECT true")
+        await wait_until(
+            "one standby has the commit",
+            lambda: query_condition(advanced.superuser_url, "TABLE half_replicated"),
+        )
+        await primary.kill()
+    await primary.start()
+    await store.database.wait_until_healthy()
+    assert b"pg_rewind" not in advanced.log_path.read_bytes()[log_offset:]
+    assert await query_condition(lagging.superuser_url, "TABLE half_replicated")

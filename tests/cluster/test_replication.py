@@ -29,7 +29,7 @@ async def fetch_raft_term(store, member):
 
 
 async def test_etcd_and_patroni_refuse_clients_without_the_certificate(store):
-    member, node = store.database.etcd.members[0], store.database.nodes[0]
+    member, node = store.database.etcd_members[0], store.database.nodes[0]
     context = ssl.create_default_context(cadata=store.context.identity.authority)
     context.maximum_version = ssl.TLSVersion.TLSv1_2  # TLS 1.3 reports the refusal after the handshake.
     for endpoint in (member.endpoint, member.peer_endpoint, node.api_endpoint):
@@ -103,7 +103,7 @@ async def test_partitioned_primary_is_replaced_and_rejoins(store):
         fault = await store.inject_fault("partition", "machine")
         await writer.wait_for_commits()
         assert await store.database.find_primary() != fault.index
-        members = store.database.etcd.members
+        members = store.database.etcd_members
         initial_term = await fetch_raft_term(store, members[fault.index - 1])
         await store.recover_fault(fault)
         await store.database.wait_until_healthy()
@@ -121,7 +121,7 @@ async def test_wiped_machine_rebuilds_its_standby_and_joins_etcd_as_a_new_member
         return {entry["name"]: entry["ID"] for entry in listing["members"]}
 
     index = await store.database.find_replica()
-    member = store.database.etcd.members[index]
+    member = store.database.etcd_members[index]
     initial_ids = await list_member_ids()
     async with RowWriter(store.database) as writer:
         fault = await store.inject_fault("wipe", "machine", index)

@@ -45,7 +45,7 @@ def execute_statement(url, statement):
 
 
 async def find_roles(database):
-    """Return the indexes of the primary, the synchronous standby and the asynchronous standby."""
+    """Return the indexes of the primary, a synchronous standby and the other standby."""
     indexes = [await database.find_primary(), await database.find_replica()]
     return [*indexes, *{0, 1, 2}.difference(indexes)]
 

@@ -1,6 +1,7 @@
 """Renders the configuration files that local clusters and production hosts share."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 import jinja2
 
@@ -13,6 +14,8 @@ _templates = jinja2.Environment(
 )
 
 REPLICATED_NODE_COUNT = 3  # The smallest etcd cluster that survives the loss of a member.
+# With both standbys eligible, Patroni promotes the one with more WAL, so no commit waits for a rewind.
+SYNCHRONOUS_NODE_COUNT = 2
 
 POSTGRESQL_PARAMETERS = {
     "unix_socket_directories": "",  # Socket paths are limited to 107 bytes; every client uses TCP.
@@ -32,6 +35,9 @@ def render_template(name: str, /, **variables: object) -> str:
     return _templates.get_template(f"{name}.j2").render(variables)
 
 
-def format_database_url(addresses: Iterable[str], role: str, password: str) -> str:
-    """Return a multi-host URL of the database that is named after `role`."""
-    return f"postgresql://{role}:{password}@{','.join(addresses)}/{role}"
+def format_database_url(
+    addresses: Iterable[str], role: str, password: str, authority_path: Path | None = None
+) -> str:
+    """Return a multi-host URL of the database that is named after `role`. `authority_path` enforces TLS."""
+    query = f"?sslmode=verify-full&sslrootcert={authority_path}" if authority_path else ""
+    return f"postgresql://{role}:{password}@{','.join(addresses)}/{role}{query}"

@@ -15,15 +15,26 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from cuesta.deploy.files import load_state
 
+SECRET_BYTES = 32
+SECRETS_FILE = "secrets.json"
 CERTIFICATE_VALIDITY = datetime.timedelta(days=3650)
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
+AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE = TLS_FILES = "authority.crt", "member.crt", "member.key"
+NODE_SERVER_NAME = "cuesta-node"  # nginx verifies a certificate against a name, never an IP address.
 BACKEND_VARIABLES = {
     f"CUESTA_{name.upper()}": name
     for name in ("admin_token", "webhook_token", "node_token", "fleet_key", "signing_key")
 }
 
 
-class Secrets(msgspec.Struct, frozen=True):
+class AlternateToken(msgspec.Struct, frozen=True):
+    """A second token that nodes accept during a rotation: first the new one, then the previous one."""
+
+    token: str
+    is_new: bool
+
+
+class Secrets(msgspec.Struct, frozen=True, omit_defaults=True):
     """Tokens, keys and passwords; each is generated as 32 random bytes in hexadecimal."""
 
     admin_token: str
@@ -34,14 +45,19 @@ class Secrets(msgspec.Struct, frozen=True):
     database_password: str
     superuser_password: str
     replication_password: str
+    alternate_tokens: dict[str, AlternateToken] = {}
 
     @classmethod
     def generate(cls) -> Self:
-        return cls(*(secrets.token_hex(32) for _ in cls.__struct_fields__))
+        names = [field.name for field in msgspec.structs.fields(cls) if field.required]
+        return msgspec.convert({name: secrets.token_hex(SECRET_BYTES) for name in names}, cls)
 
     def to_environment(self) -> dict[str, str]:
         """Return the variables of `cuesta serve`."""
-        return {variable: getattr(self, name) for variable, name in BACKEND_VARIABLES.items()}
+        alternates = {
+            f"CUESTA_{name.upper()}_ALTERNATE": entry.token for name, entry in self.alternate_tokens.items()
+        }
+        return {variable: getattr(self, name) for variable, name in BACKEND_VARIABLES.items()} | alternates
 
     def apply_overrides(self, environment: Mapping[str, str]) -> Self:
         """Return a copy with the values that `environment` sets for `cuesta serve`."""
@@ -51,7 +67,7 @@ class Secrets(msgspec.Struct, frozen=True):
 
 
 class TlsIdentity(msgspec.Struct, frozen=True):
-    """The PEM certificate with which etcd and Patroni members authenticate each other (mutual TLS).
+    """A PEM certificate that the three hosts share: one for the store, and another for the backend nodes.
 
     The authority's private key is discarded after signing it, so no other certificate is ever trusted.
     """
@@ -94,24 +110,25 @@ class TlsIdentity(msgspec.Struct, frozen=True):
             encipher_only=False,
             decipher_only=False,
         )
-        names = x509.SubjectAlternativeName(x509.IPAddress(ipaddress.ip_address(ip)) for ip in ip_addresses)
+        addresses = [x509.IPAddress(ipaddress.ip_address(address)) for address in ip_addresses]
+        names = x509.SubjectAlternativeName([*addresses, x509.DNSName(NODE_SERVER_NAME)])
         return cls(
             authority=sign(issuer, authority_key, certificate_signing),
             certificate=sign(x509.Name.from_rfc4514_string("O=cuesta cluster member"), member_key, names),
             private_key=member_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()).decode(),
         )
 
+    @classmethod
+    def from_directory(cls, directory: Path) -> Self:
+        return cls(*((directory / name).read_text() for name in TLS_FILES))
+
     def to_files(self) -> dict[str, str]:
-        return {
-            "authority.crt": self.authority,
-            "member.crt": self.certificate,
-            "member.key": self.private_key,
-        }
+        return dict(zip(TLS_FILES, msgspec.structs.astuple(self), strict=True))
 
 
 def load_credentials(directory: Path, ip_addresses: Iterable[str]) -> tuple[Secrets, TlsIdentity]:
     """Read the credentials in `directory`, which are generated on first use."""
     return (
-        load_state(directory / "secrets.json", Secrets, Secrets.generate),
+        load_state(directory / SECRETS_FILE, Secrets, Secrets.generate),
         load_state(directory / "tls.json", TlsIdentity, lambda: TlsIdentity.generate(ip_addresses)),
     )

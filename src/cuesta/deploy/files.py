@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from dotenv import dotenv_values
 
 from cuesta.deploy.errors import ClusterError
 
@@ -56,8 +57,18 @@ def write_service_files(directory: Path, files: Mapping[str, str]) -> None:
 def load_state(path: Path, state_type: type[State], create: Callable[[], State]) -> State:
     """Read a JSON state file, after writing the result of `create` to it if it does not exist."""
     if not path.exists():
-        write_private_file(path, msgspec.json.format(msgspec.json.encode(create())).decode())
+        write_state(path, create())
     return read_state(path, state_type)
+
+
+def write_state(path: Path, state: object) -> None:
+    write_private_file(path, msgspec.json.format(msgspec.json.encode(state)).decode())
+
+
+def read_environment(path: Path) -> dict[str, str]:
+    """Read a systemd environment file. A missing file has no variables."""
+    variables = dotenv_values(path, interpolate=False, encoding="utf-8-sig")
+    return {name: value or "" for name, value in variables.items()}
 
 
 def read_state(path: Path, state_type: type[State]) -> State:

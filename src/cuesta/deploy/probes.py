@@ -15,10 +15,11 @@ from cuesta.deploy.credentials import TlsIdentity
 PROBE_TIMEOUT_S = 3
 
 
-def create_client(identity: TlsIdentity) -> Client:
+def create_client(identity: TlsIdentity, token: str | None = None) -> Client:
     return (
         ClientBuilder()
         .no_proxy()
+        .default_headers({"Authorization": f"Bearer {token}"} if token else {})
         .timeout(timedelta(seconds=PROBE_TIMEOUT_S))
         .error_for_status(True)
         .add_root_certificate_pem(identity.authority.encode())
@@ -49,12 +50,17 @@ async def fetch_json(client: Client, url: str, request_body: object = None) -> d
 
 async def query_condition(database_url: str, query: str) -> bool:
     """Return whether `query` succeeds on a new connection, and its first value is true."""
+    return bool(await query_value(database_url, query))
+
+
+async def query_value(database_url: str, query: str) -> Any:
+    """Return the first value of `query` on a new connection, or None after a failure."""
     try:
         async with asyncio.timeout(PROBE_TIMEOUT_S):
-            connection = await asyncpg.connect(database_url, ssl=False)
+            connection = await asyncpg.connect(database_url)
             try:
-                return bool(await connection.fetchval(query))
+                return await connection.fetchval(query)
             finally:
                 connection.terminate()
     except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
-        return False
+        return None

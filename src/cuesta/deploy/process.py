@@ -105,15 +105,16 @@ def _encode_request(command: Command, manifest_path: Path | None) -> str:
     )
 
 
-async def run_command(description: str, command: Command) -> None:
-    """Run `command` to completion, and raise ClusterError with its output if it fails."""
+async def run_command(description: str, command: Command) -> str:
+    """Run `command` to completion, and return its output, or raise ClusterError with it after a failure."""
     with tempfile.TemporaryFile() as output:
         tree = ProcessTree(command, output)
         try:
             exit_status = await tree.wait_for_exit()
         finally:
             await tree.kill()
-        if exit_status != 0:
-            output.seek(0)
-            message = output.read().decode(errors="replace").strip()
-            raise ClusterError(f"{description} failed with exit status {exit_status}:\n{message}")
+        output.seek(0)
+        message = output.read().decode(errors="replace").strip()
+    if exit_status != 0:
+        raise ClusterError(f"{description} failed with exit status {exit_status}:\n{message}")
+    return message

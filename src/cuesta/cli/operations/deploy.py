@@ -1,68 +1,116 @@
-"""``cuesta deploy``: the configuration and programs of production hosts."""
+"""``cuesta deploy``: render, install, check and restore production hosts."""
 
 import asyncio
 import os
-import sys
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.errors import CommandError
-from cuesta.cli.common.output import stderr, stdout
-from cuesta.deploy.deployment import BIN_DIRECTORY, write_deployment
-from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import read_state
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
+from cuesta.cli.common.output import JsonOption, print_json, print_table, stderr
+from cuesta.cli.operations import deploy_services
+from cuesta.cli.operations.deploy_checks import run_checks
+from cuesta.cli.operations.deploy_services import translate_cluster_errors
+from cuesta.deploy.archive.bootstrap import RecoveryTarget
+from cuesta.deploy.hosts.installation import install_host
+from cuesta.deploy.hosts.layout import BIN_DIRECTORY, MANIFEST_PATH
+from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, write_deployment
+from cuesta.deploy.hosts.reset import reset_host
+from cuesta.deploy.hosts.rotation import RotatableSecret, advance_rotation
 from cuesta.deploy.programs import link_programs
-from cuesta.deploy.rejoin import RejoinConfig, wait_until_safe_to_start
 
 app = typer.Typer()
+app.add_typer(deploy_services.app)
+
+_OutputOption = Annotated[
+    Path, typer.Option("--output", file_okay=False, help="Keep it: later runs reuse the secrets in it.")
+]
 
 
 @app.command("render")
+@translate_cluster_errors()
 def render_configuration(
     hosts: Annotated[list[str], typer.Argument(help="The private IPv4 addresses of the three hosts.")],
-    output_directory: Annotated[
-        Path,
-        typer.Option("--output", file_okay=False, help="Keep it: later runs reuse the secrets in it."),
-    ],
+    output_directory: _OutputOption,
     https_port: Annotated[int, typer.Option(min=1, max=65535, help="The public port of each host.")] = 443,
 ) -> None:
     """Write the configuration files and systemd units of each host."""
-    try:
-        directories = write_deployment(hosts, output_directory, https_port)
-    except ClusterError as error:
-        raise CommandError(str(error)) from None
-    for directory in directories:
-        stdout.print(str(directory), soft_wrap=True)
+    print(*write_deployment(hosts, output_directory, https_port), sep="\n")
+    if not (output_directory / ARCHIVE_FILE).exists():
+        stderr.print(f"warning: without {output_directory / ARCHIVE_FILE}, the hosts take no backups")
+
+
+@app.command("install")
+@translate_cluster_errors()
+def install_this_host(
+    host_directory: Annotated[Path, typer.Argument(help="This host's directory from `render`.")],
+    force: Annotated[bool, typer.Option("--force", help="Restart although another host is down.")] = False,
+) -> None:
+    """Install or upgrade this host, and restart the services that have changed."""
+    install_host(host_directory, force=force, report=stderr.print)
+    print(f"Installed. When all hosts are, run: {BIN_DIRECTORY}/cuesta deploy check")
+
+
+@app.command("check")
+@translate_cluster_errors()
+def check_deployment(as_json: JsonOption = False) -> None:
+    """Verify versions, clocks, replication, keys, backups and the network server."""
+    _require_installed_host()
+    results = asyncio.run(run_checks())
+    if as_json:
+        print_json(results)
+    else:
+        print_table(
+            ["Check", "Result"], ([name, "\n".join(found) or "ok"] for name, found in results.items())
+        )
+    if any(results.values()):
+        raise typer.Exit(EXIT_FAILURE)
+
+
+@app.command("rotate")
+@translate_cluster_errors()
+def rotate_secret(secret: RotatableSecret, output_directory: _OutputOption) -> None:
+    """Take the next step in replacing a token or the signing key."""
+    print(advance_rotation(output_directory, secret))
+
+
+@app.command("restore")
+@translate_cluster_errors()
+def restore_from_archive(
+    time: Annotated[
+        datetime | None,
+        typer.Option(
+            formats=["%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%dT%H:%M%z"],
+            metavar="TIME",
+            help="Such as 2027-01-08T06:30+01:00. Default: the end of the archive.",
+        ),
+    ] = None,
+    timeline: Annotated[int | None, typer.Option(min=1, help="Default: the latest.")] = None,
+) -> None:
+    """Move this host's data aside. Once all three hosts have, they restore the archive."""
+    if time and time > datetime.now(UTC):
+        raise CommandError(f"--time {time.isoformat()} is in the future")
+    _require_installed_host()
+    for directory in reset_host(RecoveryTarget(time, timeline)):
+        print(f"Kept the previous data in {directory}.")
+    print("The restore starts once all three hosts have run this command: journalctl -fu cuesta-database")
 
 
 @app.command("install-programs")
+@translate_cluster_errors()
 def install_programs(
     bin_directory: Annotated[
         Path, typer.Option("--bin-dir", file_okay=False, help="Receives a link to each program.")
     ] = BIN_DIRECTORY,
 ) -> None:
-    """Install PostgreSQL, Patroni, etcd and nginx below CUESTA_CACHE_DIR, and link them into a directory."""
-    try:
-        with stderr.status("Installing programs"):
-            asyncio.run(link_programs(bin_directory))
-    except ClusterError as error:
-        raise CommandError(str(error)) from None
-    stdout.print(f"The programs are linked into {bin_directory}.", soft_wrap=True)
+    """Only download the programs into CUESTA_CACHE_DIR and link them, as for a machine image."""
+    with stderr.status("Installing programs"):
+        asyncio.run(link_programs(bin_directory))
+    print(f"The programs are linked into {bin_directory}.")
 
 
-@app.command("start-database")
-def start_database(
-    config_path: Annotated[Path, typer.Argument(dir_okay=False, help="The host's rendered rejoin.json.")],
-    command: Annotated[list[str], typer.Argument(help="The path of Patroni, and its arguments.")],
-) -> None:
-    """Run Patroni as soon as an old or empty disk cannot be promoted. The systemd unit calls this."""
-    try:
-        asyncio.run(wait_until_safe_to_start(read_state(config_path, RejoinConfig), sys.stderr))
-    except ClusterError as error:
-        raise CommandError(str(error)) from None
-    try:
-        os.execv(command[0], command)
-    except OSError as error:
-        raise CommandError(f"cannot execute {command[0]}: {error.strerror}") from None
+def _require_installed_host() -> None:
+    if not MANIFEST_PATH.exists() or os.geteuid() != 0:
+        raise CommandError("run this command as root, on a host that `cuesta deploy install` has set up")

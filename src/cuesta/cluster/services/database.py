@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from cuesta.cluster.context import ClusterContext
-from cuesta.cluster.services.etcd import EtcdCluster
+from cuesta.cluster.services.etcd import EtcdMember
 from cuesta.cluster.services.patroni import PatroniNode, Role
 from cuesta.cluster.services.postgres import DatabaseNode, StandalonePostgres
 from cuesta.cluster.services.service import Service
@@ -38,7 +38,7 @@ class Database:
         return 0
 
     async def find_replica(self) -> int:
-        """Return the index of the synchronous standby, waiting until there is one."""
+        """Return the index of a synchronous standby, waiting until there is one."""
         raise ClusterError("a cluster with 1 database node has no replica")
 
     async def wait_until_healthy(self) -> None:
@@ -50,24 +50,26 @@ class ReplicatedDatabase(Database):
     nodes: Sequence[PatroniNode]
 
     def __init__(self, context: ClusterContext) -> None:
-        self.etcd = EtcdCluster(context, REPLICATED_NODE_COUNT)
-        addresses = [member.endpoint.address for member in self.etcd.members]
+        self.etcd_members = [EtcdMember(f"etcd-{index}", context) for index in range(REPLICATED_NODE_COUNT)]
+        for member in self.etcd_members:
+            member.members = self.etcd_members
+        addresses = [member.endpoint.address for member in self.etcd_members]
         names = [f"database-{index}" for index in range(REPLICATED_NODE_COUNT)]
         super().__init__(context, [PatroniNode(name, context, addresses) for name in names])
         for node in self.nodes:
             node.peers = [peer for peer in self.nodes if peer is not node]
 
     def list_services(self, machine_index: int) -> list[Service]:
-        return [*super().list_services(machine_index), *self.etcd.members[machine_index : machine_index + 1]]
+        return [*super().list_services(machine_index), *self.etcd_members[machine_index : machine_index + 1]]
 
     async def start(self) -> None:
-        await run_concurrently([self.etcd.start(), find_program("postgres")])
+        await run_concurrently([*(member.start() for member in self.etcd_members), find_program("postgres")])
         await super().start()
         await self.wait_until_healthy()
 
     async def stop(self) -> None:
         await super().stop()
-        await run_concurrently(member.stop() for member in self.etcd.members)
+        await run_concurrently(member.stop() for member in self.etcd_members)
 
     async def find_primary(self) -> int:
         return await self._find_role("primary")
@@ -76,11 +78,12 @@ class ReplicatedDatabase(Database):
         return await self._find_role("synchronous")
 
     async def wait_until_healthy(self) -> None:
-        async def has_distinct_roles() -> bool:
-            roles: list[Role] = ["asynchronous", "synchronous", "primary"]
-            return len({await self._find_role(role) for role in roles}) == len(roles)
+        async def is_healthy() -> bool:
+            primary = self.nodes[await self.find_primary()]
+            roles = [node.has_role("primary" if node is primary else "synchronous") for node in self.nodes]
+            return all(await asyncio.gather(*roles, *(member.is_ready() for member in self.etcd_members)))
 
-        await wait_until("the database has a primary and two streaming standbys", has_distinct_roles)
+        await wait_until("the database has a primary, two synchronous standbys and all of etcd", is_healthy)
 
     async def _find_role(self, role: Role) -> int:
         """Poll each node independently, so that a paused node does not delay the result."""

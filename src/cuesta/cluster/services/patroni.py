@@ -6,13 +6,19 @@ from typing import Literal
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.services.postgres import DatabaseNode
-from cuesta.deploy.configuration import POSTGRESQL_PARAMETERS, format_database_url, render_template
+from cuesta.deploy.configuration import (
+    POSTGRESQL_PARAMETERS,
+    SYNCHRONOUS_NODE_COUNT,
+    format_database_url,
+    render_template,
+)
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
 from cuesta.deploy.programs import find_program
-from cuesta.deploy.rejoin import RejoinConfig, wait_until_safe_to_start
-from cuesta.deploy.wal_position import Peer
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
+from cuesta.deploy.recovery.standby_repair import repair_standby_forever
+from cuesta.deploy.recovery.wal_position import Peer
 
 # Patroni and its subprocesses need absolute paths, but the service account may be unable to traverse the
 # ancestors of the service directory. The shell opens the directory as descriptor 9 and execs Patroni ($1),
@@ -31,7 +37,7 @@ os.path.realpath = lambda path, strict=False: os.path.abspath(path)
 # Patroni has its own interpreter, and libpq must not read another account's ~/.postgresql.
 ISOLATED_ENVIRONMENT = {"PYTHONHOME": "", "HOME": "/nonexistent"}
 
-Role = Literal["primary", "synchronous", "asynchronous"]
+Role = Literal["primary", "synchronous"]
 
 
 class PatroniNode(DatabaseNode):
@@ -43,7 +49,7 @@ class PatroniNode(DatabaseNode):
 
     async def prepare_command(self) -> Command:
         with self.log_path.open("a") as log:
-            await wait_until_safe_to_start(await self._build_rejoin_config(), log)
+            await prepare_database_start(await self._build_start_config(), log)
         bin_directory = (await find_program("postgres")).parent
         files = {
             "patroni.yml": await self.render_config(),
@@ -56,7 +62,10 @@ class PatroniNode(DatabaseNode):
         program = await find_program("patroni")
         return Command(["/bin/sh", "-c", LAUNCH_SCRIPT, "sh", program], ISOLATED_ENVIRONMENT, self.directory)
 
-    async def _build_rejoin_config(self) -> RejoinConfig:
+    async def run_maintenance(self) -> None:
+        await repair_standby_forever(await self._build_start_config())
+
+    async def _build_start_config(self) -> DatabaseStartConfig:
         password = self._context.secrets.superuser_password
         peers = {
             peer.name: Peer(
@@ -64,13 +73,15 @@ class PatroniNode(DatabaseNode):
             )
             for peer in self.peers
         }
-        return RejoinConfig(
+        return DatabaseStartConfig(
             name=self.name,
             data_directory=str(self.directory / "data"),
             pg_waldump=str(await find_program("pg_waldump")),
             etcd_addresses=list(self._etcd_addresses),
+            local_node=Peer(self.api_endpoint.listen_address, self.superuser_url),
             peers=peers,
             identity=self._context.identity,
+            required_parameters={},
         )
 
     async def render_config(self) -> str:
@@ -83,6 +94,8 @@ class PatroniNode(DatabaseNode):
             client_hosts=[LOOPBACK_HOST],
             secrets=self._context.secrets,
             parameters=POSTGRESQL_PARAMETERS,
+            local_parameters={},
+            synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
             bin_directory=(await find_program("postgres")).parent,
             config_directory=DIRECTORY_PLACEHOLDER,
             state_directory=DIRECTORY_PLACEHOLDER,

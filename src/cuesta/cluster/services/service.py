@@ -16,7 +16,7 @@ from pathlib import Path
 import psutil
 import structlog
 
-from cuesta.cluster.tasks import wait_until
+from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.endpoint import Endpoint
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.process import Command, ProcessTree
@@ -53,6 +53,9 @@ class Service(ABC):
     async def is_ready(self) -> bool:
         """Return whether the service accepts requests."""
 
+    async def run_maintenance(self) -> None:  # noqa: B027 - Most services need none.
+        """Run for as long as the service is supervised."""
+
     @property
     def pid(self) -> int | None:
         """The pid of the main process, or None while the service is down."""
@@ -71,7 +74,7 @@ class Service(ABC):
         if self._supervisor is None:
             tree = await self._spawn_process()
             await wait_until(f"{self.name} is ready (see {self.log_path})", self._check_startup)
-            self._supervisor = asyncio.create_task(self._restart_on_exit(tree))
+            self._supervisor = asyncio.create_task(self._supervise(tree))
 
     async def stop(self) -> None:
         """Shut the service down gracefully, or kill it after STOP_TIMEOUT_S."""
@@ -125,6 +128,9 @@ class Service(ABC):
             log_tail = self.log_path.read_bytes()[-LOG_TAIL_BYTES:].decode(errors="replace").strip()
             raise ClusterError(f"{self.name} exited during start-up. {self.log_path} ends with:\n{log_tail}")
         return await self.is_ready()
+
+    async def _supervise(self, tree: ProcessTree) -> None:
+        await run_concurrently([self._restart_on_exit(tree), self.run_maintenance()])
 
     async def _restart_on_exit(self, tree: ProcessTree) -> None:
         while True:

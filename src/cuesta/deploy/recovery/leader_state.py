@@ -1,4 +1,4 @@
-"""The etcd keys from which Patroni decides which database node may be promoted."""
+"""The etcd keys from which Patroni reads its settings, and which database node may be promoted."""
 
 import base64
 import json
@@ -11,7 +11,7 @@ from cuesta.deploy.probes import fetch_json
 
 KEY_PREFIX = "/service/cuesta/"  # Patroni's default namespace, and the scope in patroni.yml.
 
-Key = Literal["leader", "sync", "failover"]
+Key = Literal["leader", "sync", "failover", "config"]
 Changes = dict[Key, dict[str, Any] | None]  # None deletes the key.
 
 
@@ -25,6 +25,10 @@ class LeaderState:
 
     def get_object(self, key: Key) -> dict[str, Any]:
         return dict(json.loads(self.values[key] or "{}"))
+
+    def list_synchronous_standbys(self) -> list[str]:
+        names: str | None = self.get_object("sync").get("sync_standby")
+        return names.split(",") if names else []
 
     async def compare_and_set(self, client: Client, changes: Changes) -> bool:
         """Apply `changes` atomically, unless any key has changed since the read."""

@@ -1,0 +1,111 @@
+"""The checks of ``cuesta deploy check``. Each returns a list of problems."""
+
+import asyncio
+from importlib.metadata import version
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+
+from cuesta.client.transport import wait_for_native_callbacks
+from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.files import read_environment, read_state
+from cuesta.deploy.hosts import checks, layout
+from cuesta.deploy.hosts.installation import run_program
+from cuesta.deploy.probes import PROBE_TIMEOUT_S, create_client, fetch_json
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.proof.signing import derive_public_key
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import SchemaError, StoreUnavailableError
+from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, BackupAges, fetch_backup_ages
+from cuesta.storage.maintenance.keys import verify_fleet_key
+from cuesta.storage.maintenance.upgrade import is_schema_current
+
+MAX_BACKUP_AGES = BackupAges(base_backup_s=BASE_BACKUP_INTERVAL_S + 7200, archived_wal_s=60)
+
+
+async def run_checks() -> dict[str, list[str]]:
+    hosts = read_state(layout.MANIFEST_PATH, layout.HostManifest).hosts
+    config = read_state(layout.DATABASE_START_PATH, DatabaseStartConfig)
+    generated_settings, operator_settings = map(read_environment, layout.BACKEND_ENVIRONMENT_PATHS)
+    settings = generated_settings | operator_settings
+    async with create_client(config.identity) as client:
+        versions, clocks, replication, nodes, database, network_server = await asyncio.gather(
+            checks.list_version_differences(client, hosts),
+            checks.list_clock_offsets(config),
+            checks.list_store_problems(client, hosts),
+            _check_nodes(hosts, settings),
+            _check_database(settings),
+            check_network_server(settings),
+        )
+    await wait_for_native_callbacks()
+    if run_program("timedatectl", "show", "--property=NTPSynchronized", "--value") != "yes":
+        clocks.append("this host's clock is not synchronized; run an NTP client")
+    return {
+        "versions": checks.list_untested_packages() + versions,
+        "clocks": clocks,
+        "replication": replication,
+        "nodes": nodes,
+        **database,
+        "certificates": checks.list_expiring_certificates(layout.CONFIG_ROOT.glob("*/*.crt")),
+        "network server": network_server,
+    }
+
+
+async def _check_nodes(hosts: list[str], settings: dict[str, str]) -> list[str]:
+    identity = TlsIdentity.from_directory(Path(settings["CUESTA_TLS_DIRECTORY"]))
+    expected_key = derive_public_key(bytes.fromhex(settings["CUESTA_SIGNING_KEY"]))
+    problems = []
+    async with create_client(identity, settings["CUESTA_ADMIN_TOKEN"]) as client:
+        for host in hosts:
+            url = f"https://{host}:{layout.PORTS['backend']}"
+            if not (description := await fetch_json(client, f"{url}/openapi.json")):
+                problems.append(f"the node on {host} does not answer; see journalctl -u cuesta-backend there")
+            elif (release := description["info"]["version"]) != version("cuesta"):
+                problems.append(f"the node on {host} runs cuesta {release}, not {version('cuesta')}")
+            elif not await fetch_json(client, f"{url}/v1/identity"):
+                problems.append(f"the node on {host} refuses this host's administrator token")
+            elif (await fetch_json(client, f"{url}/v1/proof-key")).get("public_key") != expected_key:
+                problems.append(f"the node on {host} does not report this host's signing key")
+    return problems
+
+
+async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
+    try:
+        async with Database(settings["CUESTA_DATABASE_URL"]) as database:
+            if not await is_schema_current(database):
+                raise SchemaError("the schema is not migrated yet; upgrade the other hosts")
+            async with database.write() as connection:
+                await verify_fleet_key(connection, bytes.fromhex(settings["CUESTA_FLEET_KEY"]))
+            ages = await fetch_backup_ages(database)
+    except (SchemaError, StoreUnavailableError) as error:
+        return {"keys": [str(error)], "backups": ["not checked"]}
+    backup_problems = [
+        f"the archive has no {name} of the last {limit_s:.0f} s; see archive.env and journalctl -u 'cuesta-*'"
+        for name, age_s, limit_s in zip(("base backup", "WAL"), ages, MAX_BACKUP_AGES, strict=True)
+        if age_s > limit_s
+    ]
+    return {"keys": [], "backups": backup_problems}
+
+
+async def check_network_server(settings: dict[str, str]) -> list[str]:
+    """Connect to each downlink API. `cuesta network-server check` verifies an application's settings."""
+    try:
+        ranch_urls = msgspec.json.decode(
+            settings.get("CUESTA_NETWORK_SERVER_URLS", "{}"), type=dict[str, str]
+        )
+        urls = map(urlsplit, filter(None, [settings.get("CUESTA_NETWORK_SERVER_URL"), *ranch_urls.values()]))
+        servers = {(url.hostname, url.port, url.scheme == "https") for url in urls}
+    except ValueError as error:
+        return [f"CUESTA_NETWORK_SERVER_URL or CUESTA_NETWORK_SERVER_URLS is invalid: {error}"]
+    problems = [] if servers else ["CUESTA_NETWORK_SERVER_URL is not set, so no fence is delivered"]
+    for host, port, has_tls in servers:
+        if "{ranch_id}" in (host or ""):
+            continue
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                _, writer = await asyncio.open_connection(host, port or (443 if has_tls else 80), ssl=has_tls)
+                writer.close()
+        except OSError as error:
+            problems.append(f"cannot connect to {host}: {str(error) or 'timed out'}")
+    return problems

@@ -1,0 +1,123 @@
+"""The ``cuesta deploy`` commands that the systemd units and Patroni run."""
+
+import asyncio
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import structlog
+import typer
+
+from cuesta.cli.common.errors import CommandError
+from cuesta.deploy.archive.barman import Archive, limit_pending_segments, read_archive
+from cuesta.deploy.archive.bootstrap import TARGET_FILE, create_data_directory
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_state
+from cuesta.deploy.hosts.layout import ARCHIVE_PATH, DATABASE_START_PATH
+from cuesta.deploy.probes import query_value
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
+from cuesta.deploy.recovery.etcd_start import EtcdStartConfig, prepare_etcd_start
+from cuesta.deploy.recovery.standby_repair import CHECK_INTERVAL_S, repair_standby_forever
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import BackupError, SchemaError, StoreUnavailableError
+from cuesta.storage.maintenance.backup import finish_archive_restore
+from cuesta.storage.maintenance.backup_ages import (
+    BASE_BACKUP_INTERVAL_S,
+    fetch_backup_ages,
+    record_base_backup,
+)
+from cuesta.storage.maintenance.upgrade import is_schema_current
+
+BACKUP_RETRY_DELAY_S = 60
+
+app = typer.Typer()
+logger = structlog.get_logger()
+
+
+@contextmanager
+def translate_cluster_errors() -> Iterator[None]:
+    try:
+        yield
+    except (ClusterError, BackupError, SchemaError) as error:
+        raise CommandError(str(error)) from None
+
+
+@app.command("start-etcd", hidden=True)
+@translate_cluster_errors()
+def start_etcd(config_path: Path, program: str) -> None:
+    """Run etcd as soon as an old or empty disk cannot vote."""
+    config = read_state(config_path, EtcdStartConfig)
+    cluster_state = asyncio.run(prepare_etcd_start(config, sys.stderr))
+    _execute_program([program, "--config-file", f"{config.config_directory}/etcd-{cluster_state}.yml"])
+
+
+@app.command("start-database", hidden=True)
+@translate_cluster_errors()
+def start_database(config_path: Path, command: list[str]) -> None:
+    """Run Patroni as soon as an old or empty disk cannot be promoted."""
+    asyncio.run(prepare_database_start(read_state(config_path, DatabaseStartConfig), sys.stderr))
+    _execute_program(command)
+
+
+@app.command("bootstrap-database", hidden=True)
+@translate_cluster_errors()
+def bootstrap_database(data_directory: Path, archive_path: Path = ARCHIVE_PATH) -> None:
+    """Create the cluster's first data directory, from the archive if that has a backup."""
+
+    async def finish_restore(url: str) -> None:
+        async with Database(url) as database:
+            await finish_archive_restore(database)
+
+    asyncio.run(create_data_directory(read_state(archive_path, Archive), data_directory, finish_restore))
+
+
+@app.command("maintain", hidden=True)
+@translate_cluster_errors()
+def maintain_database() -> None:
+    """Take base backups while this host has the primary, and repair its standby otherwise."""
+    config = read_state(DATABASE_START_PATH, DatabaseStartConfig)
+
+    async def run_tasks() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repair_standby_forever(config))
+            if archive := read_archive(ARCHIVE_PATH):
+                tasks.create_task(_maintain_archive(archive, config))
+
+    asyncio.run(run_tasks())
+
+
+async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> None:
+    url = config.local_node.superuser_url
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        is_primary = await query_value(url, "SELECT NOT pg_is_in_recovery()")
+        if is_primary is not None:  # Another host may have performed the restore.
+            Path(config.data_directory).with_name(TARGET_FILE).unlink(missing_ok=True)
+            await limit_pending_segments(url)
+        try:
+            if is_primary:
+                await _back_up_if_due(archive, url)
+        except StoreUnavailableError as error:
+            logger.warning("base_backup_postponed", reason=str(error))
+        except ClusterError as error:
+            logger.error("base_backup_failed", reason=str(error))
+            await asyncio.sleep(BACKUP_RETRY_DELAY_S)
+
+
+async def _back_up_if_due(archive: Archive, superuser_url: str) -> None:
+    async with Database(superuser_url.replace("/postgres?", "/cuesta?")) as database:
+        if not await is_schema_current(database):
+            return
+        if (await fetch_backup_ages(database)).base_backup_s > BASE_BACKUP_INTERVAL_S:
+            await archive.upload_base_backup(superuser_url)
+            await record_base_backup(database)
+            logger.info("base_backup_uploaded")
+
+
+def _execute_program(command: list[str]) -> None:
+    try:
+        os.execv(command[0], command)
+    except OSError as error:
+        raise CommandError(f"cannot execute {command[0]}: {error.strerror}") from None

@@ -1,0 +1,112 @@
+"""Creates the first data directory of a cluster: from the archive if that has a backup, and otherwise empty.
+
+Recovery runs in a staging directory, on a server without a TCP port. No node can therefore reach the data
+before `finish_restore` has advanced its version counters, and an interrupted recovery starts again.
+"""
+
+import asyncio
+import shutil
+import signal
+import tempfile
+from collections.abc import Awaitable, Callable
+from datetime import datetime
+from pathlib import Path
+
+import msgspec
+
+from cuesta.deploy.archive.barman import Archive, BaseBackup
+from cuesta.deploy.configuration import format_database_url
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_state, sync_directory
+from cuesta.deploy.probes import query_condition
+from cuesta.deploy.process import Command, run_command
+
+TARGET_FILE = "recovery-target.json"  # Beside the data directory.
+POLL_INTERVAL_S = 0.5
+
+FinishRestore = Callable[[str], Awaitable[None]]  # Its argument is the URL of the recovered database.
+
+
+class RecoveryTarget(msgspec.Struct, frozen=True):
+    """The defaults select the end of the latest timeline."""
+
+    time: datetime | None = None
+    timeline: int | None = None
+
+    def select_backup(self, backups: list[BaseBackup]) -> BaseBackup:
+        for backup in reversed(backups):
+            is_earlier = self.time is None or backup.finished_at < self.time
+            if is_earlier and (self.timeline is None or backup.timeline <= self.timeline):
+                return backup
+        first = backups[0]
+        raise ClusterError(
+            f"the target precedes the first base backup ({first.finished_at}, timeline {first.timeline})"
+        )
+
+
+async def create_data_directory(
+    archive: Archive, data_directory: Path, finish_restore: FinishRestore
+) -> None:
+    staging_directory = data_directory.with_suffix(".incomplete")
+    shutil.rmtree(staging_directory, ignore_errors=True)
+    target_path = data_directory.with_name(TARGET_FILE)
+    target = read_state(target_path, RecoveryTarget) if target_path.exists() else None
+    if backups := await archive.list_base_backups():
+        target = target or RecoveryTarget()
+        await archive.download_base_backup(target.select_backup(backups), staging_directory)
+        with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
+            await _replay_wal(archive, target, staging_directory, Path(scratch_directory), finish_restore)
+    elif target:
+        raise ClusterError(f"{archive.url} has no base backup to restore")
+    else:
+        await archive.verify_empty()  # A new database would overwrite the segments of the previous one.
+        options = "--username=postgres", "--encoding=UTF8", "--locale=C.UTF-8"
+        await run_command("initdb", Command([f"{archive.bin_directory}/initdb", *options, staging_directory]))
+    staging_directory.rename(data_directory)
+    target_path.unlink(missing_ok=True)
+    sync_directory(data_directory.parent)
+
+
+async def _replay_wal(
+    archive: Archive,
+    target: RecoveryTarget,
+    data_directory: Path,
+    scratch_directory: Path,
+    finish_restore: FinishRestore,
+) -> None:
+    (data_directory / "recovery.signal").touch()
+    (scratch_directory / "pg_hba.conf").write_text("local all postgres trust\nlocal all all scram-sha-256\n")
+    parameters = {
+        "listen_addresses": "",
+        "unix_socket_directories": scratch_directory,
+        "hba_file": scratch_directory / "pg_hba.conf",
+        "ident_file": "/dev/null",
+        "synchronous_standby_names": "",
+        "hot_standby": "off",
+        "archive_mode": "on",
+        "archive_command": "",  # The new timeline is uploaded only once Patroni runs the server.
+        "restore_command": archive.build_restore_command(scratch_directory / "spool"),
+        "recovery_target_time": target.time or "",
+        "recovery_target_timeline": target.timeline or "latest",
+        "recovery_target_action": "promote",
+    }
+    options = [f"--{name}={value}" for name, value in parameters.items()]
+    superuser_url, url = (
+        f"{format_database_url([], role, archive.database_password)}?host={scratch_directory}"
+        for role in ("postgres", "cuesta")
+    )
+    server = await asyncio.create_subprocess_exec(
+        f"{archive.bin_directory}/postgres", "-D", data_directory, *options
+    )
+    try:
+        while not await query_condition(superuser_url, "SELECT NOT pg_is_in_recovery()"):
+            if server.returncode is not None:
+                raise ClusterError("the recovery failed; the log of PostgreSQL precedes this line")
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if not await query_condition(url, "SELECT true"):
+            raise ClusterError(f"{archive.url} was written by a deployment with another secrets.json")
+        await finish_restore(url)
+    finally:
+        if server.returncode is None:
+            server.send_signal(signal.SIGINT)
+        await server.wait()

@@ -1,0 +1,1 @@
+"""Renders, installs and checks the three hosts of a production deployment."""

@@ -1,0 +1,139 @@
+"""Applies a rendered directory to this host. It can be repeated, and restarts only what has changed."""
+
+import asyncio
+import hashlib
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from importlib.metadata import version
+from pathlib import Path
+
+import psutil
+
+from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_environment, read_state, write_private_file
+from cuesta.deploy.hosts import layout
+from cuesta.deploy.hosts.checks import list_store_problems, list_untested_packages
+from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, HostManifest, rebase_path
+from cuesta.deploy.probes import create_client
+from cuesta.deploy.programs import link_programs, replace_link
+
+REDUNDANCY_TIMEOUT_S = 120  # Covers the restart of the previous host.
+STARTUP_OBSERVATION_S = 5  # A service with an invalid setting exits within this time.
+DIGEST_DIRECTORY = CONFIG_ROOT / "applied"
+UNIT_PROGRAMS = {
+    "etcd": ["etcd"],
+    "database": ["patroni", "postgres"],
+    "maintenance": ["cuesta"],
+    "backend": ["cuesta"],
+    "nginx": ["nginx"],
+}
+
+
+def install_host(directory: Path, *, force: bool, report: Callable[[str], None]) -> None:
+    """Without `force`, a running service is restarted only while the other two hosts are healthy."""
+    manifest = validate_host_directory(directory, Path("/"))
+    if os.geteuid() != 0:
+        raise ClusterError("installation requires root")
+    if untested := list_untested_packages():
+        raise ClusterError(f"{'; '.join(untested)}; use install.sh, which installs the tested versions")
+    os.umask(0o022)
+    report("Installing programs")
+    os.environ["CUESTA_CACHE_DIR"] = str(layout.PROGRAM_DIRECTORY)
+    asyncio.run(link_programs(BIN_DIRECTORY))
+    if manifest.address and not force and any((layout.STATE_ROOT / "database/data").glob("PG_VERSION")):
+        report("Checking the other hosts")
+        asyncio.run(_wait_for_other_hosts(directory, manifest))
+    replace_link(BIN_DIRECTORY / "cuesta", Path(sys.executable).with_name("cuesta"))
+    _copy_files(directory)
+    run_program("systemctl", "daemon-reload")
+    restarted_units = [
+        f"cuesta-{name}"
+        for name, account in manifest.unit_accounts.items()
+        if _restart_if_changed(name, account, report)
+    ]
+    os.sync()
+    if restarted_units:
+        _verify_running(restarted_units)
+
+
+def validate_host_directory(directory: Path, root: Path) -> HostManifest:
+    """Refuse a directory that does not belong on the host whose root directory is `root`."""
+    if not rebase_path(directory, layout.MANIFEST_PATH).exists():
+        raise ClusterError(f"{directory} is not a host directory from `cuesta deploy render` of this release")
+    manifest = read_state(rebase_path(directory, layout.MANIFEST_PATH), HostManifest)
+    if manifest.version != version("cuesta"):
+        raise ClusterError(f"{directory} was rendered by cuesta {manifest.version}, not {version('cuesta')}")
+    rendered, installed = (
+        read_environment(rebase_path(base, layout.BACKEND_ENVIRONMENT_PATHS[0])) for base in (directory, root)
+    )
+    for name in ("CUESTA_HOST", "CUESTA_FLEET_KEY"):
+        if installed and rendered.get(name) != installed[name]:
+            raise ClusterError(f"{directory} belongs to another host or deployment: its {name} differs")
+    for name in ("public.crt", "public.key") if manifest.address else ():
+        if not any(rebase_path(base, CONFIG_ROOT / "nginx" / name).exists() for base in (directory, root)):
+            raise ClusterError(f"{name} is missing; add it to the output directory, and render again")
+    addresses = {entry.address for entries in psutil.net_if_addrs().values() for entry in entries}
+    if manifest.address and manifest.address not in addresses:
+        raise ClusterError(f"{directory} is for {manifest.address}, which is not an address of this host")
+    return manifest
+
+
+def run_program(*arguments: str | Path) -> str:
+    result = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise ClusterError(f"`{' '.join(map(str, arguments))}` failed: {result.stderr.strip()}")
+    return result.stdout.strip()
+
+
+async def _wait_for_other_hosts(directory: Path, manifest: HostManifest) -> None:
+    other_hosts = [host for host in manifest.hosts if host != manifest.address]
+    identity = TlsIdentity.from_directory(rebase_path(directory, CONFIG_ROOT / "etcd"))
+    try:
+        async with create_client(identity) as client, asyncio.timeout(REDUNDANCY_TIMEOUT_S):
+            while problems := await list_store_problems(client, other_hosts):  # noqa: ASYNC110
+                await asyncio.sleep(1)
+    except TimeoutError:
+        raise ClusterError(
+            f"a restart would stop writes: {'; '.join(problems)}. Repair that first, or pass --force."
+        ) from None
+
+
+def _copy_files(directory: Path) -> None:
+    for source in filter(Path.is_file, (directory / "etc").rglob("*")):
+        target = "/" / source.relative_to(directory)
+        if not target.exists() or target.read_text() != source.read_text():
+            target.parent.mkdir(parents=True, exist_ok=True)
+            write_private_file(target, source.read_text())
+            if not target.is_relative_to(CONFIG_ROOT):
+                target.chmod(0o644)
+    run_program("systemd-sysusers", layout.SYSUSERS_PATH)
+    run_program("systemd-tmpfiles", "--create", layout.TMPFILES_PATH)
+
+
+def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) -> bool:
+    """The digest is recorded after the restart, so a repetition completes an interrupted installation."""
+    unit = f"cuesta-{name}"
+    paths = [layout.UNIT_DIRECTORY / f"{unit}.service", *sorted((CONFIG_ROOT / account).iterdir())]
+    programs = [bytes((BIN_DIRECTORY / program).resolve()) for program in UNIT_PROGRAMS[name]]
+    digest = hashlib.sha256(b"\0".join([*programs, *map(Path.read_bytes, paths)])).hexdigest()
+    digest_path = DIGEST_DIRECTORY / name
+    is_changed = not digest_path.exists() or digest_path.read_text() != digest
+    report(f"{'Restarting' if is_changed else 'Unchanged:'} {unit}")
+    run_program("systemctl", "enable", unit)
+    run_program("systemctl", "restart" if is_changed else "start", unit)
+    DIGEST_DIRECTORY.mkdir(exist_ok=True)
+    write_private_file(digest_path, digest)
+    return is_changed
+
+
+def _verify_running(units: list[str]) -> None:
+    time.sleep(STARTUP_OBSERVATION_S)
+    for unit in units:
+        state = run_program("systemctl", "show", "--property=NRestarts,SubState", unit).split()
+        if set(state) != {"NRestarts=0", "SubState=running"}:
+            log_tail = run_program("journalctl", f"--unit={unit}", "--lines=10", "--output=cat")
+            raise ClusterError(f"{unit} exited after its start. Its log ends with:\n{log_tail}")

@@ -1,0 +1,36 @@
+"""The paths and ports of a production host."""
+
+from pathlib import Path
+
+import msgspec
+
+BIN_DIRECTORY = Path("/opt/cuesta/bin")
+PROGRAM_DIRECTORY = Path("/opt/cuesta/programs")
+CONFIG_ROOT = Path("/etc/cuesta")
+STATE_ROOT = Path("/var/lib/cuesta")
+UNIT_DIRECTORY = Path("/etc/systemd/system")
+SYSUSERS_PATH = Path("/etc/sysusers.d/cuesta.conf")
+TMPFILES_PATH = Path("/etc/tmpfiles.d/cuesta.conf")
+
+MANIFEST_PATH = CONFIG_ROOT / "host.json"
+ETCD_START_PATH = CONFIG_ROOT / "etcd/rejoin.json"
+DATABASE_START_PATH = CONFIG_ROOT / "database/rejoin.json"
+ARCHIVE_PATH = CONFIG_ROOT / "database/archive.json"
+BACKEND_ENVIRONMENT_PATHS = CONFIG_ROOT / "backend/generated.env", CONFIG_ROOT / "backend/settings.env"
+
+PORTS = {"backend": 8000, "postgres": 5432, "patroni": 8008, "etcd_client": 2379, "etcd_peer": 2380}
+
+
+class HostManifest(msgspec.Struct, frozen=True):
+    version: str
+    """Of the release that rendered the host's directory."""
+    hosts: list[str]
+    address: str | None
+    """None for the network server's host."""
+    unit_accounts: dict[str, str]
+    """The account and configuration directory of each unit, in the order of installation."""
+
+
+def rebase_path(root: Path, host_path: Path) -> Path:
+    """Return the location of an absolute `host_path` below `root`."""
+    return root / host_path.relative_to("/")

@@ -1,0 +1,105 @@
+"""Writes one directory per host, laid out like the host's root directory."""
+
+import ipaddress
+from collections.abc import Sequence
+from importlib.metadata import version
+from pathlib import Path
+
+import msgspec
+
+from cuesta.deploy.configuration import REPLICATED_NODE_COUNT, render_template
+from cuesta.deploy.credentials import TlsIdentity, load_credentials
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import load_state, read_environment, write_private_file
+from cuesta.deploy.hosts import layout
+from cuesta.deploy.hosts.units import NODE_AUTHORITY_PATH, Deployment, Unit
+
+# A network server takes a single webhook URL, so its host gets a load balancer of its own.
+NETWORK_SERVER_DIRECTORY = "network-server"
+NETWORK_SERVER_LISTEN_ADDRESS = "127.0.0.1:8480"
+ARCHIVE_FILE = "archive.env"
+# The operator writes these into the output directory. Each is copied to the service that reads it.
+OPERATOR_FILES = {
+    "settings.env": "backend",
+    ARCHIVE_FILE: "database",
+    "public.crt": "nginx",
+    "public.key": "nginx",
+}
+
+
+def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: int) -> list[Path]:
+    """Write a directory for each host and one for the network server's host, and return them."""
+    _validate_options(hosts, https_port)
+    archive_url = _read_archive_url(output_directory / ARCHIVE_FILE)
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    initial_hosts = load_state(output_directory / "hosts.json", list[str], lambda: list(hosts))
+    if initial_hosts != list(hosts):
+        raise ClusterError(
+            f"{output_directory} holds the certificate of hosts {' '.join(initial_hosts)}, in that order; "
+            "a replacement machine has to take over the address of its predecessor"
+        )
+    secrets, identity = load_credentials(output_directory, hosts)
+    node_identity = load_state(
+        output_directory / "node-tls.json", TlsIdentity, lambda: TlsIdentity.generate(hosts)
+    )
+    (output_directory / NODE_AUTHORITY_PATH.name).write_text(node_identity.authority)  # For Prometheus.
+    deployment = Deployment(hosts, secrets, identity, node_identity, https_port, archive_url)
+    load_balancer = deployment.build_nginx_unit(NETWORK_SERVER_LISTEN_ADDRESS, None, load_balancer_count=1)
+    directories = [
+        _write_host_directory(output_directory, hosts, host, deployment.build_host_units(index))
+        for index, host in enumerate(hosts)
+    ]
+    return [*directories, _write_host_directory(output_directory, hosts, None, [load_balancer])]
+
+
+def _validate_options(hosts: Sequence[str], https_port: int) -> None:
+    if not len(hosts) == len(set(hosts)) == REPLICATED_NODE_COUNT:
+        raise ClusterError(f"expected {REPLICATED_NODE_COUNT} distinct hosts, but got: {' '.join(hosts)}")
+    for host in hosts:
+        try:
+            address = ipaddress.IPv4Address(host)
+        except ValueError:
+            raise ClusterError(f"host {host!r} is not an IPv4 address") from None
+        if address.is_global or address.is_unspecified:
+            raise ClusterError(f"host {host} is not a private address; a node's metrics need no token")
+    if https_port in layout.PORTS.values():
+        raise ClusterError(f"HTTPS port {https_port} is the port of an internal service")
+
+
+def _read_archive_url(path: Path) -> str | None:
+    if not path.exists():
+        return None
+    url = read_environment(path).get("CUESTA_ARCHIVE_URL", "")
+    if not url.startswith("s3://") or "%" in url:
+        raise ClusterError(f"{path} must set CUESTA_ARCHIVE_URL to s3://BUCKET/PATH, not {url!r}")
+    return url
+
+
+def _write_host_directory(
+    output_directory: Path, hosts: Sequence[str], address: str | None, units: Sequence[Unit]
+) -> Path:
+    unit_accounts = {unit.name: unit.account for unit in units}
+    manifest = layout.HostManifest(version("cuesta"), list(hosts), address, unit_accounts)
+    owners = [unit for unit in units if unit.name == unit.account]
+    public_files = {
+        layout.MANIFEST_PATH: msgspec.json.encode(manifest).decode(),
+        layout.SYSUSERS_PATH: render_template("sysusers.conf", units=owners),
+        layout.TMPFILES_PATH: render_template("tmpfiles.conf", units=owners, config_root=layout.CONFIG_ROOT),
+    }
+    private_files = {
+        layout.CONFIG_ROOT / account / name: (output_directory / name).read_text("utf-8-sig")
+        for name, account in OPERATOR_FILES.items()
+        if address and (output_directory / name).exists()
+    }
+    for unit in units:
+        unit_path = layout.UNIT_DIRECTORY / f"cuesta-{unit.name}.service"
+        public_files[unit_path] = render_template("systemd.service", unit=unit, layout=layout)
+        private_files |= {layout.CONFIG_ROOT / unit.account / name: text for name, text in unit.files.items()}
+    root = output_directory / (address or NETWORK_SERVER_DIRECTORY)
+    for host_path, content in (public_files | private_files).items():
+        path = layout.rebase_path(root, host_path)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_private_file(path, content)
+        if host_path in public_files:
+            path.chmod(0o644)
+    return root

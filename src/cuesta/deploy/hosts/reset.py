@@ -1,0 +1,48 @@
+"""Empties a host for a point-in-time restore. Once all three are empty, they start from the archive."""
+
+import asyncio
+import shutil
+from datetime import UTC, datetime
+from pathlib import Path
+
+from cuesta.deploy.archive.barman import read_archive
+from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
+from cuesta.deploy.credentials import TlsIdentity
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import read_state, sync_directory, write_state
+from cuesta.deploy.hosts import layout
+from cuesta.deploy.hosts.installation import run_program
+from cuesta.deploy.probes import create_client, fetch_body
+from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
+
+STORE_UNITS = "cuesta-backend", "cuesta-database", "cuesta-etcd"
+
+
+def reset_host(target: RecoveryTarget) -> list[Path]:
+    """Return the new paths of the previous data directories."""
+    if read_archive(layout.ARCHIVE_PATH) is None:
+        raise ClusterError("this deployment has no archive.env, so there is nothing to restore")
+    if names := asyncio.run(_list_running_members(read_state(layout.ETCD_START_PATH, EtcdStartConfig))):
+        raise ClusterError(
+            f"still running: {', '.join(names)}; run `systemctl stop {' '.join(STORE_UNITS)}` on all hosts"
+        )
+    run_program("systemctl", "stop", *STORE_UNITS)
+    target_path = layout.STATE_ROOT / "database" / TARGET_FILE
+    write_state(target_path, target)
+    shutil.chown(target_path, "cuesta-database")
+    moved_directories = []
+    for directory in sorted(layout.STATE_ROOT.glob("*/data")):
+        suffix = f".before-{datetime.now(UTC):%Y%m%dT%H%M%SZ}"
+        moved_directories.append(directory.rename(directory.with_suffix(suffix)))
+        sync_directory(directory.parent)
+    run_program("systemctl", "start", *STORE_UNITS)
+    return moved_directories
+
+
+async def _list_running_members(config: EtcdStartConfig) -> list[str]:
+    async with create_client(TlsIdentity.from_directory(Path(config.config_directory))) as client:
+        return [
+            name
+            for name, addresses in config.members.items()
+            if await fetch_body(client, f"https://{addresses.peer}/version")
+        ]

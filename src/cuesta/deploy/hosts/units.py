@@ -1,0 +1,213 @@
+"""The systemd units of a host, with configuration from the templates that local clusters use.
+
+Each service has its own account and configuration directory, and receives only the secrets that it needs.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import get_args
+
+import msgspec
+
+from cuesta.deploy.archive.barman import Archive
+from cuesta.deploy.configuration import (
+    POSTGRESQL_PARAMETERS,
+    SYNCHRONOUS_NODE_COUNT,
+    format_database_url,
+    render_template,
+)
+from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE, Secrets, TlsIdentity
+from cuesta.deploy.endpoint import Endpoint
+from cuesta.deploy.hosts import layout
+from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, PORTS, STATE_ROOT
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.etcd_start import ClusterState, EtcdAddresses, EtcdStartConfig
+from cuesta.deploy.recovery.wal_position import Peer
+
+DATABASE_AUTHORITY_PATH = CONFIG_ROOT / "backend/database-authority.crt"
+NODE_AUTHORITY_PATH = CONFIG_ROOT / "nginx/node-authority.crt"
+TLS_PARAMETERS = {
+    "ssl": "on",
+    "ssl_cert_file": f"{CONFIG_ROOT}/database/{CERTIFICATE_FILE}",
+    "ssl_key_file": f"{CONFIG_ROOT}/database/{PRIVATE_KEY_FILE}",
+}
+
+
+@dataclass(frozen=True)
+class Unit:
+    """The service cuesta-`name`. It runs as cuesta-`account`, whose configuration directory gets `files`."""
+
+    name: str
+    account: str
+    description: str
+    command: str
+    files: Mapping[str, str] = field(default_factory=dict)
+    directives: Sequence[str] = ()
+
+
+@dataclass(frozen=True)
+class Deployment:
+    hosts: Sequence[str]
+    secrets: Secrets
+    identity: TlsIdentity
+    node_identity: TlsIdentity
+    """Separate from `identity`, so that a backend node has no access to etcd and Patroni."""
+    https_port: int
+    archive_url: str | None
+
+    def build_host_units(self, index: int) -> list[Unit]:
+        return [
+            self._build_etcd_unit(index),
+            self._build_database_unit(index),
+            Unit("maintenance", "database", "base backups and standby repair", "cuesta deploy maintain"),
+            self._build_backend_unit(index),
+            self.build_nginx_unit(str(self.https_port), f"{CONFIG_ROOT}/nginx", len(self.hosts)),
+        ]
+
+    def build_nginx_unit(
+        self, listen_address: str, tls_directory: str | None, load_balancer_count: int
+    ) -> Unit:
+        config = render_template(
+            "nginx.conf",
+            listen_address=listen_address,
+            node_addresses=self._list_addresses("backend"),
+            drained_addresses=(),
+            worker_count=1,
+            load_balancer_count=load_balancer_count,
+            tls_directory=tls_directory,
+            node_authority_path=NODE_AUTHORITY_PATH,
+        )
+        return Unit(
+            "nginx",
+            "nginx",
+            "load balancer",
+            f"nginx -p {STATE_ROOT}/nginx -c {CONFIG_ROOT}/nginx/nginx.conf -e stderr",
+            {"nginx.conf": config, NODE_AUTHORITY_PATH.name: self.node_identity.authority},
+            [
+                "ExecReload=/bin/kill -HUP $MAINPID",
+                "KillSignal=SIGQUIT",
+                "TimeoutStopSec=5",  # nginx would wait 30 s for idle connections, with its port closed.
+                "AmbientCapabilities=CAP_NET_BIND_SERVICE",
+            ],
+        )
+
+    def _build_etcd_unit(self, index: int) -> Unit:
+        addresses = map(EtcdAddresses, self._list_addresses("etcd_peer"), self._list_addresses("etcd_client"))
+        peer = self._get_endpoint(index, "etcd_peer")
+        start_config = EtcdStartConfig(
+            name=f"etcd-{index}",
+            data_directory=f"{STATE_ROOT}/etcd/data",
+            config_directory=f"{CONFIG_ROOT}/etcd",
+            peer_listen_address=peer.listen_address,
+            members={f"etcd-{member_index}": member for member_index, member in enumerate(addresses)},
+        )
+        etcdctl_variables = {
+            "ETCDCTL_ENDPOINTS": ",".join(f"https://{peer}" for peer in self._list_addresses("etcd_client")),
+            "ETCDCTL_CACERT": f"{CONFIG_ROOT}/etcd/{AUTHORITY_FILE}",
+            "ETCDCTL_CERT": f"{CONFIG_ROOT}/etcd/{CERTIFICATE_FILE}",
+            "ETCDCTL_KEY": f"{CONFIG_ROOT}/etcd/{PRIVATE_KEY_FILE}",
+        }
+        files = {
+            layout.ETCD_START_PATH.name: msgspec.json.encode(start_config).decode(),
+            "etcdctl.env": _format_environment(etcdctl_variables),
+            **self.identity.to_files(),
+        }
+        for cluster_state in get_args(ClusterState):
+            files[f"etcd-{cluster_state}.yml"] = render_template(
+                "etcd.yml",
+                name=start_config.name,
+                peer_addresses={name: member.peer for name, member in start_config.members.items()},
+                peer=peer,
+                client=self._get_endpoint(index, "etcd_client"),
+                config_directory=start_config.config_directory,
+                data_directory=start_config.data_directory,
+                cluster_state=cluster_state,
+            )
+        command = f"cuesta deploy start-etcd {layout.ETCD_START_PATH} {BIN_DIRECTORY}/etcd"
+        return Unit("etcd", "etcd", "etcd member", command, files)
+
+    def _build_database_unit(self, index: int) -> Unit:
+        archive = None
+        if self.archive_url:
+            archive = Archive(self.archive_url, str(BIN_DIRECTORY), self.secrets.database_password)
+        config = render_template(
+            "patroni.yml",
+            name=f"database-{index}",
+            api=self._get_endpoint(index, "patroni"),
+            postgres=self._get_endpoint(index, "postgres"),
+            etcd_addresses=self._list_addresses("etcd_client"),
+            client_hosts=self.hosts,
+            secrets=self.secrets,
+            parameters=POSTGRESQL_PARAMETERS,
+            local_parameters=TLS_PARAMETERS | (archive.build_parameters() if archive else {}),
+            synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
+            bin_directory=BIN_DIRECTORY,
+            config_directory=f"{CONFIG_ROOT}/database",
+            state_directory=f"{STATE_ROOT}/database",
+        )
+        files = {
+            "patroni.yml": config,
+            layout.DATABASE_START_PATH.name: msgspec.json.encode(self._build_start_config(index)).decode(),
+            layout.ARCHIVE_PATH.name: msgspec.json.encode(archive).decode(),
+            "postgres.sh": render_template("postgres.sh", bin_directory=BIN_DIRECTORY),
+            "bootstrap.sql": render_template("bootstrap.sql", secrets=self.secrets),
+            **self.identity.to_files(),
+        }
+        command = (
+            f"cuesta deploy start-database {layout.DATABASE_START_PATH} "
+            f"{BIN_DIRECTORY}/patroni {CONFIG_ROOT}/database/patroni.yml"
+        )
+        directives = ["OOMScoreAdjust=-900"]
+        return Unit("database", "database", "PostgreSQL server under Patroni", command, files, directives)
+
+    def _build_start_config(self, index: int) -> DatabaseStartConfig:
+        authority_path = CONFIG_ROOT / "database" / AUTHORITY_FILE
+        peers = {
+            f"database-{peer_index}": Peer(
+                self._get_endpoint(peer_index, "patroni").address,
+                format_database_url([address], "postgres", self.secrets.superuser_password, authority_path),
+            )
+            for peer_index, address in enumerate(self._list_addresses("postgres"))
+        }
+        return DatabaseStartConfig(
+            name=f"database-{index}",
+            data_directory=f"{STATE_ROOT}/database/data",
+            pg_waldump=f"{BIN_DIRECTORY}/pg_waldump",
+            etcd_addresses=self._list_addresses("etcd_client"),
+            local_node=peers.pop(f"database-{index}"),
+            peers=peers,
+            identity=self.identity,
+            required_parameters=TLS_PARAMETERS,
+        )
+
+    def _build_backend_unit(self, index: int) -> Unit:
+        addresses, password = self._list_addresses("postgres"), self.secrets.database_password
+        variables = {
+            "CUESTA_HOST": self.hosts[index],
+            "CUESTA_PORT": str(PORTS["backend"]),
+            "CUESTA_NODE_ADDRESS": self._get_endpoint(index, "backend").address,
+            "CUESTA_TLS_DIRECTORY": f"{CONFIG_ROOT}/backend",
+            "CUESTA_DATABASE_URL": format_database_url(
+                addresses, "cuesta", password, DATABASE_AUTHORITY_PATH
+            ),
+            **self.secrets.to_environment(),
+        }
+        generated_path, settings_path = layout.BACKEND_ENVIRONMENT_PATHS
+        files = {
+            generated_path.name: _format_environment(variables),
+            DATABASE_AUTHORITY_PATH.name: self.identity.authority,
+            **self.node_identity.to_files(),
+        }
+        directives = [f"EnvironmentFile={generated_path}", f"EnvironmentFile=-{settings_path}"]
+        return Unit("backend", "backend", "backend node", "cuesta serve", files, directives)
+
+    def _list_addresses(self, port_name: str) -> list[str]:
+        return [f"{host}:{PORTS[port_name]}" for host in self.hosts]
+
+    def _get_endpoint(self, index: int, port_name: str) -> Endpoint:
+        address = self._list_addresses(port_name)[index]
+        return Endpoint(address, listen_address=address)
+
+
+def _format_environment(variables: Mapping[str, str]) -> str:
+    return "".join(f"{name}={value}\n" for name, value in variables.items())
