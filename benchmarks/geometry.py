@@ -8,8 +8,8 @@ import statistics
 import timeit
 from functools import partial
 
-from cuesta.geometry.files.collars import parse_collar_csv
-from cuesta.geometry.files.paddocks import import_paddocks
+from cuesta.geometry.files.collars.items import import_collar_list
+from cuesta.geometry.files.maps.items import MapOptions, import_map
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.transit import build_transit_fence
@@ -47,12 +47,15 @@ def list_cases(generator):
         content = make_farm_kml(generator, paddock_count, corner_count)
         yield (
             f"KML, {paddock_count:,} x {corner_count} corners",
-            partial(import_paddocks, content, "farm.kml"),
+            partial(import_map, content, MapOptions("farm.kml")),
         )
     track = make_track(generator, make_star(generator, 7, 8000), step_m=1, noise_m=1)
-    yield f"GPX, {len(track):,} noisy points", partial(import_paddocks, make_gpx("Walk", track), "walk.gpx")
+    yield (
+        f"GPX, {len(track):,} noisy points",
+        partial(import_map, make_gpx("Walk", track), MapOptions("walk.gpx")),
+    )
     rows = "".join(f"{index:016X},herd-{index % 500},{index}\n" for index in range(60_000))
-    yield "CSV, 60,000 collars", partial(parse_collar_csv, f"dev_eui,herd,tag\n{rows}".encode(), None)
+    yield "CSV, 60,000 collars", partial(import_collar_list, f"dev_eui,herd,tag\n{rows}".encode(), {})
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ async def check_delayed_attempt(server, first_write, later_write, resource_path)
     assert (await server.send_request("GET", resource_path)).json == expected
 
 
-@pytest.mark.parametrize("operation", ["register", "import", "update", "retire", "replace", "transfer"])
+@pytest.mark.parametrize("operation", ["register", "update", "retire", "replace", "transfer"])
 async def test_delayed_collar_change_has_no_effect(server, ranch, other_ranch, operation):
     dev_eui, spare_dev_eui = allocate_dev_euis(2)
     root = f"/v1/ranches/{ranch.id}"
@@ -30,7 +30,6 @@ async def test_delayed_collar_change_has_no_effect(server, ranch, other_ranch, o
 
     first_writes = {
         "register": build_registration("b"),
-        "import": ("POST", f"{root}/imports/collars?herd_id=b", f"dev_eui\n{dev_eui}\n".encode()),
         "update": ("PATCH", path, {"herd_id": "b"}),
         "retire": ("DELETE", path),
         "replace": ("POST", f"{path}/replace", {"dev_eui": spare_dev_eui}),
@@ -39,6 +38,16 @@ async def test_delayed_collar_change_has_no_effect(server, ranch, other_ranch, o
     later_write = build_transfer(other_ranch, ranch) if operation == "transfer" else build_registration("c")
     await server.send_request(*build_registration("a"))
     await check_delayed_attempt(server, first_writes[operation], later_write, path)
+
+
+async def test_delayed_collar_import_has_no_effect(server, ranch):
+    content = f"dev_eui,tag\n{ranch.dev_euis[0]},imported\n".encode()
+    digest = (await ranch.client.import_collars(content, dry_run=True)).digest
+    first_write = ("POST", f"/v1/ranches/{ranch.id}/imports/collars?expected_changes={digest}", content)
+    # Restoring the ear tag makes the digest valid again.
+    update = {"animal_id": (await ranch.client.get_collar(ranch.dev_euis[0])).animal_id}
+    path = f"/v1/ranches/{ranch.id}/collars/{ranch.dev_euis[0]}"
+    await check_delayed_attempt(server, first_write, ("PATCH", path, update), path)
 
 
 @pytest.mark.parametrize(

@@ -1,33 +1,21 @@
-"""Imports are all or nothing, and exports can be read back."""
+"""A map import saves what was previewed, and exports can be read back."""
 
 import csv
 import io
+import json
 import random
 
 import pytest
 
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.features import FeatureRequest
-from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis, collect_items, expect_refusal
-from tests.support.paddock_files import make_geojson
-from tests.support.shapes import make_polygon, make_star
+from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, expect_refusal
+from tests.support.paddock_files import make_geojson, read_input
+from tests.support.shapes import make_polygon, make_rectangle, make_star
 
 
 async def get_paddocks(ranch):
     return {paddock.name: paddock async for paddock in ranch.client.list_features("paddock")}
-
-
-async def test_a_bad_row_is_named_and_no_collar_is_imported(ranch):
-    first, second = allocate_dev_euis(2)
-    with expect_refusal(422, "invalid_request") as caught:
-        await ranch.client.import_collars(f"dev_eui,herd\n{first},calves\n{second},a/b\n".encode())
-    assert str(caught.value).startswith("line 3: herd_id")
-    assert (await ranch.client.get_ranch()).collar_count == 3
-
-    content = f"DevEUI;Ear tag\n{first};C1\n{ranch.dev_euis[0]};C2\n".encode()
-    result = await ranch.client.import_collars(content, herd_id="calves")
-    assert (result.collar_count, result.created_count) == (2, 1)
-    assert len(await collect_items(ranch.client.list_collars(herd_id="calves"))) == 2
 
 
 async def test_a_simplification_is_saved_only_on_approval_and_as_proposed(ranch):
@@ -63,10 +51,68 @@ async def test_an_import_overwrites_a_different_paddock_only_on_request(ranch):
 async def test_importing_an_export_changes_nothing(ranch, file_format):
     clockwise = WEST_PADDOCK | {"coordinates": [WEST_PADDOCK["coordinates"][0][::-1]]}
     await ranch.client.put_feature("paddock", "a", FeatureRequest(name="<b>A & B</b>", geometry=clockwise))
+    for index, name in enumerate(["Flat", "Flat", "FLAT", "x" * 200]):
+        geometry = make_polygon(make_rectangle(0, 0, 500 - 50 * index, 100))
+        await ranch.client.put_feature("paddock", f"p{index}", FeatureRequest(name=name, geometry=geometry))
     expected = await get_paddocks(ranch)
     content = await ranch.client.export_paddocks(file_format)
     assert (await ranch.client.import_paddocks(f"farm.{file_format}", content)).notes == []
     assert await get_paddocks(ranch) == expected
+
+
+async def test_a_renamed_paddock_survives_another_import(ranch):
+    content = make_geojson({"North": WEST_PADDOCK})
+    [paddock] = (await ranch.client.import_paddocks("farm.geojson", content)).features
+    for geometry, expected_names in [(paddock.geometry, {"Calving"}), (EAST_PADDOCK, {"Calving", "North"})]:
+        request = FeatureRequest(name="Calving", geometry=geometry)
+        renamed = await ranch.client.put_feature("paddock", paddock.id, request)
+        await ranch.client.import_paddocks("farm.geojson", content, replace=True)
+        paddocks = await get_paddocks(ranch)
+        assert (paddocks.keys(), paddocks["Calving"]) == (expected_names, renamed)
+
+
+async def test_an_unusable_feature_is_left_out_only_on_approval(ranch):
+    content = make_geojson({"West": WEST_PADDOCK, "Bad": {"type": "Polygon", "coordinates": [[[0, 91]]]}})
+    with expect_refusal(422, "out_of_range"):
+        await ranch.client.import_paddocks("farm.geojson", content)
+    preview = await ranch.client.import_paddocks("farm.geojson", content, dry_run=True)
+    assert [(each.name, each.status) for each in preview.other_features] == [("Bad", "unusable")]
+    assert await get_paddocks(ranch) == {}
+    assert (
+        await ranch.client.import_paddocks("farm.geojson", content, expected_changes=preview.digest)
+        == preview
+    )
+    assert (await get_paddocks(ranch)).keys() == {"West"}
+
+
+async def test_a_preview_is_not_saved_over_a_later_change(ranch):
+    content = make_geojson({"West": WEST_PADDOCK})
+    preview = await ranch.client.import_paddocks("farm.geojson", content, dry_run=True)
+    drawn = await ranch.client.put_feature("paddock", "a", FeatureRequest(name="West", geometry=EAST_PADDOCK))
+    with expect_refusal(409, "import_changed"):
+        await ranch.client.import_paddocks("farm.geojson", content, expected_changes=preview.digest)
+    assert await get_paddocks(ranch) == {"West": drawn}
+
+
+async def test_roads_and_troughs_are_offered_saved_and_exported(ranch):
+    road = {"type": "LineString", "coordinates": [[172.6, -43.5], [172.7, -43.5]]}
+    trough = {"type": "Point", "coordinates": [172.601, -43.499]}
+    content = make_geojson({"West": WEST_PADDOCK, "Road": road, "Trough": trough})
+    preview = await ranch.client.import_paddocks("farm.geojson", content, dry_run=True)
+    offers = [(each.number, each.status, each.suggested_kind) for each in preview.other_features]
+    assert offers == [(2, "skipped", "hazard"), (3, "skipped", "water_point")]
+    await ranch.client.import_paddocks("farm.geojson", content, skip="1", hazards="2", water_points="3")
+    assert await get_paddocks(ranch) == {}
+    for kind, geometry in [("hazard", road), ("water_point", trough)]:
+        [feature] = json.loads(await ranch.client.export_features(kind, "geojson"))["features"]
+        assert (feature["properties"]["kind"], feature["geometry"]) == (kind, geometry)
+
+
+@pytest.mark.parametrize("query", ["skip=2", "skip=1&hazards=1", "skip=x", "skip=1-999999999", "dryrun=true"])
+async def test_bad_options_save_nothing(ranch, query):
+    path = f"/imports/paddocks?filename=farm.gpkg&{query}"
+    assert (await ranch.send_request("POST", path, read_input("farm.gpkg"))).status == 422
+    assert await get_paddocks(ranch) == {}
 
 
 async def test_the_status_export_keeps_a_formula_as_text(ranch):

@@ -54,10 +54,17 @@ def test_simplification_keeps_exclusion_zones_excluded():
     assert_covers(original, build_fence_polygon(fence))
 
 
-def test_too_many_exclusion_zones_cannot_be_simplified():
-    holes = [make_rectangle(100 * index, 100, 100 * index + 30, 130) for index in range(1, 12)]
-    with pytest.raises(InputError, match="remove some of its exclusion zones"):
-        simplify_inward(make_shape(make_rectangle(0, 0, 1300, 300), *holes))
+@pytest.mark.parametrize("hole_count", [7, 11, 40])
+def test_many_small_exclusion_zones_stay_excluded_and_cost_little_area(hole_count):
+    generator = random.Random(hole_count)
+    centres = generator.sample(
+        [(x, y) for x in range(-300, 301, 60) for y in range(-300, 301, 60)], hole_count
+    )
+    holes = [make_star(generator, 8, 3, 0.1, centre) for centre in centres]
+    original = make_shape(make_rectangle(-500, -500, 500, 500), *holes)
+    proposal = build_fence_polygon(simplify_inward(original))
+    assert original.covers(proposal)
+    assert proposal.area / original.area > (0.95 if hole_count < 20 else 0.7)
 
 
 @settings(derandomize=True, deadline=None, max_examples=50)

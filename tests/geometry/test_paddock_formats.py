@@ -1,6 +1,5 @@
 """Each format's quirks, read in this process. test_paddock_worker.py covers the subprocess."""
 
-import json
 import random
 import zipfile
 
@@ -8,21 +7,19 @@ import pytest
 import shapely
 
 from cuesta.geometry.errors import InputError
-from cuesta.geometry.files.export import export_geojson, export_kml
-from cuesta.geometry.files.worker import read_paddocks
-from cuesta.geometry.geojson import parse_fence
+from cuesta.geometry.files.maps.items import MapOptions
+from cuesta.geometry.files.maps.worker import read_map
 from tests.support.paddock_files import (
     make_geojson,
     make_gpx,
     make_kml,
     make_placemark,
     make_shapefile,
+    make_workbook,
     make_zip,
     project_ring,
 )
-from tests.support.shapes import close_rings, make_fence, make_polygon, make_rectangle, make_star, make_track
-
-pytestmark = pytest.mark.filterwarnings("ignore:Non closed ring")
+from tests.support.shapes import close_rings, make_polygon, make_rectangle, make_star, make_track
 
 NORTH = [[172.6, -43.5], [172.61, -43.5], [172.61, -43.49], [172.6, -43.49], [172.6, -43.5]]
 SOUTH = [[172.6, -43.52], [172.61, -43.52], [172.605, -43.51], [172.6, -43.52]]
@@ -33,8 +30,17 @@ NEW_ZEALAND_GRID = 2193
 PROJECTED = {name: close_rings(project_ring(ring, NEW_ZEALAND_GRID)) for name, ring in RINGS.items()}
 
 
+def read_items(content, filename):
+    """Return the file's items, or raise the cause of the first unusable one."""
+    items = read_map(content, MapOptions(filename)).items
+    for item in items:
+        if item.status == "unusable":
+            raise InputError(item.notes[0].code, f"{item.source}: {item.notes[0].message}")
+    return items
+
+
 def read_geometries(content, filename):
-    return {paddock.name: paddock.geometry for paddock in read_paddocks(content, filename).paddocks}
+    return {item.name: item.geometry for item in read_items(content, filename) if item.status == "new"}
 
 
 def make_farm_kml(*extra_elements, **options):
@@ -74,6 +80,17 @@ EQUIVALENT_FILES = {
     "tracks.zip": make_zip(
         {"a.gpx": make_gpx("North", NORTH[:2], NORTH[2:4]), "b.gpx": make_gpx("Cañada", SOUTH)}
     ),
+    "kmz.zip": make_zip({"farm.kmz": make_zip({"doc.kml": make_farm_kml()}), "readme.txt": b"Farm map"}),
+    "table.zip": make_zip({"corners.csv": PLAIN_CSV, "metadata.json": b"{}"}),
+    "web map.geojson": b"var paddocks = " + make_geojson(EXPECTED) + b";\n",
+    "utf-16.kml": make_farm_kml().decode().replace("UTF-8", "UTF-16").encode("utf-16"),
+    "comment.kml": make_farm_kml(separator=" <!-- corner --> "),
+    "spanish.xlsx": make_workbook(
+        {
+            name: [["Nombre", "Longitud", "Latitud"], *([name, *each] for each in ring)]
+            for name, ring in RINGS.items()
+        }
+    ),
     "plain.csv": PLAIN_CSV,
     "mixed case.csv": PLAIN_CSV.replace(b"North,172.61", b"NORTH,172.61"),
     "merged cells.csv": make_corner_csv(
@@ -109,7 +126,7 @@ def test_missing_shapefile_part_is_named(tmp_path, suffix):
     parts = make_shapefile(tmp_path, RINGS, NEW_ZEALAND_GRID)
     del parts["farm" + suffix]
     with pytest.raises(InputError, match=rf"'farm\.shp': the \{suffix} file, .* is missing"):
-        read_paddocks(make_zip(parts), "farm.zip")
+        read_items(make_zip(parts), "farm.zip")
 
 
 @pytest.mark.parametrize("suffix", [".shp", ".shx", ".dbf"])
@@ -117,23 +134,27 @@ def test_truncated_shapefile_imports_nothing(tmp_path, suffix):
     parts = make_shapefile(tmp_path, RINGS, NEW_ZEALAND_GRID)
     parts["farm" + suffix] = parts["farm" + suffix][:-8]
     with pytest.raises(InputError, match="damaged"):
-        read_paddocks(make_zip(parts), "farm.zip")
+        read_items(make_zip(parts), "farm.zip")
 
 
 INVALID_FILES = {
     "joined pairs.kml": (make_farm_kml(template="{},{}", separator=","), "'North'.* not commas, between"),
     "decimal commas.kml": (make_farm_kml().replace(b"172.6", b"172,6"), "'North'.* not decimal commas"),
-    "bow tie.kml": (make_farm_kml(make_placemark("Bad", BOW_TIE)), "'Bad'.* self-intersection"),
     "truncated.kml": (make_farm_kml()[:-30], "not valid XML.* line 2"),
     "entities.kml": (b'<!DOCTYPE kml [<!ENTITY a "b">]><kml>&a;</kml>', "DOCTYPE"),
     "renamed.kml": (make_gpx("North", NORTH), "root element is 'gpx'"),
     "no crs.geojson": (make_geojson(PROJECTED), r"feature 1 \('North'\).* projected coordinates"),
     "unknown crs.json": (make_geojson(PROJECTED, crs={"properties": {"name": "EPSG:99999"}}), "99999"),
-    "nested.json": (b"[" * 100_000, "nested too deeply"),
-    "points.json": (make_geojson({"Trough": {"type": "Point", "coordinates": [1, 2]}}), "no polygon.*Trough"),
-    "straight.gpx": (make_gpx("Lane", [[1, 1], [1.001, 1.0001], [1.002, 1]]), "Lane.* closed line"),
+    "farm.dxf": (b"0\nSECTION", "'.dxf' is not a supported format"),
+    "topology.json": (b'{"type": "Topology"}', "TopoJSON is not a supported format"),
+    "esri.json": (b'{"spatialReference": {}, "features": []}', "Esri JSON is not a supported format"),
+    "drawing.zip": (make_zip({"farm.dwg": b"AC"}), "'farm.dwg' was not read"),
+    "undeclared.kml": (make_farm_kml().decode().encode("cp1252"), "not valid XML.* encoding"),
+    "ampersand.kml": (make_kml(make_placemark("A & B", NORTH)), "not valid XML"),
+    "text.gpkg": (b"not a database", "damaged"),
+    "one damaged member.zip": (make_zip({"a.kml": make_farm_kml(), "b.kml": b"<kml>"}), "'b.kml'.* XML"),
     "figure of eight.gpx": (make_gpx("Walk", BOW_TIE), "'Walk'.* self-intersection"),
-    "decimal commas.gpx": (make_gpx("North", NORTH).replace(b"172.", b"172,"), "point 1.* decimal commas"),
+    "decimal commas.gpx": (make_gpx("North", NORTH).replace(b"172.", b"172,"), "'North'.* decimal commas"),
     "no header.csv": (b"172.6,-43.5\n", "no header row .* latitude and longitude, or wkt"),
     "swapped.csv": (make_corner_csv("name,lat,lon", "{},{},{}".format), "line 2: .* swapped"),
     "blank name.csv": (PLAIN_CSV.replace("Cañada".encode(), b"", 1), "line 6: the paddock name is missing"),
@@ -144,7 +165,7 @@ INVALID_FILES = {
     "legacy.csv": ("name,lon,lat\nCañada,1,2".encode("cp1252"), "line 2 is not UTF-8"),
     "farm.shp": (b"\0\0\x27\x0a", "put a shapefile in a ZIP archive"),
     "text.zip": (b"not an archive", "not a valid ZIP"),
-    "nested.zip": (make_zip({"inner.zip": b""}), "'inner.zip': an archive inside an archive"),
+    "nested.zip": (make_zip({"a.zip": make_zip({"b.zip": b""})}), "'a.zip': archives are nested"),
     "bzip2.kmz": (make_zip({"doc.kml": make_farm_kml()}, zipfile.ZIP_BZIP2), "use Deflate"),
     "many.zip": (make_zip({f"{index}.txt": b"" for index in range(1001)}), "1,000 archive members"),
 }
@@ -154,24 +175,7 @@ INVALID_FILES = {
 def test_error_names_the_cause(filename):
     content, message = INVALID_FILES[filename]
     with pytest.raises(InputError, match=message):
-        read_paddocks(content, filename)
-
-
-def test_features_that_are_not_boundaries_are_listed():
-    content = make_farm_kml(
-        "<Placemark><name>Trough</name><Point><coordinates>172.6,-43.5</coordinates></Point></Placemark>",
-        "<Placemark><name>Lane</name>"
-        "<LineString><coordinates>1,1 1,2 2,2</coordinates></LineString></Placemark>",
-        "<Placemark><name>Empty</name><MultiGeometry/></Placemark>",
-    )
-    result = read_paddocks(content, "farm.kml")
-    assert [paddock.name for paddock in result.paddocks] == list(RINGS)
-    assert [entry.split("('")[1].split("'")[0] for entry in result.skipped] == ["Trough", "Lane", "Empty"]
-
-
-def test_parts_of_a_multipolygon_get_unique_names():
-    content = json.dumps({"type": "MultiPolygon", "coordinates": [[NORTH], [SOUTH]]}).encode()
-    assert list(read_geometries(content, r"C:\maps\Flats.geojson")) == ["Flats", "Flats (2)"]
+        read_items(content, filename)
 
 
 def test_corner_rows_follow_the_order_column():
@@ -182,7 +186,7 @@ def test_corner_rows_follow_the_order_column():
 
 def test_only_a_boundary_over_the_corner_limit_gets_a_simplification():
     geometries = {str(count): make_polygon(make_star(random.Random(1), count, 500)) for count in (32, 33)}
-    exact, simplified = read_paddocks(make_geojson(geometries), "farm.geojson").paddocks
+    exact, simplified = read_items(make_geojson(geometries), "farm.geojson")
     original, proposed = map(shapely.geometry.shape, (geometries["33"], simplified.geometry))
     assert exact.simplification is None
     assert original.covers(proposed)
@@ -194,16 +198,7 @@ def test_only_a_boundary_over_the_corner_limit_gets_a_simplification():
 
 def test_noisy_track_that_passes_its_start_needs_approval():
     track = make_track(random.Random(1), make_rectangle(0, 0, 800, 500), step_m=1, noise_m=1)
-    [paddock] = read_paddocks(make_gpx("Walk", track + track[:20:3]), "walk.gpx").paddocks
+    [paddock] = read_items(make_gpx("Walk", track + track[:20:3]), "walk.gpx")
     assert paddock.area_ha == pytest.approx(40, rel=0.04)
     assert paddock.simplification.lost_area_ha > 0
-    assert "loops were removed" in paddock.notes[-1]
-
-
-@pytest.mark.parametrize(("export", "filename"), [(export_geojson, "a.geojson"), (export_kml, "a.kml")])
-@pytest.mark.parametrize("origin", [(-58, -35), (179.999, -16)])
-def test_export_round_trip(export, filename, origin):
-    fence = make_fence(make_rectangle(0, 0, 500, 500), make_rectangle(50, 50, 300, 90)[::-1], origin=origin)
-    name = '</name><script>"Río" & ]]>'
-    [paddock] = read_paddocks(export([(name, fence)]), filename).paddocks
-    assert (paddock.name, parse_fence(paddock.geometry)) == (name, fence)
+    assert paddock.notes[-1].code == "repaired"

@@ -6,14 +6,18 @@ import socket
 import pytest
 
 from cuesta.geometry.errors import InputError, InputTooLargeError
-from cuesta.geometry.files import paddocks
+from cuesta.geometry.files import sandbox
 from cuesta.geometry.files.limits import MAX_EXPANDED_BYTES, MAX_UPLOAD_BYTES
-from cuesta.geometry.files.paddocks import import_paddocks
+from cuesta.geometry.files.maps.items import MapOptions, import_map
 from tests.support.paddock_files import make_geojson, make_kml, make_placemark, make_shapefile, make_zip
 from tests.support.shapes import close_rings
 
 GEOMETRY = close_rings([[172.6, -43.5], [172.61, -43.5], [172.61, -43.49]])
 RING = GEOMETRY["coordinates"][0]
+
+
+def import_paddocks(content, filename):
+    return import_map(content, MapOptions(filename))
 
 
 @pytest.fixture
@@ -26,7 +30,7 @@ def unvisited_url():
 
 def test_projected_shapefile_is_imported(tmp_path):
     content = make_zip(make_shapefile(tmp_path, {"North": RING}, 2193))
-    [paddock] = import_paddocks(content, "farm.zip").paddocks
+    [paddock] = import_paddocks(content, "farm.zip").items
     assert (paddock.name, paddock.geometry) == ("North", GEOMETRY)
 
 
@@ -40,7 +44,7 @@ def test_kml_links_are_not_followed(tmp_path, unvisited_url):
         "</name>", f"</name><styleUrl>{unvisited_url}#a</styleUrl>"
     )
     result = import_paddocks(make_zip({"doc.kml": make_kml(*links, styled)}), "farm.kmz")
-    assert [paddock.name for paddock in result.paddocks] == ["North"]
+    assert [paddock.name for paddock in result.items] == ["North"]
 
 
 def test_linked_crs_is_not_fetched(unvisited_url):
@@ -51,8 +55,10 @@ def test_linked_crs_is_not_fetched(unvisited_url):
 
 
 def test_content_cannot_select_another_gdal_driver():
-    content = make_kml("<!-- <OGRVRTDataSource> -->", make_placemark("North", RING))
-    assert import_paddocks(content, "farm.kml").paddocks[0].geometry == GEOMETRY
+    content = b"<OGRVRTDataSource><OGRVRTLayer name='a'/></OGRVRTDataSource>"
+    for disguised in (content, make_geojson({"North": GEOMETRY})):
+        with pytest.raises(InputError, match="damaged"):
+            import_paddocks(disguised, "farm.gpkg")
 
 
 def test_projection_cannot_name_a_grid_file(tmp_path):
@@ -63,6 +69,10 @@ def test_projection_cannot_name_a_grid_file(tmp_path):
 
 
 def test_size_limits():
+    with pytest.raises(InputError, match="empty"):
+        import_paddocks(b"\n", "farm.kml")
+    with pytest.raises(InputError, match="nested too deeply"):
+        import_paddocks(b"[" * 100_000, "farm.json")
     with pytest.raises(InputTooLargeError, match="16 MiB"):
         import_paddocks(bytes(MAX_UPLOAD_BYTES + 1), "farm.kml")
     with pytest.raises(InputTooLargeError, match="expands beyond"):
@@ -71,7 +81,7 @@ def test_size_limits():
 
 def test_worker_is_ended_at_the_timeout(monkeypatch):
     content = make_geojson({"North": GEOMETRY})
-    assert import_paddocks(content, "farm.geojson").paddocks
-    monkeypatch.setattr(paddocks, "WORKER_TIMEOUT_S", 0.001)
+    assert import_paddocks(content, "farm.geojson").items
+    monkeypatch.setattr(sandbox, "WORKER_TIMEOUT_S", 0.001)
     with pytest.raises(InputTooLargeError, match="took over"):
         import_paddocks(content, "farm.geojson")

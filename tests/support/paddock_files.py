@@ -3,11 +3,27 @@
 import io
 import json
 import zipfile
+from pathlib import Path
 
 import numpy as np
+import openpyxl
 import pyogrio
 import pyproj
 import shapely
+
+
+def read_input(filename):
+    return (Path(__file__).parents[1] / "inputs" / filename).read_bytes()
+
+
+def make_workbook(rows_by_sheet):
+    workbook, output = openpyxl.Workbook(write_only=True), io.BytesIO()
+    for name, rows in rows_by_sheet.items():
+        sheet = workbook.create_sheet(name)
+        for row in rows:
+            sheet.append(row)
+    workbook.save(output)
+    return output.getvalue()
 
 
 def make_placemark(name, ring, separator=" ", template="{},{},12"):

@@ -34,9 +34,9 @@ from cuesta.schema.features import (
     Feature,
     FeatureKind,
     FeatureRequest,
-    ImportResult,
 )
 from cuesta.schema.herds import Herd
+from cuesta.schema.imports import CollarImportOptions, CollarImportResult, ImportResult, MapImportOptions
 from cuesta.schema.people import CreatedToken, Invitation, RanchRole, Token, TokenRequest
 from cuesta.schema.proof import ProofSubject
 from cuesta.schema.ranches import (
@@ -92,11 +92,10 @@ class RanchClient:
         request = RegistrationRequest(collars=list(collars))
         return await (self._root / "collars").write("POST", request, RegistrationResult)
 
-    async def import_collars(self, csv_content: bytes, *, herd_id: str | None = None) -> RegistrationResult:
-        """Register all collars of a CSV file, or none. ``herd_id`` applies to rows without a herd."""
-        return await (self._root / "imports" / "collars").upload(
-            csv_content, RegistrationResult, herd_id=herd_id
-        )
+    async def import_collars(self, content: bytes, **options: object) -> CollarImportResult:
+        """Preview or save a collar list. ``options`` are the fields of CollarImportOptions."""
+        query = CollarImportOptions.model_validate(options).model_dump(exclude_defaults=True)
+        return await (self._root / "imports" / "collars").upload(content, CollarImportResult, **query)
 
     async def get_collar(self, dev_eui: str) -> Collar:
         return await (self._root / "collars" / dev_eui).get(Collar)
@@ -209,24 +208,16 @@ class RanchClient:
     async def delete_feature(self, kind: FeatureKind, feature_id: str) -> None:
         await (self._root / COLLECTION_PATHS[kind] / feature_id).delete()
 
-    async def import_paddocks(
-        self,
-        filename: str,
-        content: bytes,
-        *,
-        dry_run: bool = False,
-        approve_simplification: bool = False,
-        replace: bool = False,
-    ) -> ImportResult:
-        """Import all paddocks of a file, or none. The extension of ``filename`` selects the format."""
-        return await (self._root / "imports" / "paddocks").upload(
-            content,
-            ImportResult,
-            filename=filename,
-            dry_run=dry_run,
-            approve_simplification=approve_simplification,
-            replace=replace,
-        )
+    async def import_paddocks(self, filename: str, content: bytes, **options: object) -> ImportResult:
+        """Preview or save a map. ``options`` are the fields of MapImportOptions."""
+        query = MapImportOptions.model_validate({"filename": filename, **options})
+        resource = self._root / "imports" / "paddocks"
+        return await resource.upload(content, ImportResult, **query.model_dump(exclude_defaults=True))
+
+    async def export_features(self, kind: FeatureKind | None, file_format: ExportFormat) -> bytes:
+        """Return the features of one kind, or for None the whole map."""
+        collection = COLLECTION_PATHS[kind] if kind else "map"
+        return await (self._root / "exports" / f"{collection}.{file_format}").download()
 
     async def export_paddocks(self, file_format: ExportFormat) -> bytes:
-        return await (self._root / "exports" / f"paddocks.{file_format}").download()
+        return await self.export_features("paddock", file_format)

@@ -1,32 +1,39 @@
 """Greedy one-sided corner reduction: the result lies wholly inside, or wholly around, the input.
 
 Rings are oriented so that the boundary may only move to its left. Each step applies the cheapest move,
-by area, that keeps the polygon valid. For consecutive corners A, B, C, D a move replaces B and C with
-one corner:
+by area, that keeps the polygon valid. For consecutive corners A to E, a move removes one corner:
 
-- C itself, which cuts off B, if B turns left;
-- the intersection of lines AB and CD, if it lies to the left of BC. This extends an edge past a corner
-  that turns right, where cutting would move the boundary the wrong way.
+- a cut drops B, if B turns left;
+- an extension replaces B and C with the intersection of lines AB and CD, if it lies to the left of BC;
+- a tangent replaces B, C and D, which all turn right, with the ends of an edge through C that joins lines
+  AB and DE. Only this move encloses a rectangle in a triangle.
+
+Corners are complex numbers, whose arithmetic is several times faster than that of small arrays.
 """
 
-from collections.abc import Iterator
-from typing import Literal, NamedTuple
+import heapq
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Literal, TypeAlias
 
 import numpy as np
 import shapely
 from shapely import LinearRing, Polygon
 
-from cuesta.geometry.measurements import compute_cross_products
 from cuesta.geometry.polygons import extract_rings
-from cuesta.geometry.projection import Coordinates
 from cuesta.protocol.fence import MIN_RING_CORNERS
 
+_Corners: TypeAlias = list[complex]
+_MOVE_SPAN = 5  # The most corners on which a move depends.
 
-class _Move(NamedTuple):
-    area: float
+
+@dataclass(order=True, slots=True)
+class _Move:
+    doubled_area: float
     ring_index: int
-    corner_index: int
-    replacement: list[float]
+    # The move keeps the first and last of `corners`, and puts `replacement` between them.
+    corners: _Corners = field(compare=False)
+    replacement: _Corners = field(compare=False)
 
 
 def reduce_corners(
@@ -36,45 +43,75 @@ def reduce_corners(
 
     Outward reduction changes only the outer ring, because it must not shrink an exclusion zone.
     """
-    rings = extract_rings(shapely.orient_polygons(polygon, exterior_cw=direction == "outward"))
-    while sum(map(len, rings)) > max_corner_count:
-        movable = rings if direction == "inward" else rings[:1]
-        moves = sorted(move for index, ring in enumerate(movable) for move in _list_moves(index, ring))
-        candidates = (_apply_move(rings, move) for move in moves)
-        reduced = next((candidate for candidate in candidates if candidate is not None), None)
-        if reduced is None:
+    reduction = _Reduction(shapely.orient_polygons(polygon, exterior_cw=direction == "outward"))
+    movable_count = len(reduction.rings) if direction == "inward" else 1
+    # A refused move can become valid after others, so the heap is rebuilt for as long as that helps.
+    while (initial_count := reduction.corner_count) > max_corner_count:
+        heap = sorted(
+            move
+            for ring_index, ring in enumerate(reduction.rings[:movable_count])
+            for move in _list_moves(ring_index, ring, range(len(ring)))
+        )
+        while heap and reduction.corner_count > max_corner_count:
+            move = heapq.heappop(heap)
+            if reduction.apply_move(move):
+                starts = range(2 - _MOVE_SPAN, len(move.replacement) + 1)
+                for new_move in _list_moves(move.ring_index, reduction.rings[move.ring_index], starts):
+                    heapq.heappush(heap, new_move)
+        if reduction.corner_count == initial_count:
             return None
-        rings = reduced
-    return Polygon(rings[0], rings[1:])
+    return reduction.polygon
 
 
-def _list_moves(ring_index: int, ring: Coordinates) -> Iterator[_Move]:
-    if len(ring) == MIN_RING_CORNERS:
-        return
-    following = np.roll(ring, -1, axis=0)
-    edge_bc = following - ring
-    edge_ab, edge_cd = np.roll(edge_bc, 1, axis=0), np.roll(edge_bc, -1, axis=0)
-    turns = compute_cross_products(edge_ab, edge_bc)
-    for index in np.flatnonzero(turns >= 0).tolist():
-        yield _Move(turns.item(index) / 2, ring_index, index, following[index].tolist())
+class _Reduction:
+    def __init__(self, polygon: Polygon) -> None:
+        self.polygon = polygon
+        self.rings: list[_Corners] = [(ring @ [1, 1j]).tolist() for ring in extract_rings(polygon)]
+        self._outlines: list[LinearRing] = list(shapely.get_rings(polygon))
 
-    # The intersection is B + along_ab * AB = C + along_cd * CD. Parallel edges give NaN and no move.
-    determinants = compute_cross_products(edge_ab, edge_cd)
-    determinants[determinants == 0] = np.nan
-    along_ab = compute_cross_products(edge_bc, edge_cd) / determinants
-    along_cd = -turns / determinants
-    areas = -along_ab * turns / 2
-    intersections = ring + along_ab[:, None] * edge_ab
-    for index in np.flatnonzero((areas > 0) & (along_ab > -1) & (along_cd < 1)).tolist():
-        yield _Move(areas.item(index), ring_index, index, intersections[index].tolist())
+    @property
+    def corner_count(self) -> int:
+        return sum(map(len, self.rings))
+
+    def apply_move(self, move: _Move) -> bool:
+        """Apply `move` unless it is outdated or invalid. Its ring then starts at the move's first corner."""
+        ring = self.rings[move.ring_index]
+        if len(ring) == MIN_RING_CORNERS or move.corners[0] not in ring:
+            return False
+        start = ring.index(move.corners[0])
+        ring = ring[start:] + ring[: start + 1]
+        if ring[: len(move.corners)] != move.corners:
+            return False
+        ring[1 : len(move.corners) - 1] = move.replacement
+        outlines = self._outlines.copy()
+        outlines[move.ring_index] = LinearRing(np.array(ring).view(float).reshape(-1, 2))
+        polygon = Polygon(outlines[0], outlines[1:])
+        if outlines[move.ring_index].is_ccw != self._outlines[move.ring_index].is_ccw or not polygon.is_valid:
+            return False
+        self.polygon, self._outlines, self.rings[move.ring_index] = polygon, outlines, ring[:-1]
+        return True
 
 
-def _apply_move(rings: list[Coordinates], move: _Move) -> list[Coordinates] | None:
-    """Return the rings after `move`, or None if it makes the polygon invalid or reverses a ring."""
-    original = rings[move.ring_index]
-    ring = original.copy()
-    ring[(move.corner_index + 1) % len(ring)] = move.replacement
-    ring = np.delete(ring, move.corner_index, axis=0)
-    result = [*rings[: move.ring_index], ring, *rings[move.ring_index + 1 :]]
-    keeps_winding = LinearRing(ring).is_ccw == LinearRing(original).is_ccw
-    return result if keeps_winding and Polygon(result[0], result[1:]).is_valid else None
+def _compute_cross_product(left: complex, right: complex) -> float:
+    return (left.conjugate() * right).imag
+
+
+def _list_moves(ring_index: int, ring: _Corners, starts: Iterable[int]) -> Iterator[_Move]:
+    for start in starts:
+        a, b, c, d, e = [ring[index % len(ring)] for index in range(start, start + _MOVE_SPAN)]
+        ab, bc, cd, de = b - a, c - b, d - c, e - d
+        turn_b, turn_c, turn_d = map(_compute_cross_product, (ab, bc, cd), (bc, cd, de))
+        if turn_b >= 0:
+            yield _Move(turn_b, ring_index, [a, b, c], [])
+        if determinant := _compute_cross_product(ab, cd):
+            # The intersection is B + along_ab * AB = C + along_cd * CD.
+            along_ab, along_cd = turn_c / determinant, -turn_b / determinant
+            if along_ab * turn_b < 0 and along_ab > -1 and along_cd < 1:
+                yield _Move(-along_ab * turn_b, ring_index, [a, b, c, d], [b + along_ab * ab])
+        if max(turn_b, turn_c, turn_d) < 0 and (determinant := _compute_cross_product(ab, de)):
+            # The cheapest tangent has C as its midpoint.
+            past_b = _compute_cross_product(bc - cd, de) / determinant
+            before_d = _compute_cross_product(bc - cd, ab) / determinant
+            if past_b > 0 and before_d > 0:
+                ends = [b + past_b * ab, d - before_d * de]
+                yield _Move(-past_b * turn_b - before_d * turn_d, ring_index, [a, b, c, d, e], ends)

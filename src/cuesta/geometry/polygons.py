@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 import shapely
 from shapely import LineString, Polygon
+from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.coordinates import get_ring_name
 from cuesta.geometry.errors import InputError, prefix_errors
@@ -45,12 +46,22 @@ _CAUSES_BY_GEOS_REASON = {
 }
 
 
-def extract_rings(polygon: Polygon) -> list[Coordinates]:
+def extract_rings(polygon: BaseGeometry) -> list[Coordinates]:
     """Return the open rings of `polygon`, the outer ring first."""
     return [shapely.get_coordinates(ring)[:-1] for ring in shapely.get_rings(polygon)]
 
 
-def measure_polygon_area_ha(polygon: Polygon) -> float:
+def list_polygons(geometry: BaseGeometry) -> list[Polygon]:
+    """Return the polygons in the result of an overlay or a repair, which may nest a MultiPolygon."""
+    parts = shapely.get_parts(shapely.get_parts(geometry))
+    return [part for part in parts if isinstance(part, Polygon) and part.area > 0]
+
+
+def select_largest_polygon(geometry: BaseGeometry) -> Polygon | None:
+    return max(list_polygons(geometry), key=lambda part: part.area, default=None)
+
+
+def measure_polygon_area_ha(polygon: BaseGeometry) -> float:
     return LocalProjection(polygon).project_geometry(polygon).area / SQUARE_METRES_PER_HECTARE
 
 

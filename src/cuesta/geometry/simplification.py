@@ -3,24 +3,29 @@
 A proposal stays inside the original, because what lies outside may be a road or a neighbour's crop.
 """
 
+from collections.abc import Iterator
+
 import shapely
 from shapely import Polygon
 from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.corner_reduction import reduce_corners
 from cuesta.geometry.errors import InputError
-from cuesta.geometry.polygons import build_fence_polygon, check_extent, snap_polygon
+from cuesta.geometry.grid_expansion import expand_fence
+from cuesta.geometry.hole_merging import merge_holes
+from cuesta.geometry.polygons import build_fence_polygon, check_extent, select_largest_polygon, snap_polygon
 from cuesta.geometry.projection import LocalProjection
-from cuesta.protocol.fence import MAX_CORNERS, Fence
+from cuesta.protocol.fence import MAX_CORNERS, MIN_RING_CORNERS, Fence
 
 # Snapping moves a corner by at most 0.79 m: half the diagonal of a grid cell at the equator.
 SNAP_MARGIN_M = 0.8
 # Corner reduction takes quadratic time, so Douglas-Peucker first thins the input to this size.
 MAX_THINNED_POSITION_COUNT = 160
+# Thinning by at least this much saves most steps of the reduction, and expansion regains the area.
+MIN_THINNING_AREA_FRACTION = 0.005
 INITIAL_TOLERANCE_M = 0.05
 TOLERANCE_GROWTH = 1.5
-# With 4 corners each, more exclusion zones would leave too few for the outer ring.
-MAX_HOLE_COUNT = 7
+MAX_HOLE_COUNT = MAX_CORNERS // MIN_RING_CORNERS - 1
 
 
 def simplify_inward(polygon: Polygon) -> Fence:
@@ -28,35 +33,64 @@ def simplify_inward(polygon: Polygon) -> Fence:
     check_extent(polygon)
     projection = LocalProjection(polygon)
     original = projection.project_geometry(polygon)
-    thinned = _thin_inward(original) if len(polygon.interiors) <= MAX_HOLE_COUNT else None
-    reduced = reduce_corners(thinned, MAX_CORNERS, "inward") if thinned else None
-    if reduced:
-        fence = snap_polygon(projection.unproject_geometry(reduced))
-        if original.covers(projection.project_geometry(build_fence_polygon(fence))):
-            return fence
-    raise InputError(
-        "cannot_simplify",
-        f"the boundary cannot be reduced to {MAX_CORNERS} corners inside itself; "
-        "divide the paddock or remove some of its exclusion zones",
-    )
+    best_fence, best_area = None, 0.0
+    for candidate in _iterate_hole_mergers(original):
+        if candidate.area <= best_area:
+            break
+        if fence := _reduce_to_fence(candidate, projection):
+            fenced = projection.project_geometry(build_fence_polygon(fence))
+            if fenced.area > best_area and original.covers(fenced):
+                best_fence, best_area = fence, fenced.area
+    if best_fence is None:
+        raise InputError(
+            "cannot_simplify",
+            f"no fence fits inside this boundary of {original.area:,.0f} square metres: it is too narrow",
+        )
+    return expand_fence(best_fence, polygon)
 
 
-def select_largest_polygon(geometry: BaseGeometry) -> Polygon | None:
-    polygons = [part for part in shapely.get_parts(geometry) if isinstance(part, Polygon) and part.area > 0]
-    return max(polygons, key=lambda part: part.area, default=None)
+def _iterate_hole_mergers(original: Polygon) -> Iterator[Polygon]:
+    """Yield ever smaller polygons with fewer holes, which leave more corners for the other rings."""
+    polygon: Polygon | None = original
+    while polygon:
+        excess_count = len(polygon.interiors) - MAX_HOLE_COUNT
+        if excess_count <= 0:
+            yield polygon
+        # Merging in batches keeps the number of rounds logarithmic.
+        polygon = merge_holes(polygon, max(1, excess_count // 4)) if polygon.interiors else None
+
+
+def _reduce_to_fence(polygon: Polygon, projection: LocalProjection) -> Fence | None:
+    # Reduction can leave a neck that snapping closes. Thinning its result removes that neck.
+    for _ in range(2):
+        thinned = _thin_inward(polygon)
+        reduced = reduce_corners(thinned, MAX_CORNERS, "inward") if thinned else None
+        if reduced is None:
+            break
+        try:
+            return snap_polygon(projection.unproject_geometry(reduced))
+        except InputError:
+            polygon = reduced
+    return None
 
 
 def _thin_inward(polygon: Polygon) -> Polygon | None:
     """Thin a polygon in metres, then shrink it by as much as thinning and snapping can move an edge."""
-    tolerance_m = INITIAL_TOLERANCE_M
-    while True:
-        thinned = polygon.simplify(tolerance_m)
-        if shapely.get_num_coordinates(thinned) <= MAX_THINNED_POSITION_COUNT:
-            break
-        tolerance_m *= TOLERANCE_GROWTH
-    # GEOS can exceed the tolerance where it drops a ring's first position, so measure the deviation.
-    positions = shapely.points(shapely.get_coordinates(polygon))
-    deviation_m = shapely.distance(positions, thinned.boundary).max()
+    tolerance_m = MIN_THINNING_AREA_FRACTION * polygon.area / polygon.length
+    thinned, deviation_m = thin_geometry(polygon, MAX_THINNED_POSITION_COUNT, tolerance_m)
     # Shrinking further and growing back removes necks and tips so thin that snapping would close them.
     core = select_largest_polygon(thinned.buffer(-deviation_m - 2 * SNAP_MARGIN_M, join_style="mitre"))
     return select_largest_polygon(core.buffer(SNAP_MARGIN_M, join_style="bevel")) if core else None
+
+
+def thin_geometry(
+    geometry: BaseGeometry, max_position_count: int, tolerance_m: float = INITIAL_TOLERANCE_M
+) -> tuple[BaseGeometry, float]:
+    """Thin a line or polygon in metres. Return it with the distance by which its outline moved."""
+    while shapely.get_num_coordinates(thinned := geometry.simplify(tolerance_m)) > max_position_count:
+        if tolerance_m > geometry.length:
+            raise InputError("too_many_corners", f"it cannot be thinned to {max_position_count} positions")
+        tolerance_m *= TOLERANCE_GROWTH
+    # GEOS can exceed the tolerance where it drops a ring's first position, so measure the deviation.
+    positions = shapely.points(shapely.get_coordinates(geometry))
+    return thinned, float(shapely.distance(positions, thinned.boundary if thinned.area else thinned).max())

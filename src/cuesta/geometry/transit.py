@@ -6,9 +6,9 @@ from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.corner_reduction import reduce_corners
 from cuesta.geometry.errors import InputError
-from cuesta.geometry.polygons import build_fence_polygon, snap_polygon
+from cuesta.geometry.polygons import build_fence_polygon, select_largest_polygon, snap_polygon
 from cuesta.geometry.projection import LocalProjection
-from cuesta.geometry.simplification import SNAP_MARGIN_M, select_largest_polygon
+from cuesta.geometry.simplification import SNAP_MARGIN_M
 from cuesta.geometry.warnings import MIN_CORRIDOR_WIDTH_M
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 

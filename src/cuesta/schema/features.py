@@ -1,4 +1,4 @@
-"""A ranch's map: named paddocks, hazards and water points, and their import from files."""
+"""A ranch's map: named paddocks, hazards and water points."""
 
 import hashlib
 import re
@@ -36,20 +36,3 @@ class Feature(ResponseModel):
     name: str
     geometry: Geometry
     area_ha: float | None = Field(description="Null unless the feature is a paddock.")
-
-
-class Simplification(ResponseModel):
-    """How a boundary with too many corners was reduced. The result lies inside the original."""
-
-    original_geometry: Geometry
-    original_corner_count: int
-    lost_area_ha: float
-
-
-class ImportedFeature(Feature):
-    simplification: Simplification | None
-
-
-class ImportResult(ResponseModel):
-    features: list[ImportedFeature]
-    notes: list[str] = Field(description="What the file contains that was not imported, and why.")

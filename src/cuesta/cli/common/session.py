@@ -28,8 +28,6 @@ _PANEL = "Connection"
 _HINTS = {
     "far_from_herd": "Pass --confirm-far-fence if the fence is intended.",
     "scheduled_move_conflict": "Pass --scheduled-moves cancel or --scheduled-moves keep.",
-    "simplification_required": "Review it with --dry-run, then pass --approve-simplification.",
-    "feature_exists": "Pass --replace to overwrite it.",
 }
 
 

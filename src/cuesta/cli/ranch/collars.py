@@ -6,13 +6,15 @@ from typing import Annotated
 import typer
 from pydantic_core import to_json
 
-from cuesta.cli.common.files import read_upload, write_output
+from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import print_json, print_table
 from cuesta.cli.common.session import Columns, Session, api_command, format_value, get_time_zone
+from cuesta.cli.imports.collars import import_collars
 from cuesta.schema.collars import Collar, CollarReplacement, CollarTransfer, CollarUpdate
 from cuesta.schema.herds import Herd
 
 app = typer.Typer()
+app.command("import")(import_collars)
 
 KeyOption = Annotated[str | None, typer.Option(help="The collar's key: 32 hexadecimal digits.")]
 
@@ -41,18 +43,6 @@ async def list_herds(session: Session) -> None:
     """List the herds with their current fence and their next scheduled move."""
     ranch = await session.select_ranch()
     await session.print_items(ranch.list_herds(), _HERD_COLUMNS, ranch)
-
-
-@app.command("import")
-@api_command
-async def import_collars(
-    session: Session,
-    file: Annotated[Path, typer.Argument(help="CSV with the columns dev_eui, herd_id, animal_id and key.")],
-    herd: Annotated[str | None, typer.Option(help="The herd of rows that name none.")] = None,
-) -> None:
-    """Register all collars of a CSV file, or none. Missing herds are created."""
-    result = await (await session.select_ranch()).import_collars(read_upload(file), herd_id=herd)
-    session.print_result(result, f"Registered {result.collar_count} collars ({result.created_count} new).")
 
 
 @app.command("list")

@@ -6,16 +6,15 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.common.files import read_geometry, read_upload, write_output
-from cuesta.cli.common.output import print_json, print_table, print_warning
+from cuesta.cli.common.files import read_geometry, write_output
 from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.imports.maps import create_import_command
 from cuesta.client.ranch import RanchClient
 from cuesta.schema.features import (
     ExportFormat,
     Feature,
     FeatureKind,
     FeatureRequest,
-    Simplification,
     derive_feature_id,
 )
 
@@ -70,62 +69,27 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
         await ranch.delete_feature(kind, feature_id)
         session.print_result({"deleted": feature_id}, f"Deleted {noun} {name}.")
 
+    app.command("import", help=f"Import the {noun}s of a map, after a preview.")(create_import_command(kind))
+
+    @app.command("export", help=f"Export all {noun}s.")
+    @api_command
+    async def export_features(
+        session: Session,
+        file: Annotated[Path, typer.Argument(help="A .geojson or .kml file to write.")],
+        whole_map: Annotated[
+            bool, typer.Option("--whole-map", help="Export all three kinds of features.")
+        ] = False,
+    ) -> None:
+        file_format = _EXPORT_FORMATS.get(file.suffix.lower())
+        if file_format is None:
+            raise CommandError(f"{file} must end in one of {', '.join(_EXPORT_FORMATS)}")
+        ranch = await session.select_ranch()
+        write_output(file, await ranch.export_features(None if whole_map else kind, file_format))
+        session.print_result({"path": file}, f"Wrote {file}.")
+
     return app
 
 
 paddocks_app = _create_app("paddock")
 hazards_app = _create_app("hazard")
 water_points_app = _create_app("water_point")
-
-
-@paddocks_app.command("import")
-@api_command
-async def import_paddocks(
-    session: Session,
-    file: Annotated[Path, typer.Argument(help="KML, KMZ, GeoJSON, a zipped shapefile, GPX or CSV.")],
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Show the result and save nothing.")] = False,
-    approve_simplification: Annotated[
-        bool, typer.Option("--approve-simplification", help="Accept boundaries reduced to 32 corners.")
-    ] = False,
-    replace: Annotated[bool, typer.Option("--replace", help="Overwrite paddocks of the same name.")] = False,
-) -> None:
-    """Import all paddocks of a file, or none."""
-    result = await (await session.select_ranch()).import_paddocks(
-        file.name,
-        read_upload(file),
-        dry_run=dry_run,
-        approve_simplification=approve_simplification,
-        replace=replace,
-    )
-    if session.as_json:
-        print_json(result)
-        return
-    print_table(
-        ["Name", "Hectares", "Simplification"],
-        (
-            [paddock.name, f"{paddock.area_ha:.2f}", _describe_simplification(paddock.simplification)]
-            for paddock in result.features
-        ),
-    )
-    for note in result.notes:
-        print_warning(note)
-    print(f"{'Would import' if dry_run else 'Imported'} {len(result.features)} paddocks.")
-
-
-@paddocks_app.command("export")
-@api_command
-async def export_paddocks(
-    session: Session, file: Annotated[Path, typer.Argument(help="A .geojson or .kml file to write.")]
-) -> None:
-    """Export all paddocks."""
-    file_format = _EXPORT_FORMATS.get(file.suffix.lower())
-    if file_format is None:
-        raise CommandError(f"{file} must end in one of {', '.join(_EXPORT_FORMATS)}")
-    write_output(file, await (await session.select_ranch()).export_paddocks(file_format))
-    session.print_result({"path": file}, f"Wrote {file}.")
-
-
-def _describe_simplification(simplification: Simplification | None) -> str | None:
-    if simplification is None:
-        return None
-    return f"from {simplification.original_corner_count} corners, loses {simplification.lost_area_ha:.2f} ha"

@@ -1,1 +1,1 @@
-"""Import of paddocks and collar lists, and export. docs/files.md describes the formats."""
+"""Import of maps and collar lists, and export. docs/files.md describes the formats."""

@@ -1,4 +1,4 @@
-"""Paddocks as GeoJSON and KML, and tables as CSV. Users' text stays text in each format."""
+"""Map features as GeoJSON and KML, and tables as CSV. Users' text stays text in each format."""
 
 import csv
 import io
@@ -8,42 +8,48 @@ from typing import Any
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
 
 import msgspec
+import numpy as np
 import shapely
+from shapely.geometry import shape
 
-from cuesta.geometry.geojson import format_geometry, measure_area_ha
-from cuesta.geometry.polygons import build_fence_polygon
-from cuesta.protocol.fence import Fence
+from cuesta.geometry.files.maps.matching import SavedFeature
+from cuesta.geometry.files.tables.formulas import escape_formula
+from cuesta.geometry.geojson import format_geometry
+from cuesta.geometry.projection import unwrap_longitudes
 
 KML_NAMESPACE = "http://www.opengis.net/kml/2.2"
 
-_FORMULA_START = re.compile(r"[\t\r\n]|\s*[=+\-@\uff1d\uff0b\uff0d\uff20]")  # Full-width forms count too.
 _INVALID_IN_XML = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\ud800-\udfff\ufffe\uffff]")
 
 
-def export_geojson(paddocks: Iterable[tuple[str, Fence]]) -> bytes:
-    features = [
+def export_geojson(features: Iterable[SavedFeature]) -> bytes:
+    members = [
         {
             "type": "Feature",
-            "properties": {"name": name, "area_ha": measure_area_ha(fence)},
-            "geometry": _format_counterclockwise(fence),
+            "properties": {"name": feature.name, "kind": feature.kind, "area_ha": feature.area_ha},
+            "geometry": _format_counterclockwise(feature.geometry),
         }
-        for name, fence in paddocks
+        for feature in features
     ]
-    return msgspec.json.encode({"type": "FeatureCollection", "features": features})
+    return msgspec.json.encode({"type": "FeatureCollection", "features": members})
 
 
-def export_kml(paddocks: Iterable[tuple[str, Fence]]) -> bytes:
+def export_kml(features: Iterable[SavedFeature]) -> bytes:
     root = Element("kml", xmlns=KML_NAMESPACE)
     document = SubElement(root, "Document")
-    SubElement(document, "name").text = "Paddocks"
-    for name, fence in paddocks:
+    for feature in features:
         placemark = SubElement(document, "Placemark")
-        SubElement(placemark, "name").text = _INVALID_IN_XML.sub("\N{REPLACEMENT CHARACTER}", name)
-        polygon = SubElement(placemark, "Polygon")
-        for ring_index, ring in enumerate(_format_counterclockwise(fence)["coordinates"]):
-            boundary = SubElement(polygon, "innerBoundaryIs" if ring_index else "outerBoundaryIs")
-            coordinates = SubElement(SubElement(boundary, "LinearRing"), "coordinates")
-            coordinates.text = " ".join(f"{longitude:.5f},{latitude:.5f}" for longitude, latitude in ring)
+        SubElement(placemark, "name").text = _INVALID_IN_XML.sub("\N{REPLACEMENT CHARACTER}", feature.name)
+        data = SubElement(SubElement(placemark, "ExtendedData"), "Data", name="kind")
+        SubElement(data, "value").text = feature.kind
+        geometry = _format_counterclockwise(feature.geometry)
+        element, coordinates = SubElement(placemark, geometry["type"]), geometry["coordinates"]
+        if geometry["type"] == "Polygon":
+            for ring_index, ring in enumerate(coordinates):
+                boundary = SubElement(element, "innerBoundaryIs" if ring_index else "outerBoundaryIs")
+                _add_coordinates(SubElement(boundary, "LinearRing"), ring)
+        else:
+            _add_coordinates(element, [coordinates] if geometry["type"] == "Point" else coordinates)
     indent(root)
     return bytes(tostring(root, encoding="utf-8", xml_declaration=True))
 
@@ -53,15 +59,18 @@ def export_csv(header: Sequence[str], rows: Iterable[Sequence[object]]) -> bytes
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
     writer.writerow(header)
-    writer.writerows([_escape_formula(value) for value in row] for row in rows)
+    writer.writerows(
+        [escape_formula(cell) if isinstance(cell, str) else cell for cell in row] for row in rows
+    )
     # Without the byte order mark, Excel decodes the file with the system's legacy code page.
     return output.getvalue().encode("utf-8-sig")
 
 
-def _escape_formula(value: object) -> object:
-    return f"'{value}" if isinstance(value, str) and _FORMULA_START.match(value) else value
+def _add_coordinates(parent: Element, positions: Iterable[Sequence[float]]) -> None:
+    tuples = (",".join(np.format_float_positional(value, trim="-") for value in each) for each in positions)
+    SubElement(parent, "coordinates").text = " ".join(tuples)
 
 
-def _format_counterclockwise(fence: Fence) -> dict[str, Any]:
+def _format_counterclockwise(geometry: dict[str, Any]) -> dict[str, Any]:
     """Both RFC 7946 and KML ask for a counterclockwise outer ring."""
-    return format_geometry(shapely.orient_polygons(build_fence_polygon(fence)))
+    return format_geometry(shapely.orient_polygons(shapely.transform(shape(geometry), unwrap_longitudes)))

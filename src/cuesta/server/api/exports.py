@@ -1,4 +1,4 @@
-"""Routes that export paddocks and collar status as files."""
+"""Routes that export the map and collar status as files."""
 
 import asyncio
 from collections.abc import Sequence
@@ -6,9 +6,8 @@ from collections.abc import Sequence
 from fastapi import Response
 
 from cuesta.geometry.files.export import export_csv, export_geojson, export_kml
-from cuesta.geometry.geojson import parse_fence
 from cuesta.schema.base import RanchId
-from cuesta.schema.features import ExportFormat
+from cuesta.schema.features import COLLECTION_PATHS, ExportFormat
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
 from cuesta.server.api.route_class import create_router
@@ -18,7 +17,7 @@ from cuesta.storage.ranches import features
 router = create_router("files")
 
 _ALL_ROWS = 2**31 - 1
-_PADDOCK_EXPORTERS = {
+_MAP_EXPORTERS = {
     "geojson": (export_geojson, "application/geo+json"),
     "kml": (export_kml, "application/vnd.google-earth.kml+xml"),
 }
@@ -40,17 +39,23 @@ _STATUS_COLUMNS = (
 )
 
 
-@router.get(
-    "/exports/paddocks.{file_format}",
-    response_class=Response,
-    responses={200: {"content": {media_type: {} for _, media_type in _PADDOCK_EXPORTERS.values()}}},
-)
-async def export_paddocks(context: Context, ranch_id: RanchId, file_format: ExportFormat) -> Response:
-    records = await features.list_features(context.database, ranch_id, ["paddock"])
-    encode_paddocks, media_type = _PADDOCK_EXPORTERS[file_format]
-    fences = ((record.name, parse_fence(record.geometry)) for record in records)
-    content = await asyncio.to_thread(encode_paddocks, fences)
-    return _build_download(content, media_type, f"{ranch_id}-paddocks.{file_format}")
+def _add_map_route(collection: str, kinds: Sequence[str]) -> None:
+    @router.get(
+        f"/exports/{collection}.{{file_format}}",
+        name=f"export_{collection.replace('-', '_')}",
+        response_class=Response,
+        responses={200: {"content": {media_type: {} for _, media_type in _MAP_EXPORTERS.values()}}},
+    )
+    async def export_features(context: Context, ranch_id: RanchId, file_format: ExportFormat) -> Response:
+        records = await features.list_features(context.database, ranch_id, kinds)
+        encode_features, media_type = _MAP_EXPORTERS[file_format]
+        content = await asyncio.to_thread(encode_features, records)
+        return _build_download(content, media_type, f"{ranch_id}-{collection}.{file_format}")
+
+
+_add_map_route("map", list(COLLECTION_PATHS))
+for _kind, _collection in COLLECTION_PATHS.items():
+    _add_map_route(_collection, [_kind])
 
 
 @router.get("/exports/status.csv", response_class=Response, responses={200: {"content": {"text/csv": {}}}})

@@ -41,9 +41,7 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
     ) -> Feature:
         """Create or replace the feature. No collar's fence changes."""
         record = await asyncio.to_thread(_build_record, kind, feature_id, request)
-        await features.save_features(
-            context.database, ranch_id, [record], replace=True, request_id=request_id
-        )
+        await features.save_feature(context.database, ranch_id, record, request_id)
         return Feature.model_validate(record)
 
     @router.delete("/{feature_id}", name=f"delete_{kind}", status_code=204)

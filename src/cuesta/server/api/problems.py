@@ -15,7 +15,6 @@ from cuesta.geometry.errors import InputError, InputTooLargeError
 from cuesta.schema.base import FieldError, Problem, RequestModel, convert_validation_errors, summarize_errors
 from cuesta.server.http.asgi import HttpError
 from cuesta.storage import errors
-from cuesta.storage.ranches.features import FeatureExistsError
 
 RequestT = TypeVar("RequestT", bound=RequestModel)
 
@@ -32,7 +31,6 @@ _STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
     errors.ConflictError: (409, "conflict"),
     errors.StaleVersionError: (409, "stale_version"),
     errors.ScheduledMoveError: (409, "scheduled_move_conflict"),
-    FeatureExistsError: (409, "feature_exists"),
     errors.InvalidInputError: (422, "invalid_request"),
     errors.IdempotencyKeyReusedError: (422, "idempotency_key_reused"),
     errors.BackpressureError: (429, "too_many_edits"),

@@ -1,29 +1,23 @@
 """Paddocks, hazards and water points. An edit copies its paddock's fence, so these rows may change."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any
 
-from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import ConflictError, NotFoundError
+from cuesta.storage.connection.database import TIMEOUT_S, Connection, Database
+from cuesta.storage.errors import NotFoundError
 from cuesta.storage.ranches.applied_requests import claim_request
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 _SELECT = "SELECT feature_id, kind, name, geometry, area_ha FROM map_features WHERE ranch_id = $1"
 _UPSERT = """
-INSERT INTO map_features AS existing (ranch_id, feature_id, kind, name, geometry, area_ha)
+INSERT INTO map_features (ranch_id, feature_id, kind, name, geometry, area_ha)
 SELECT $1, feature.*
 FROM json_to_recordset($2) AS feature (id text, kind text, name text, geometry jsonb, area_ha float8)
-ORDER BY id  -- Concurrent imports lock rows in the same order.
 ON CONFLICT (ranch_id, kind, feature_id) DO UPDATE
 SET name = excluded.name, geometry = excluded.geometry, area_ha = excluded.area_ha
-WHERE $3 OR (existing.name, existing.geometry) = (excluded.name, excluded.geometry)
-RETURNING feature_id
 """
-
-
-class FeatureExistsError(ConflictError):
-    """Saving the feature would overwrite a different one."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,25 +29,29 @@ class FeatureRecord:
     area_ha: float | None
 
 
-async def save_features(
-    database: Database,
-    ranch_id: str,
-    features: Sequence[FeatureRecord],
-    *,
-    replace: bool,
-    request_id: bytes | None = None,
-) -> None:
-    """Save all of `features` or none. Unless `replace` is true, an existing feature must be identical."""
-    async with database.write() as connection:
+@asynccontextmanager
+async def write_features(
+    database: Database, ranch_id: str, timeout_s: float = TIMEOUT_S
+) -> AsyncIterator[Connection]:
+    """Run a transaction during which no other one changes the ranch's features."""
+    async with database.write(timeout_s, lock_key=f"{ranch_id}/features") as connection:
         await fetch_ranch(connection, ranch_id)
-        if not await claim_request(connection, request_id):
-            return
-        saved_ids = {
-            row["feature_id"] for row in await connection.fetch(_UPSERT, ranch_id, features, replace)
-        }
-        for feature in features:
-            if feature.id not in saved_ids:
-                raise FeatureExistsError(f"a different {feature.kind} {feature.name!r} already exists")
+        await connection.execute(
+            "SELECT pg_advisory_xact_lock(hashtext('map_features'), hashtext($1))", ranch_id
+        )
+        yield connection
+
+
+async def upsert_features(connection: Connection, ranch_id: str, features: Sequence[FeatureRecord]) -> None:
+    await connection.execute(_UPSERT, ranch_id, features)
+
+
+async def save_feature(
+    database: Database, ranch_id: str, feature: FeatureRecord, request_id: bytes | None = None
+) -> None:
+    async with write_features(database, ranch_id) as connection:
+        if await claim_request(connection, request_id):
+            await upsert_features(connection, ranch_id, [feature])
 
 
 async def get_feature(database: Database, ranch_id: str, kind: str, feature_id: str) -> FeatureRecord:
@@ -66,11 +64,16 @@ async def get_feature(database: Database, ranch_id: str, kind: str, feature_id: 
 async def list_features(
     database: Database, ranch_id: str, kinds: Sequence[str], after: str = "", limit: int | None = None
 ) -> list[FeatureRecord]:
-    query = f"{_SELECT} AND kind = ANY ($2) AND feature_id > $3 ORDER BY feature_id LIMIT $4"
     async with database.read() as connection:
         await fetch_ranch(connection, ranch_id)
-        rows = await connection.fetch(query, ranch_id, kinds, after, limit)
-    return [FeatureRecord(*row) for row in rows]
+        return await fetch_features(connection, ranch_id, kinds, after, limit)
+
+
+async def fetch_features(
+    connection: Connection, ranch_id: str, kinds: Sequence[str], after: str = "", limit: int | None = None
+) -> list[FeatureRecord]:
+    query = f"{_SELECT} AND kind = ANY ($2) AND feature_id > $3 ORDER BY feature_id, kind LIMIT $4"
+    return [FeatureRecord(*row) for row in await connection.fetch(query, ranch_id, kinds, after, limit)]
 
 
 async def delete_feature(
@@ -78,8 +81,7 @@ async def delete_feature(
 ) -> None:
     """Delete a feature if it exists, so that a retry succeeds too."""
     query = "DELETE FROM map_features WHERE ranch_id = $1 AND kind = $2 AND feature_id = $3"
-    async with database.write() as connection:
-        await fetch_ranch(connection, ranch_id)
+    async with write_features(database, ranch_id) as connection:
         if not await claim_request(connection, request_id):
             return
         await connection.execute(query, ranch_id, kind, feature_id)

@@ -1,0 +1,65 @@
+"""``cuesta collars import``."""
+
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from cuesta.cli.common.files import read_upload
+from cuesta.cli.common.output import print_table
+from cuesta.cli.common.session import Session, api_command
+from cuesta.cli.imports import flow
+from cuesta.schema.imports import CollarImportResult, ImportedCollar
+
+MAX_PLAIN_ROW_COUNT = 20
+
+
+@api_command
+async def import_collars(
+    session: Session,
+    file: Annotated[Path, typer.Argument(help="CSV, XLSX, The Things Stack's JSON, or a ZIP of these.")],
+    herd: Annotated[str | None, typer.Option(help="The herd of rows that name none.")] = None,
+    dry_run: flow.DryRunOption = False,
+    yes: flow.YesOption = False,
+    expected_changes: flow.DigestOption = None,
+    skip: flow.NumbersOption = "",
+    dev_eui_column: flow.ColumnOption = None,
+    herd_column: flow.ColumnOption = None,
+    ear_tag_column: flow.ColumnOption = None,
+    key_column: flow.ColumnOption = None,
+    ranch_column: flow.ColumnOption = None,
+    reactivate: Annotated[bool, typer.Option("--reactivate", help="Include retired collars.")] = False,
+) -> None:
+    """Register collars, or regroup animals by ear tag, after a preview. Missing herds are created."""
+    upload_file = partial(
+        (await session.select_ranch()).import_collars,
+        read_upload(file),
+        herd_id=herd,
+        skip=skip,
+        dev_eui_column=dev_eui_column,
+        herd_column=herd_column,
+        ear_tag_column=ear_tag_column,
+        key_column=key_column,
+        ranch_column=ranch_column,
+        reactivate=reactivate,
+    )
+    await flow.ImportFlow(upload_file, _print_rows, session.as_json).run(dry_run, yes, expected_changes)
+
+
+def _print_rows(result: CollarImportResult) -> None:
+    rows = [row for row in result.rows if row.notes or row.number <= MAX_PLAIN_ROW_COUNT]
+    print_table(
+        ["No.", "Line", "DevEUI", "Ear tag", "Ranch", "Herd", "Status", "Notes"], map(_list_cells, rows)
+    )
+    if omitted_count := len(result.rows) - len(rows):
+        print(f"... and {omitted_count:,} rows that are new or unchanged, with no note. --json lists them.")
+    flow.print_counts(result.rows)
+
+
+def _list_cells(row: ImportedCollar) -> list[object]:
+    line = f"{row.sheet!r}:{row.line_number}" if row.sheet else row.line_number
+    values = (row.dev_eui, row.animal_id, row.ranch_id, row.herd_id)
+    # An unusable row can contain control characters.
+    cells = [value if value is None or value.isprintable() else repr(value) for value in values]
+    return [row.number, line, *cells, row.status, flow.format_notes(row)]

@@ -1,0 +1,43 @@
+"""The request and the result of reading a collar list, and the call of the subprocess that reads it."""
+
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+from cuesta.geometry.files.notes import Column, Note
+from cuesta.geometry.files.sandbox import call_worker
+
+Status: TypeAlias = Literal["new", "changed", "unchanged", "skipped", "unusable"]
+
+
+class CollarRow(Struct, gc=False):
+    """One row of the file. Matching replaces a missing value with the one that the collar will have."""
+
+    number: int
+    sheet: str | None
+    line_number: int
+    dev_eui: str | None = None
+    ranch_id: str | None = None
+    herd_id: str | None = None
+    animal_id: str | None = None
+    key: bytes | None = None
+    status: Status = "new"
+    notes: tuple[Note, ...] = ()
+
+    @property
+    def is_left_out(self) -> bool:
+        return self.status in ("skipped", "unusable")
+
+    def leave_out(self, status: Literal["skipped", "unusable"], note: Note) -> None:
+        self.status, self.notes = status, (note,)
+
+
+class CollarFile(Struct, frozen=True):
+    rows: list[CollarRow]
+    columns: list[Column]
+    notes: list[Note]
+
+
+def import_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFile:
+    """Read a file whose content shows its format. Blocks."""
+    return call_worker("cuesta.geometry.files.collars.worker", content, chosen_columns, CollarFile, {})

@@ -1,0 +1,153 @@
+"""Compares the rows of a collar list, whose ranches are assigned, with the registered collars."""
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from functools import cache
+from typing import NamedTuple
+
+from cuesta.geometry.errors import quote_value
+from cuesta.geometry.files.collars.items import CollarRow
+from cuesta.geometry.files.notes import create_note, fold_name
+from cuesta.geometry.files.tables.rows import format_location
+
+
+class RegisteredCollar(NamedTuple):
+    dev_eui: str
+    ranch_id: str
+    herd_id: str
+    animal_id: str | None
+    key: bytes | None
+    is_retired: bool
+
+
+def match_rows(
+    rows: Sequence[CollarRow],
+    registered: Sequence[RegisteredCollar],
+    herds: Iterable[tuple[str, str]],
+    *,
+    default_herd_id: str | None,
+    reactivate: bool,
+) -> None:
+    """Set each row's status and notes. `herds` are the pairs of ranch id and herd id that exist."""
+    collars = {collar.dev_eui: collar for collar in registered}
+    wearers = defaultdict(list)
+    for each in registered:
+        if each.animal_id:
+            wearers[_compute_tag_key(each)].append(each)
+    for row in _iterate_included(rows):
+        if row.dev_eui is None:
+            _find_wearer(row, wearers.get(_compute_tag_key(row), []))
+    _refuse_duplicates(rows, lambda row: row.dev_eui, "duplicate_collar", "collar")
+    for row in _iterate_included(rows):
+        collar = collars.get(row.dev_eui or "")
+        row.herd_id = row.herd_id or default_herd_id
+        _check_collar(row, collar, reactivate)
+    _refuse_duplicates(rows, _compute_tag_key, "duplicate_ear_tag", "ear tag")
+    _refuse_tags_in_use(rows, wearers, collars)
+    _unify_herd_ids(rows, herds)
+    for row in _iterate_included(rows):
+        if collar := collars.get(row.dev_eui or ""):
+            _describe_changes(row, collar)
+
+
+def _iterate_included(rows: Sequence[CollarRow]) -> Iterator[CollarRow]:
+    return (row for row in rows if not row.is_left_out)
+
+
+def _compute_tag_key(collar: CollarRow | RegisteredCollar) -> Hashable:
+    return collar.animal_id and (collar.ranch_id, "".join(collar.animal_id.split()).casefold())
+
+
+def _find_wearer(row: CollarRow, wearers: Sequence[RegisteredCollar]) -> None:
+    active = [collar for collar in wearers if not collar.is_retired]
+    tag = quote_value(row.animal_id or "")
+    if len(active) == 1:
+        row.dev_eui, row.animal_id = active[0].dev_eui, active[0].animal_id
+    elif wearers and not active:
+        row.leave_out("skipped", create_note("retired", f"the collar of ear tag {tag} is retired"))
+    else:
+        message = f"the row has no dev_eui, and {len(active)} collars have ear tag {tag}"
+        row.leave_out("unusable", create_note("unknown_ear_tag", message))
+
+
+def _check_collar(row: CollarRow, collar: RegisteredCollar | None, reactivate: bool) -> None:
+    if collar is None:
+        if row.herd_id is None:
+            message = "herd_id is missing; fill in that column or give a default herd"
+            row.leave_out("unusable", create_note("missing_herd", message))
+    elif collar.ranch_id != row.ranch_id:
+        message = f"collar {row.dev_eui} belongs to another ranch; an administrator can transfer it"
+        row.leave_out("unusable", create_note("other_ranch", message))
+    elif collar.is_retired and not reactivate:
+        row.leave_out("skipped", create_note("retired", "the collar is retired, and stays so"))
+    else:
+        row.herd_id = row.herd_id or collar.herd_id
+        if collar.is_retired:
+            row.animal_id = row.animal_id or collar.animal_id
+
+
+def _refuse_duplicates(
+    rows: Sequence[CollarRow], compute_key: Callable[[CollarRow], Hashable], code: str, noun: str
+) -> None:
+    """Refuse every row of a group with equal keys, because the file does not say which one is right."""
+    first_rows: dict[Hashable, CollarRow] = {}
+    for row in _iterate_included(rows):
+        if (key := compute_key(row)) and (first := first_rows.setdefault(key, row)) is not row:
+            for refused, other in ((row, first), (first, row)):
+                message = f"the same {noun} is also on {format_location(other.sheet, other.line_number)}"
+                refused.leave_out("unusable", create_note(code, message, line_number=other.line_number))
+
+
+def _refuse_tags_in_use(
+    rows: Sequence[CollarRow],
+    wearers: dict[Hashable, list[RegisteredCollar]],
+    collars: dict[str, RegisteredCollar],
+) -> None:
+    """Refuse an ear tag that another collar keeps. The refused row's collar then keeps its own tag too."""
+    claims = {_compute_tag_key(row): row for row in _iterate_included(rows) if row.animal_id}
+    retagged = {row.dev_eui for row in claims.values()}
+    pending_keys = [key for key in claims if key in wearers]
+    while pending_keys:
+        key = pending_keys.pop()
+        keepers = [each for each in wearers[key] if not each.is_retired and each.dev_eui not in retagged]
+        if keepers and (row := claims.pop(key, None)):
+            message = (
+                f"collar {keepers[0].dev_eui} has ear tag {quote_value(row.animal_id)}; replace that collar"
+            )
+            row.leave_out("unusable", create_note("ear_tag_taken", message, dev_eui=keepers[0].dev_eui))
+            retagged.discard(row.dev_eui)
+            if (collar := collars.get(row.dev_eui or "")) and collar.animal_id:
+                pending_keys.append(_compute_tag_key(collar))
+
+
+def _unify_herd_ids(rows: Sequence[CollarRow], herds: Iterable[tuple[str, str]]) -> None:
+    """Give a herd the spelling of an existing one, or else its first spelling in the file."""
+    fold_herd_id = cache(fold_name)
+    existing = set(herds)
+    spellings: dict[tuple[str | None, str], str] = {
+        (ranch_id, fold_herd_id(herd_id)): herd_id for ranch_id, herd_id in sorted(existing)
+    }
+    for row in _iterate_included(rows):
+        if row.herd_id and (row.ranch_id, row.herd_id) not in existing:
+            herd_id = spellings.setdefault((row.ranch_id, fold_herd_id(row.herd_id)), row.herd_id)
+            if herd_id != row.herd_id:
+                message = f"herd {quote_value(row.herd_id)} is read as {quote_value(herd_id)}"
+                row.notes += (create_note("herd_spelling", message, name=row.herd_id),)
+                row.herd_id = herd_id
+
+
+def _describe_changes(row: CollarRow, collar: RegisteredCollar) -> None:
+    changes = []
+    row.animal_id = row.animal_id or collar.animal_id
+    if collar.is_retired:
+        changes.append(create_note("reactivated", "the retired collar becomes active again"))
+    if row.herd_id != collar.herd_id:
+        message = f"leaves herd {quote_value(collar.herd_id)}"
+        changes.append(create_note("herd_changed", message, name=collar.herd_id))
+    if row.animal_id != collar.animal_id:
+        message = f"its ear tag was {quote_value(collar.animal_id or '')}"
+        changes.append(create_note("ear_tag_changed", message, name=collar.animal_id or ""))
+    if row.key not in (None, collar.key):
+        changes.append(create_note("key_changed", "its key changes"))
+    row.status = "changed" if changes else "unchanged"
+    row.notes = (*changes, *row.notes)

@@ -1,0 +1,81 @@
+"""The subprocess that reads a collar list.
+
+LoRaWAN key columns such as `app_key` are ignored: a fence key is a different secret.
+"""
+
+import itertools
+import unicodedata
+
+from cuesta.geometry.errors import InputError
+from cuesta.geometry.files.collars.formats import read_sheets
+from cuesta.geometry.files.collars.identifiers import parse_dev_eui, parse_ear_tag, parse_key
+from cuesta.geometry.files.collars.items import CollarFile, CollarRow
+from cuesta.geometry.files.limits import MAX_COLLAR_ROW_COUNT, check_count
+from cuesta.geometry.files.notes import Note, convert_error
+from cuesta.geometry.files.sandbox import serve_request
+from cuesta.geometry.files.tables.columns import ColumnSelection
+from cuesta.geometry.files.tables.formulas import unescape_formula
+from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
+
+LAYOUT = TableLayout(
+    aliases_by_field={
+        "dev_eui": ("deveui", "idsdeveui", "deviceeui", "collareui", "eui"),
+        "herd_id": (
+            "herdid",
+            "herd",
+            "herdname",
+            "mob",
+            "rebano",
+            "rodeo",
+            "hato",
+            "manada",
+            "lote",
+            "grupo",
+        ),
+        "animal_id": (
+            "animalid",
+            "eartag",
+            "crotal",
+            "caravana",
+            "arete",
+            "tag",
+            "animal",
+            "visualid",
+            "vid",
+        ),
+        "key": ("key", "fencekey", "collarkey", "clave"),
+        "ranch_id": ("ranchid", "ranch", "ranchname", "rancho", "finca", "explotacion", "estancia", "farm"),
+    },
+    required_field_sets=[{"dev_eui"}, {"animal_id", "herd_id"}],
+)
+
+
+def read_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFile:
+    notes: list[Note] = []
+    columns = ColumnSelection(chosen_columns)
+    rows = list(itertools.chain(*read_rows(read_sheets(content, notes), LAYOUT, columns, notes)))
+    check_count(len(rows), MAX_COLLAR_ROW_COUNT, "collars")
+    if not rows:
+        raise InputError("empty_file", "the file has a header row but no collars")
+    return CollarFile(list(itertools.starmap(_parse_row, enumerate(rows, 1))), columns.list_columns(), notes)
+
+
+def _parse_row(number: int, row: Row) -> CollarRow:
+    values = {field: unicodedata.normalize("NFC", text) for field, text in row.values.items() if text}
+    collar = CollarRow(number, row.sheet, row.line_number)
+    collar.herd_id = unescape_formula(values.get("herd_id", "")) or None
+    collar.ranch_id = values.get("ranch_id")
+    try:
+        if "dev_eui" in row.values:
+            collar.dev_eui = parse_dev_eui(row.values["dev_eui"])
+        if "animal_id" in values:
+            collar.animal_id = parse_ear_tag(values["animal_id"]) or None
+        if "key" in values:
+            collar.key = bytes.fromhex(parse_key(values["key"]))
+    except InputError as error:
+        collar.leave_out("unusable", convert_error(error))
+    return collar
+
+
+if __name__ == "__main__":
+    serve_request(read_collar_list, dict[str, str])

@@ -1,0 +1,1 @@
+"""Import of paddocks, hazards and water points: read, split into parts, propose, match with the ranch."""

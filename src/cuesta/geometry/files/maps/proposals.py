@@ -1,0 +1,139 @@
+"""The geometry to save for each item: the file's own where it is valid, otherwise a proposal."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import shapely
+from shapely import Polygon
+from shapely.geometry.base import BaseGeometry
+
+from cuesta.geometry.errors import InputError, quote_value
+from cuesta.geometry.files.maps.items import MapItem, Simplification
+from cuesta.geometry.files.maps.parts import Part, create_repair_note, enclose_area
+from cuesta.geometry.files.notes import convert_error, create_note
+from cuesta.geometry.geojson import MAX_INPUT_POSITION_COUNT, format_geometry, measure_area_ha
+from cuesta.geometry.landmarks import parse_landmark_geometry
+from cuesta.geometry.polygons import (
+    build_fence_polygon,
+    check_extent,
+    measure_polygon_area_ha,
+    select_largest_polygon,
+    snap_polygon,
+    snap_rings,
+)
+from cuesta.geometry.projection import LocalProjection
+from cuesta.geometry.simplification import simplify_inward, thin_geometry
+from cuesta.protocol.fence import MAX_CORNERS, Fence
+
+LARGE_LOSS_FRACTION = 0.05
+SLIVER_CODES = ("zero_area", "cannot_simplify")
+
+
+def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
+    """Complete `items`, whose kinds are assigned. One that cannot be saved becomes unusable."""
+    pairs = list(zip(items, parts, strict=True))
+    zones: list[tuple[MapItem, Polygon]] = []
+    for item, part in pairs:
+        if item.kind == "exclusion_zone":
+            with _capture_errors(item):
+                zones.append((item, enclose_area(part)))
+    for item, part in pairs:
+        with _capture_errors(item):
+            if item.kind == "paddock":
+                _propose_paddock(item, part, _subtract_zones(item, enclose_area(part), zones))
+            elif item.kind in ("hazard", "water_point") and part.shape is not None:
+                _propose_landmark(item, part, part.shape)
+        item.notes += part.notes
+        if item.geometry is None and part.shape is not None:
+            item.geometry = format_geometry(part.shape)
+    for zone, _ in zones:
+        if zone.status != "merged":
+            note = create_note("zone_outside_paddocks", "the exclusion zone overlaps no paddock of this file")
+            zone.leave_out("unusable", note)
+    _skip_slivers(pairs)
+
+
+@contextmanager
+def _capture_errors(item: MapItem) -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        item.leave_out("unusable", convert_error(error))
+
+
+def _subtract_zones(
+    item: MapItem, polygon: Polygon, zones: Sequence[tuple[MapItem, Polygon]]
+) -> BaseGeometry:
+    area: BaseGeometry = polygon
+    for zone, outline in zones:
+        turn_count = round((polygon.bounds[0] - outline.bounds[0]) / 360)
+        outline = shapely.affinity.translate(outline, 360 * turn_count) if turn_count else outline
+        if polygon.intersects(outline) and not polygon.touches(outline):
+            area -= outline
+            zone.status = "merged"
+            message = f"an exclusion zone of {quote_value(item.name)}"
+            zone.notes.append(create_note("exclusion_zone", message, name=item.name))
+    return area
+
+
+def _propose_paddock(item: MapItem, part: Part, area: BaseGeometry) -> None:
+    largest = select_largest_polygon(area)
+    if largest is None:
+        raise InputError("zero_area", "its exclusion zones cover all of it")
+    # Formats differ in winding; the same paddock gives the same fence in each.
+    polygon = shapely.orient_polygons(largest)
+    check_extent(polygon)
+    fence = _snap_unchanged(item, polygon)
+    if fence is None or part.original or not isinstance(area, Polygon):
+        fence = simplify_inward(polygon)
+        area_ha = measure_polygon_area_ha(area)
+        lost_fraction = max(0.0, 1 - build_fence_polygon(fence).area / area.area)
+        original = part.original or (part.shape if isinstance(part.shape, Polygon) else polygon)
+        _mark_repaired(item, original, sum(map(len, snap_rings(original))), round(lost_fraction * area_ha, 4))
+        if lost_fraction > LARGE_LOSS_FRACTION:
+            message = f"the proposal loses {lost_fraction:.1%} of the area; consider dividing the paddock"
+            item.notes.insert(0, create_note("large_loss", message, fraction=round(lost_fraction, 4)))
+    item.geometry, item.area_ha = format_geometry(build_fence_polygon(fence)), measure_area_ha(fence)
+
+
+def _snap_unchanged(item: MapItem, polygon: Polygon) -> Fence | None:
+    """Return the fence with the corners of `polygon`, or add a note that says why there is none."""
+    try:
+        return snap_polygon(polygon)
+    except InputError as error:
+        if error.code == "too_many_corners":
+            count = sum(map(len, snap_rings(polygon)))
+            message = f"reduced from {count:,} corners to the {MAX_CORNERS} that a collar holds"
+            item.notes.append(create_note("reduced_corners", message, count=count))
+        else:
+            item.notes.append(create_repair_note(error))
+        return None
+
+
+def _propose_landmark(item: MapItem, part: Part, shape: BaseGeometry) -> None:
+    position_count = int(shapely.get_num_coordinates(shape))
+    thinned = shape
+    if position_count > MAX_INPUT_POSITION_COUNT:
+        projection = LocalProjection(shape)
+        metres, deviation_m = thin_geometry(projection.project_geometry(shape), MAX_INPUT_POSITION_COUNT)
+        thinned = projection.unproject_geometry(metres)
+        message = f"thinned from {position_count:,} positions, which moves it by up to {deviation_m:.1f} m"
+        item.notes.append(create_note("thinned", message, deviation_m=round(deviation_m, 1)))
+    item.geometry = parse_landmark_geometry(format_geometry(thinned))
+    if part.original or thinned is not shape:
+        _mark_repaired(item, part.original or shape, position_count, 0.0)
+
+
+def _mark_repaired(item: MapItem, original: BaseGeometry, corner_count: int, lost_area_ha: float) -> None:
+    item.status = "repaired"
+    item.simplification = Simplification(corner_count, format_geometry(original), lost_area_ha)
+
+
+def _skip_slivers(pairs: Sequence[tuple[MapItem, Part]]) -> None:
+    """A sliver beside a usable part of the same feature is a digitising artefact, not a lost paddock."""
+    usable_feature_ids = {id(part.feature) for item, part in pairs if item.kind}
+    for item, part in pairs:
+        is_sliver = item.status == "unusable" and item.notes[0].code in SLIVER_CODES
+        if is_sliver and id(part.feature) in usable_feature_ids:
+            item.notes.clear()
+            item.leave_out("skipped", create_note("sliver", "a part that is too narrow for a fence"))

@@ -1,0 +1,110 @@
+"""Features from tables: one row per feature with a WKT column, or one row per corner."""
+
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from unicodedata import normalize
+
+import shapely
+from shapely.errors import ShapelyError
+from shapely.geometry import mapping
+
+from cuesta.geometry.coordinates import parse_position
+from cuesta.geometry.errors import InputError, prefix_errors, quote_value
+from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading
+from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
+from cuesta.geometry.files.tables.sheets import Sheet
+from cuesta.geometry.projection import Position
+
+LAYOUT = TableLayout(
+    aliases_by_field={
+        "name": NAME_COLUMNS,
+        "kind": (KIND_COLUMN,),
+        "wkt": ("wkt", "geometry", "geom", "thegeom", "wktgeom", "geometria"),
+        "longitude": ("longitude", "longitud", "lon", "lng", "long", "x"),
+        "latitude": ("latitude", "latitud", "lat", "y"),
+        "order": ("order", "sequence", "seq", "corner", "vertex", "vertexindex", "orden", "vertice"),
+    },
+    required_field_sets=[{"longitude", "latitude"}, {"wkt"}],
+)
+HEMISPHERES_BY_AXIS = {"longitude": ("E", "W"), "latitude": ("N", "S")}
+
+# An angle is below 1,000, so a comma in it can only be a decimal separator. O is west in Spanish.
+_ANGLE_SPELLINGS = str.maketrans(",\N{MINUS SIGN}O", ".-W")
+_NUMBER = r"\d{1,12}(?:\.\d+)?"
+_ANGLE = re.compile(
+    rf"""(?P<prefix>[NSEW+-]?)\ ?
+    (?P<degrees>{_NUMBER}(?:E[+-]\d\d?)?)
+    (?:(?:[°º:]\ ?|\ )(?P<minutes>{_NUMBER}) (?:(?:['\u2019\u2032:]\ ?|\ )(?P<seconds>{_NUMBER}))?)?
+    [°º'"\u2019\u201d\u2032\u2033]{{0,2}}\ ?(?P<suffix>[NSEW]?)""",
+    re.VERBOSE,
+)
+
+
+def read_table_features(sheets: Sequence[Sheet], reading: Reading) -> Iterator[Feature]:
+    for rows in read_rows(sheets, LAYOUT, reading.columns, reading.notes):
+        if rows and "wkt" in rows[0].values:
+            yield from map(_read_wkt_row, rows)
+        else:
+            yield from map(_read_corner_rows, _group_corner_rows(rows))
+
+
+def _read_wkt_row(row: Row) -> Feature:
+    feature = Feature(row.location, row.values.get("name", ""), row.values.get("kind"))
+    if text := row.values["wkt"].removeprefix("SRID=4326;"):
+        try:
+            feature.geometry = mapping(shapely.from_wkt(text))
+        except (ShapelyError, NotImplementedError) as error:
+            feature.error = InputError("malformed_geometry", f"the WKT is invalid: {error}")
+    return feature
+
+
+def _group_corner_rows(rows: Sequence[Row]) -> Iterable[list[Row]]:
+    """Group rows by paddock name, which is in every row or, as with merged cells, only in the first."""
+    names = [" ".join(normalize("NFKC", row.values.get("name", "")).casefold().split()) for row in rows]
+    has_repeated_names = any(name and count > 1 for name, count in Counter(names).items())
+    groups: dict[str, list[Row]] = {}
+    group_name = ""
+    for row, name in zip(rows, names, strict=True):
+        if has_repeated_names and not name:
+            raise InputError("malformed_file", f"{row.location}: the paddock name is missing")
+        group_name = name or group_name
+        groups.setdefault(group_name, []).append(row)
+    return groups.values()
+
+
+def _read_corner_rows(rows: list[Row]) -> Feature:
+    first = rows[0]
+    location = f"{first.location} to {rows[-1].line_number}" if len(rows) > 1 else first.location
+    feature = Feature(location, first.values.get("name", ""), first.values.get("kind"))
+    if all(re.fullmatch(_NUMBER, row.values.get("order", "")) for row in rows):
+        rows = sorted(rows, key=lambda row: float(row.values["order"]))
+    with feature.capture_errors():
+        corners = [_parse_corner(row) for row in rows]
+        if len(corners) == 1:
+            feature.geometry = {"type": "Point", "coordinates": corners[0]}
+        else:
+            feature.geometry = {"type": "Polygon", "coordinates": [[*corners, corners[0]]]}
+    return feature
+
+
+def _parse_corner(row: Row) -> Position:
+    with prefix_errors(row.location):
+        return parse_position([_parse_angle(row.values[axis], axis) for axis in ("longitude", "latitude")])
+
+
+def _parse_angle(text: str, axis: str) -> float:
+    """Parse degrees with optional minutes and seconds, and either a sign or a hemisphere letter."""
+    positive, negative = HEMISPHERES_BY_AXIS[axis]
+    match = _ANGLE.fullmatch(" ".join(text.upper().split()).translate(_ANGLE_SPELLINGS))
+    if match:
+        sign = match["prefix"] + match["suffix"]
+        parts = [part for part in match.group("degrees", "minutes", "seconds") if part]
+        is_sexagesimal = all(map(str.isdecimal, parts[:-1])) and all(float(part) < 60 for part in parts[1:])
+        if is_sexagesimal and sign in ("", "+", "-", positive, negative):
+            degrees = sum(float(part) / 60.0**index for index, part in enumerate(parts))
+            return -degrees if sign in ("-", negative) else degrees
+    raise InputError(
+        "malformed_geometry",
+        f"{axis} {quote_value(text)} is not an angle such as -41.5, 41.5 {negative} or 41°30'{negative}",
+    )

@@ -1,0 +1,40 @@
+"""The approval of a preview. No node stores one: a save reads the file again and compares digests."""
+
+import hashlib
+
+import msgspec
+
+from cuesta.geometry.files.notes import Note
+from cuesta.schema.imports import ImportOptions, parse_numbers
+from cuesta.server.api.problems import ProblemError
+
+DIGEST_BYTES = 16
+
+
+def compute_digest(*values: object) -> str:
+    return hashlib.blake2b(
+        msgspec.msgpack.encode(values, order="deterministic"), digest_size=DIGEST_BYTES
+    ).hexdigest()
+
+
+def check_digest(options: ImportOptions, digest: str) -> None:
+    if options.expected_changes not in (None, digest):
+        detail = "the file, the options or the ranch changed since the preview; preview the import again"
+        raise ProblemError(409, "import_changed", detail)
+
+
+def create_unusable_error(source: str, note: Note) -> ProblemError:
+    parameters = note.parameters | {"requires_approval": True}
+    return ProblemError(422, note.code, f"{source}: {note.message}", parameters=parameters)
+
+
+def create_approval_error(status: int, code: str, detail: str) -> ProblemError:
+    return ProblemError(
+        status, code, f"{detail}, which needs approval", parameters={"requires_approval": True}
+    )
+
+
+def check_numbers(text: str, item_count: int) -> None:
+    if unknown := [number for number in parse_numbers(text) if not 1 <= number <= item_count]:
+        detail = f"number {min(unknown)} is not in the preview, which has numbers 1 to {item_count}"
+        raise ProblemError(422, "invalid_request", detail)

@@ -1,0 +1,123 @@
+"""The import of paddocks, hazards and water points."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Annotated
+
+from fastapi import Query, Request
+
+from cuesta.geometry.files.maps.items import Kind, MapFile, MapItem, MapOptions, import_map
+from cuesta.geometry.files.maps.matching import match_items
+from cuesta.schema.base import RanchId
+from cuesta.schema.features import COLLECTION_PATHS, derive_feature_id
+from cuesta.schema.imports import ImportResult, MapImportOptions, parse_numbers
+from cuesta.server.api.context import Context
+from cuesta.server.api.imports import approval
+from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.route_class import FILE_BODY, RequestId, UploadRoute, create_router
+from cuesta.storage.ranches import features
+from cuesta.storage.ranches.applied_requests import claim_request
+from cuesta.storage.ranches.features import FeatureRecord
+
+router = create_router("files", route_class=UploadRoute)
+
+_SAVE_TIMEOUT_S = 15  # The transaction includes matching up to 10,000 features.
+_SAVED_STATUSES = ("new", "repaired", "changed")
+
+
+@router.post("/imports/paddocks", openapi_extra=FILE_BODY)
+async def import_paddocks(
+    context: Context,
+    ranch_id: RanchId,
+    request: Request,
+    request_id: RequestId,
+    options: Annotated[MapImportOptions, Query()],
+) -> ImportResult:
+    """Preview or save the paddocks, hazards and water points of a map."""
+    file = await _read_file(await request.body(), options)
+    if options.dry_run:
+        saved = await features.list_features(context.database, ranch_id, list(COLLECTION_PATHS))
+        return await asyncio.to_thread(_build_result, file, saved)
+    async with features.write_features(context.database, ranch_id, _SAVE_TIMEOUT_S) as connection:
+        saved = await features.fetch_features(connection, ranch_id, list(COLLECTION_PATHS))
+        result = await asyncio.to_thread(_build_result, file, saved)
+        if await claim_request(connection, request_id):
+            approval.check_digest(options, result.digest)
+            if options.expected_changes is None:
+                _check_approval(file.items, options)
+            records = [
+                FeatureRecord(item.id, item.kind, item.name, item.geometry, item.area_ha)
+                for item in file.items
+                if item.status in _SAVED_STATUSES and item.id and item.kind and item.geometry
+            ]
+            await features.upsert_features(connection, ranch_id, records)
+    return result
+
+
+async def _read_file(content: bytes, options: MapImportOptions) -> MapFile:
+    choices: dict[Kind | None, str] = {
+        "paddock": options.paddocks,
+        "hazard": options.hazards,
+        "water_point": options.water_points,
+        "exclusion_zone": options.exclusion_zones,
+        None: options.skip,
+    }
+    kinds: dict[int, Kind | None] = {}
+    for kind, numbers in choices.items():
+        for number in parse_numbers(numbers):
+            if kinds.setdefault(number, kind) != kind:
+                raise ProblemError(422, "invalid_request", f"number {number} is given two kinds")
+    columns = {} if options.name_column is None else {"name": options.name_column}
+    file = await asyncio.to_thread(
+        import_map, content, MapOptions(options.filename, columns, kinds, options.default_kind)
+    )
+    for numbers in choices.values():
+        approval.check_numbers(numbers, len(file.items))
+    return file
+
+
+def _build_result(file: MapFile, saved: Sequence[FeatureRecord]) -> ImportResult:
+    replaced = []
+    for kind in COLLECTION_PATHS:
+        items = [item for item in file.items if item.kind == kind]
+        records = {record.id: record for record in saved if record.kind == kind}
+        match_items(items, list(records.values()))
+        _assign_ids(items, set(records))
+        replaced += [records[item.id].geometry for item in items if item.id and item.status == "changed"]
+    item_notes = (f"{item.name}: {note.message}" for item in file.items for note in item.notes)
+    values = {
+        "features": [item for item in file.items if item.id],
+        "other_features": [item for item in file.items if not item.id],
+        "notes": [*(note.message for note in file.notes), *item_notes],
+        "columns": file.columns,
+        "file_notes": file.notes,
+        "digest": approval.compute_digest(file.items, replaced),
+    }
+    return ImportResult.model_validate(values)
+
+
+def _assign_ids(items: Sequence[MapItem], used_ids: set[str]) -> None:
+    """A renamed feature keeps the id of its former name, so a derived id may be in use."""
+    for item in items:
+        seed = item.name
+        while item.id is None:
+            if (feature_id := derive_feature_id(seed)) not in used_ids:
+                item.id = feature_id
+                used_ids.add(feature_id)
+            seed += " "
+
+
+def _check_approval(items: Sequence[MapItem], options: MapImportOptions) -> None:
+    for item in items:
+        if item.status == "unusable":
+            raise approval.create_unusable_error(item.source, item.notes[0])
+    if not any(item.id for item in items):
+        detail = f"the file has nothing to import; {items[0].source}: {items[0].notes[0].message}"
+        raise ProblemError(422, "no_paddocks", detail)
+    for item in items:
+        if item.simplification and not options.approve_simplification:
+            detail = f"the proposal for {item.name!r} loses {item.simplification.lost_area_ha:.2f} ha"
+            raise approval.create_approval_error(422, "simplification_required", detail)
+        if item.status == "changed" and not options.replace:
+            detail = f"{item.name!r} replaces a different saved feature of that name"
+            raise approval.create_approval_error(409, "feature_exists", detail)

@@ -1,0 +1,144 @@
+"""A collar list changes registered collars only as an approved preview says."""
+
+import pytest
+
+from cuesta.schema.collars import CollarUpdate
+from tests.support.api import HERD_ID, allocate_dev_euis, collect_items, expect_refusal
+from tests.support.paddock_files import read_input
+
+
+def make_csv(header, *rows):
+    return "\n".join([header, *map(",".join, rows)]).encode()
+
+
+def read_unique_input(filename):
+    """Return a sample list with DevEUIs that no other test registers."""
+    return read_input(filename).replace(b"02AB0000000000", allocate_dev_euis(1)[0][2:].encode())
+
+
+def summarize_rows(result):
+    return [(row.status, *(note.code for note in row.notes)) for row in result.rows]
+
+
+async def list_animals(client):
+    return [(collar.herd_id, collar.animal_id) async for collar in client.list_collars()]
+
+
+async def list_herd_ids(client):
+    return [collar.herd_id async for collar in client.list_collars()]
+
+
+async def approve_import(client, content, **options):
+    preview = await client.import_collars(content, dry_run=True, **options)
+    assert await client.import_collars(content, expected_changes=preview.digest, **options) == preview
+    return preview
+
+
+@pytest.fixture
+async def tagged_ranch(ranch):
+    for index, dev_eui in enumerate(ranch.dev_euis):
+        await ranch.client.update_collar(dev_eui, CollarUpdate(animal_id=f"ES {index}"))
+    return ranch
+
+
+async def test_a_bad_row_is_named_and_left_out_only_on_approval(ranch):
+    content = make_csv("dev_eui,herd", *zip(allocate_dev_euis(3), ["calves", "a/b", ""], strict=True))
+    with expect_refusal(422, "invalid_request") as caught:
+        await ranch.client.import_collars(content)
+    assert str(caught.value).startswith("line 3: herd_id")
+    assert (await ranch.client.get_ranch()).collar_count == 3
+    expected = [("new",), ("unusable", "invalid_request"), ("unusable", "missing_herd")]
+    assert summarize_rows(await approve_import(ranch.client, content)) == expected
+    assert (await ranch.client.get_ranch()).collar_count == 4
+
+
+@pytest.mark.parametrize("suffix", ["eifers", "erefords"], ids=["existing herd", "new herd"])
+async def test_herd_names_that_differ_in_case_are_one_herd(ranch, suffix):
+    await ranch.client.import_collars(read_unique_input("herd-case.csv").replace(b"eifers", suffix.encode()))
+    assert (await list_herd_ids(ranch.client))[3:] == [f"h{suffix}"] * 3
+
+
+async def test_spanish_columns_are_read_and_ignored_columns_are_named(ranch):
+    content = read_unique_input("spanish-headers.csv")
+    preview = await ranch.client.import_collars(content, herd_id="cows", herd_column="", dry_run=True)
+    assert [column.name for column in preview.columns if column.field is None] == ["Rebaño"]
+    await ranch.client.import_collars(content, herd_id="cows")
+    assert {("Vacas", "ES 0810 0017"), ("Añojas", "ES 0810 0018")} < set(await list_animals(ranch.client))
+
+
+@pytest.mark.parametrize("filename", ["vendor.xlsx", "devices.json"])
+async def test_vendor_formats_are_read(ranch, filename):
+    [row] = (await ranch.client.import_collars(read_input(filename), herd_id="cows", dry_run=True)).rows
+    assert (row.dev_eui, row.herd_id, row.status) == ("02AB0000000000B1", "cows", "new")
+
+
+async def test_an_outdated_list_revives_and_moves_nothing_unasked(ranch):
+    sold, moved, _ = ranch.dev_euis
+    content = make_csv(
+        "dev_eui,herd", *((each, HERD_ID) for each in [*ranch.dev_euis, *allocate_dev_euis(1)])
+    )
+    await ranch.client.retire_collar(sold)
+    await ranch.client.update_collar(moved, CollarUpdate(herd_id="cows"))
+    expected_animals = await list_animals(ranch.client)
+    with expect_refusal(409, "approval_required"):
+        await ranch.client.import_collars(content)
+    preview = await ranch.client.import_collars(content, dry_run=True)
+    assert summarize_rows(preview) == [
+        ("skipped", "retired"),
+        ("changed", "herd_changed"),
+        ("unchanged",),
+        ("new",),
+    ]
+    assert await list_animals(ranch.client) == expected_animals
+
+    assert (await ranch.client.import_collars(content, skip="2")).created_count == 1
+    assert await list_herd_ids(ranch.client) == ["cows", HERD_ID, HERD_ID]
+    with expect_refusal(409, "import_changed"):
+        await ranch.client.import_collars(content, expected_changes=preview.digest)
+    await approve_import(ranch.client, content)
+    assert await list_herd_ids(ranch.client) == [HERD_ID] * 3
+    with expect_refusal(409, "approval_required"):
+        await ranch.client.import_collars(content, reactivate=True)
+    await approve_import(ranch.client, content, reactivate=True)
+    assert await list_herd_ids(ranch.client) == [HERD_ID] * 4
+
+
+async def test_each_row_goes_to_its_ranch_if_the_token_allows(ranch, other_ranch):
+    dev_euis = allocate_dev_euis(2)
+    content = make_csv("dev_eui,ranch", *zip(dev_euis, [ranch.id, other_ranch.id], strict=True))
+    with expect_refusal(422, "unknown_ranch"):
+        await ranch.client.import_collars(content, herd_id="cows")
+    await ranch.admin.import_collars(content, herd_id="cows")
+    for owner, dev_eui in zip((ranch, other_ranch), dev_euis, strict=True):
+        assert [each.dev_eui for each in await collect_items(owner.client.list_collars(herd_id="cows"))] == [
+            dev_eui
+        ]
+
+
+async def test_repeated_collars_and_ear_tags_are_refused(ranch):
+    first, second = allocate_dev_euis(2)
+    for row, code in [((second, "es1"), "duplicate_ear_tag"), ((first.lower(), "ES 2"), "duplicate_collar")]:
+        with expect_refusal(422, code):
+            await ranch.client.import_collars(make_csv("dev_eui,tag", (first, "ES 1"), row), herd_id="cows")
+
+
+async def test_ear_tags_can_be_swapped_but_not_taken(tagged_ranch):
+    client, (first, second, _) = tagged_ranch.client, tagged_ranch.dev_euis
+    result = await approve_import(client, make_csv("dev_eui,tag", (first, "ES 1"), (second, "ES 2")))
+    assert summarize_rows(result) == [("unusable", "ear_tag_taken")] * 2
+    await approve_import(client, make_csv("dev_eui,tag", (first, "ES 1"), (second, "ES 0")))
+    assert [tag for _, tag in await list_animals(client)] == ["ES 1", "ES 0", "ES 2"]
+
+
+async def test_a_list_of_ear_tags_and_herds_regroups_animals(tagged_ranch):
+    content = make_csv("Crotal,Lote", ("es1", "cows"), ("ES 9", "cows"))
+    result = await approve_import(tagged_ranch.client, content)
+    assert summarize_rows(result) == [("changed", "herd_changed"), ("unusable", "unknown_ear_tag")]
+    assert await list_animals(tagged_ranch.client) == [(HERD_ID, "ES 0"), ("cows", "ES 1"), (HERD_ID, "ES 2")]
+
+
+async def test_importing_the_status_export_changes_nothing(ranch):
+    for dev_eui, tag in zip(ranch.dev_euis, ["=1+1", "'-5", "0042"], strict=True):
+        await ranch.client.update_collar(dev_eui, CollarUpdate(animal_id=tag))
+    result = await ranch.client.import_collars(await ranch.client.export_status())
+    assert summarize_rows(result) == [("unchanged",)] * 3
