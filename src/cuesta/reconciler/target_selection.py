@@ -1,0 +1,59 @@
+"""Chooses what a collar should receive next."""
+
+from cuesta.protocol.fence import NO_FENCE, Assignment
+from cuesta.protocol.report import TransferState
+from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.storage_probe import StorageProbe, build_probe_transfer
+
+_ACTIVATION_TOLERANCE_S = 60.0
+# A long plan is topped up only once this fraction of the collar's plan is free, several moves per downlink.
+_REFILL_FRACTION = 1 / 3
+
+
+class DueNotice(Assignment):
+    """Makes a protocol 2 collar activate a version that it holds, and send the receipt."""
+
+
+def select_target(collar: CollarState, now: float) -> Assignment | None:
+    """Return the newest assignment that is due, else the next one that the collar has room for."""
+    record, active_version, newest_version = collar.record, collar.active_version, collar.newest_version
+    due, upcoming, may_store = None, [], collar.has_reliable_clock
+    for assignment in record.assignments:
+        if (assignment.activate_at or 0) <= now:
+            due, upcoming = assignment, []
+        elif assignment.version <= active_version:
+            may_store = False
+        else:
+            upcoming.append(assignment)
+    if due and due.version > newest_version:
+        return due
+    transfer = collar.progress.transfer if collar.progress.state is TransferState.RECEIVING else None
+    # A collar ignores the probe while it receives a later version.
+    if collar.may_have_lost_storage() and not (transfer and transfer.version > record.confirmed_version):
+        if transfer == build_probe_transfer(record.confirmed_version):
+            return None
+        return StorageProbe(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
+    if due and _needs_due_notice(collar, due, now):
+        return DueNotice(due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at)
+    return _select_upcoming(collar, upcoming) if may_store else None
+
+
+def _needs_due_notice(collar: CollarState, due: Assignment, now: float) -> bool:
+    if not (collar.status and collar.active) or due.version <= collar.record.confirmed_version:
+        return False
+    receipt = collar.active.receipt
+    if receipt.version >= due.version:
+        return receipt.version == due.version and not receipt.tag  # Only short reports were heard.
+    return not collar.has_reliable_clock or now > (due.activate_at or 0) + _ACTIVATION_TOLERANCE_S
+
+
+def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignment | None:
+    newest_version = collar.newest_version
+    unsent = [assignment for assignment in upcoming if assignment.version > newest_version]
+    if not unsent:
+        return None
+    plan_size = collar.capabilities.plan_size
+    free_count = plan_size - len(collar.list_stored_moves())
+    return unsent[0] if free_count >= min(len(unsent), plan_size * _REFILL_FRACTION) or (
+        free_count > 0 and collar.holds_withdrawn_move
+    ) else None

@@ -1,0 +1,45 @@
+"""Chooses the body that carries a target, from the collar's capabilities and what it is believed to hold."""
+
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fragment import TransferPlan, plan_due_notice, plan_move_list, plan_transfer
+from cuesta.protocol.move_list import MoveList, list_kept_moves
+from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.settings import EncodingName
+from cuesta.reconciler.storage_probe import StorageProbe
+from cuesta.reconciler.target_selection import DueNotice
+
+
+def plan_delivery(
+    collar: CollarState, target: Assignment, encoding: EncodingName, max_payload_bytes: int
+) -> TransferPlan:
+    """Only the DELTA encoding relies on beliefs about the collar, so COMPACT repairs any wrong one."""
+    if isinstance(target, StorageProbe):
+        return target.plan_transfer()
+    if isinstance(target, DueNotice):
+        return plan_due_notice(target.version)
+    capabilities, is_raw = collar.capabilities, encoding == EncodingName.RAW
+    stored_moves = collar.list_stored_moves() if collar.status else []
+    kept_moves = list_kept_moves(stored_moves, target.activate_at)
+    moves = [target]
+    if collar.has_reliable_clock and (free_count := capabilities.plan_size - len(kept_moves) - 1) > 0:
+        moves += [item for item in collar.record.assignments if item.version > target.version][:free_count]
+    if not capabilities.handover:
+        moves = [move.remove_handover() for move in moves]
+    is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
+    is_marked_due &= (target.activate_at or 0) <= collar.last_seen_at
+    library, preceding_fence = collar.record.held_fences, collar.find_fence(collar.active_version)
+    if encoding != EncodingName.DELTA:
+        library, preceding_fence = (), None
+    elif kept_moves:
+        library = tuple(dict.fromkeys((*(move.fence for move in reversed(kept_moves) if move.fence.rings), *library)))
+        preceding_fence = kept_moves[-1].fence
+    library = library[: capabilities.known_fence_count]
+    if len(moves) == 1 and moves[0].previous_fingerprint is None and not (kept_moves or is_marked_due):
+        return plan_transfer(moves[0], is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes)
+    return plan_move_list(
+        MoveList(tuple(moves), is_marked_due),
+        is_raw=is_raw,
+        held_fences=library,
+        preceding_fingerprint=preceding_fence.fingerprint if preceding_fence else None,
+        max_payload_bytes=max_payload_bytes,
+    )

@@ -1,0 +1,20 @@
+"""Decides which firmware and clock each collar has, independently of all other random draws."""
+
+from cuesta.protocol.capabilities import Capabilities
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.layout import CollarLayout
+from cuesta.simulator.world.randomness import create_stream
+
+
+def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) -> Collar:
+    settings, stream = scenario.collar, create_stream(scenario.seed, "firmware", layout.dev_eui)
+    key = layout.key or derive_collar_key(fleet_key, layout.dev_eui)
+    if stream.random() < settings.protocol_1_fraction:
+        return Collar(layout.dev_eui, key)
+    capabilities = Capabilities(*(getattr(settings, name) for name in Capabilities.__struct_fields__))
+    collar = Collar(layout.dev_eui, key, capabilities)
+    if stream.random() < settings.invalid_clock_fraction:
+        collar.clock_offset_s = None
+    return collar
