@@ -77,6 +77,7 @@ class Collar:
         self._transfer_deadline = 0.0
         self._take_hint(NO_HINT)
         self._reporter = Reporter()
+        self.containment = Containment.NOT_ENTERED  # Of the latest fix.
         self._fix_runs = FixRuns()
 
     def erase_storage(self) -> None:
@@ -117,6 +118,10 @@ class Collar:
         """Process one fix, or its absence. The collar stimulates only an animal that is `ESCAPED`."""
         if self.flash.open_fences:
             self._advance_handover(position)
+        self.containment = self._find_containment(position)
+        return self.containment
+
+    def _find_containment(self, position: Point | None) -> Containment:
         flash = self.flash
         if not flash.active.fence.rings:
             return Containment.NO_FENCE

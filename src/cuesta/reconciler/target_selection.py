@@ -54,6 +54,5 @@ def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignm
         return None
     plan_size = collar.capabilities.plan_size
     free_count = plan_size - len(collar.list_stored_moves())
-    return unsent[0] if free_count >= min(len(unsent), plan_size * _REFILL_FRACTION) or (
-        free_count > 0 and collar.holds_withdrawn_move
-    ) else None
+    batch_size = 1 if collar.holds_withdrawn_move else min(len(unsent), plan_size * _REFILL_FRACTION)
+    return unsent[0] if free_count >= batch_size else None

@@ -18,7 +18,7 @@ def plan_delivery(
     if isinstance(target, DueNotice):
         return plan_due_notice(target.version)
     capabilities, is_raw = collar.capabilities, encoding == EncodingName.RAW
-    stored_moves = collar.list_stored_moves() if collar.status else []
+    stored_moves = collar.list_stored_moves() if collar.announced_capabilities else []
     kept_moves = list_kept_moves(stored_moves, target.activate_at)
     moves = [target]
     if collar.has_reliable_clock and (free_count := capabilities.plan_size - len(kept_moves) - 1) > 0:

@@ -15,6 +15,8 @@ from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
+from cuesta.simulator.world.firmware import create_firmware
+from cuesta.simulator.world.gps_receiver import GpsReceiver
 from cuesta.simulator.world.layout import CollarLayout
 from cuesta.simulator.world.mac import ApplicationPayload
 from cuesta.simulator.world.messages import CollarFault, FenceEnforced, ReportedState
@@ -31,10 +33,9 @@ class CollarApplication:
         self._settings = context.scenario.collar
         self._dev_eui = layout.dev_eui
         self._stream = stream
-        self._collar = Collar(
-            layout.dev_eui, layout.key or derive_collar_key(context.fleet_key, layout.dev_eui)
-        )
-        self._enforced = self._collar.flash.active
+        self.firmware = create_firmware(context.scenario, layout, context.fleet_key)
+        context.rollout.record_protocol(layout.dev_eui, is_protocol_1=not self.firmware.is_protocol_2)
+        self._enforced = self.firmware.flash.active
         self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
         self._activation_event_id: int | None = None
         self._storage_loss_at_s = layout.storage_loss_at_s
@@ -43,19 +44,22 @@ class CollarApplication:
         self._last_fragment_version = 0
         self._reported_state: ReportedState | None = None
         self.animal = context.create_animal(layout, stream)
+        self._gps = GpsReceiver(context, self.firmware, self.animal, stream)
 
     def prepare_uplink(self) -> bool:
         """Bring the collar and its animal up to the current time. Return whether the collar must rejoin."""
         time_s = self._events.time_s
+        self._gps.take_handover_fixes(time_s)
         must_rejoin = self._apply_due_faults(time_s)
-        self._collar.advance_time(self._context.epoch + time_s)
+        self.firmware.advance_time(self._context.epoch + time_s)
         self._observe_enforcement()
-        self._collar.observe_position(self.animal.point)
-        self.animal.advance_time(time_s, self._collar.flash.active.fence)
+        if not self.firmware.flash.has_entered:
+            self.firmware.observe_position(self._gps.draw_fix())
+        self.animal.advance_time(time_s, self.firmware.flash.active.fence)
         return must_rejoin
 
     def build_payload(self, max_payload_bytes: int) -> ApplicationPayload | None:
-        settings, collar = self._settings, self._collar
+        settings, collar = self._settings, self.firmware
         if max_payload_bytes < MIN_PAYLOAD_LIMIT_BYTES or draw_event(
             self._stream, settings.empty_uplink_probability
         ):
@@ -63,8 +67,9 @@ class CollarApplication:
         unconfirmed_version = max(self._last_fragment_version, collar.flash.active.version + 1)
         if faulty_payload := draw_faulty_payload(settings, unconfirmed_version, self._stream):
             return faulty_payload
-        data = collar.build_report(self.animal.point, self._battery_percent, max_payload_bytes)
+        data = collar.build_report(self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
         self._observe_enforcement()
+        self._gps.record_fix(self._events.time_s, collar.containment)
         state = self._get_reported_state(data)
         self._reported_state = state if any(state) else None
         return ApplicationPayload(PORT, data)
@@ -79,16 +84,13 @@ class CollarApplication:
         if payload.port != PORT:
             return
         self._record_fragment(payload.data)
-        self._collar.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
+        self._gps.take_handover_fixes(self._events.time_s)
+        self.firmware.receive_downlink(payload.data, self._context.epoch + self._events.time_s)
         self._observe_enforcement()
-        self.cancel_activation_timer()
-        if (stored := self._collar.flash.stored) and stored.activate_at is not None:
-            self._activation_event_id = self._events.schedule(
-                stored.activate_at - self._context.epoch, self._activate_stored_fence, stored.activate_at
-            )
+        self._start_activation_timer()
 
     def get_report_interval(self) -> float:
-        return self._collar.get_report_interval(
+        return self.firmware.get_report_interval(
             self._settings.idle_interval_s, self._settings.transfer_interval_s
         )
 
@@ -99,22 +101,35 @@ class CollarApplication:
     def _get_reported_state(self, data: bytes) -> ReportedState:
         report = decode_report(data)
         return ReportedState(
-            report.active.receipt.version if report.active else 0,
-            report.stored.version if report.stored else 0,
+            report.active.receipt.version if report.active and report.active.receipt.tag else 0,
+            report.stored.version if report.stored and report.stored.tag else 0,
         )
 
-    def _activate_stored_fence(self, activate_at: int) -> None:
+    def _start_activation_timer(self) -> None:
+        self.cancel_activation_timer()
+        moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
+        if moves and offset_s is not None:
+            due_at = (moves[0].activate_at or 0) - offset_s
+            self._activation_event_id = self._events.schedule(
+                due_at - self._context.epoch, self._activate_stored_fence, due_at
+            )
+
+    def _activate_stored_fence(self, due_at: float) -> None:
         self._activation_event_id = None
-        self._collar.advance_time(activate_at)
+        self._gps.take_handover_fixes(self._events.time_s)
+        self.firmware.advance_time(due_at)
         self._observe_enforcement()
+        self._start_activation_timer()
 
     def _observe_enforcement(self) -> None:
-        active = self._collar.flash.active
+        active = self.firmware.flash.active
         self._context.rollout.containment.record_state(
-            self._dev_eui, active.version, is_enforcing=self._collar.flash.has_entered
+            self._dev_eui, active.version, is_enforcing=self.firmware.flash.has_entered
         )
         if active is self._enforced:
             return
+        if active.fence != self._enforced.fence:
+            self._gps.record_activation(self._events.time_s)
         self._enforced = active
         if active.version:
             self._context.rollout.record_enforcement(self._dev_eui, active.version)
@@ -131,12 +146,12 @@ class CollarApplication:
     def _apply_due_faults(self, time_s: float) -> bool:
         if time_s >= self._storage_loss_at_s:
             self._storage_loss_at_s = inf
-            self._collar.erase_storage()
+            self.firmware.erase_storage()
             self._context.rollout.record_storage_loss(self._dev_eui)
             self._events.emit(CollarFault(time_s, self._dev_eui, "storage_loss"))
         elif time_s >= self._next_reboot_s:
             self._next_reboot_s = self._draw_fault_time(self._settings.reboots_per_day)
-            self._collar.reboot()
+            self.firmware.reboot()
             self._events.emit(CollarFault(time_s, self._dev_eui, "reboot"))
         elif time_s >= self._next_rejoin_s:
             self._next_rejoin_s = self._draw_fault_time(self._settings.rejoins_per_day)

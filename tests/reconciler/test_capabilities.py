@@ -1,0 +1,106 @@
+"""Delivery to protocol 2 collars."""
+
+from itertools import pairwise
+
+import pytest
+from msgspec import structs
+
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.report import decode_report
+from tests.reconciler.harness import START, Ranch
+from tests.support.fences import CENTER, KEY, advance_strip, create_paddock
+
+PADDOCKS = [create_paddock(seed) for seed in range(64)]
+DAY_S = 86_400
+
+
+@pytest.fixture
+def ranch():
+    return Ranch()
+
+
+@pytest.fixture
+def collar(ranch):
+    """A collar that has confirmed each of PADDOCKS."""
+    collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
+    for version, fence in enumerate(PADDOCKS, 1):
+        ranch.update_record(collar, assignments=(Assignment(version, fence),))
+        ranch.run_transfer(collar)
+    ranch.update_record(collar, assignments=(), held_fences=tuple(reversed(PADDOCKS)))
+    return collar
+
+
+def create_plan(move_count):
+    return tuple(
+        Assignment(100 + day, new, int(START) + day * DAY_S, previous_fingerprint=old.fingerprint)
+        for day, (old, new) in enumerate(pairwise([PADDOCKS[-1], *PADDOCKS[:move_count]]), 1)
+    )
+
+
+@pytest.mark.parametrize("fence", [PADDOCKS[0], advance_strip(PADDOCKS[0])])
+def test_oldest_of_64_paddocks_or_a_cut_of_it_takes_one_downlink(ranch, collar, fence):
+    move = Assignment(100, fence, previous_fingerprint=PADDOCKS[-1].fingerprint)
+    ranch.update_record(collar, assignments=(move,))
+    assert (ranch.run_transfer(collar), collar.flash.active) == (1, move)
+
+
+def test_week_of_moves_takes_one_downlink_and_has_a_receipt_for_each(ranch, collar):
+    ranch.update_record(collar, assignments=(plan := create_plan(7)))
+    ranch.exchange_frames(collar)
+    claims = ranch.handle_event(ranch.build_uplink(collar)).claims
+    assert sorted(claim.version for claim in claims) == [move.version for move in plan]
+    for move in plan:
+        collar.advance_time(move.activate_at)
+        assert collar.flash.active == move
+
+
+def test_long_plan_is_topped_up_in_batches_and_keeps_14_moves_stored(ranch, collar):
+    ranch.update_record(collar, assignments=create_plan(64))
+    downlink_count = 0
+    for _ in range(40):
+        downlink_count += ranch.run_transfer(collar)
+        assert len(collar.flash.stored_moves) >= 14
+        ranch.now += DAY_S
+    assert downlink_count <= 7
+
+
+def test_collar_without_valid_time_gets_each_move_when_it_is_due(ranch, collar):
+    first, second = plan = create_plan(2)
+    ranch.update_record(collar, assignments=(first,))
+    ranch.run_transfer(collar)
+    collar.clock_offset_s = None
+    ranch.update_record(collar, assignments=plan)
+    for move in (first, second):
+        ranch.now = move.activate_at - 31
+        assert ranch.run_transfer(collar) == 0
+        assert (ranch.run_transfer(collar), collar.flash.active) == (1, move)
+
+
+def test_short_report_gives_the_position_and_confirms_nothing(ranch, collar):
+    ranch.update_record(collar, assignments=(Assignment(100, PADDOCKS[0]),))
+    ranch.exchange_frames(collar)
+    while decode_report((uplink := ranch.build_uplink(collar)).payload).active.receipt.tag:
+        pass
+    commands = ranch.handle_event(uplink)
+    [contact] = ranch.reconciler.drain_contacts()
+    assert (len(uplink.payload), commands.claims) == (7, [])
+    assert (contact.position, contact.position_at) == (CENTER, ranch.now)
+    collar.receive_downlink(commands.queue_update.payload, ranch.now)
+    assert [claim.version for claim in ranch.handle_event(ranch.build_uplink(collar)).claims] == [100]
+
+
+@pytest.mark.parametrize(("max_bytes", "spreading_factor", "expected_count"), [(242, 7, 1), (242, 10, 2), (51, 7, 2)])
+def test_fragments_fit_both_the_announced_size_and_the_data_rate(max_bytes, spreading_factor, expected_count):
+    ranch = Ranch(large_fragments=True)
+    capabilities = structs.replace(REFERENCE_CAPABILITIES, max_downlink_bytes=max_bytes)
+    collar = ranch.add_collar(Assignment(1, PADDOCKS[0]), capabilities=capabilities)
+    assert ranch.run_transfer(collar, spreading_factor=spreading_factor) == expected_count
+
+
+def test_collar_that_is_rolled_back_to_protocol_1_gets_fence_bodies(ranch):
+    ranch.exchange_frames(collar := ranch.add_collar(capabilities=REFERENCE_CAPABILITIES))
+    ranch.update_record(collar, assignments=(plan := create_plan(3)))
+    collar = Collar(collar.dev_eui, KEY)
+    assert (ranch.run_transfer(collar), collar.flash.stored_moves) == (2, (plan[0].remove_handover(),))
