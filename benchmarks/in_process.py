@@ -4,14 +4,16 @@ It is deterministic and several times faster than `cuesta simulate`, which suits
 ignores faults and collar replacements, and gives each webhook a response time of zero.
 """
 
+from collections import defaultdict
 from math import inf
 
 from msgspec import structs
 
+from cuesta.geometry.openings import has_walkable_opening
 from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
 from cuesta.integrations.tts import webhook as tts_webhook
 from cuesta.protocol.fence import Assignment, Fence
-from cuesta.protocol.records import KNOWN_FENCE_COUNT, ClaimResult, CollarRecord
+from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
@@ -42,6 +44,7 @@ class CellRun:
         self.parse_webhook = PARSERS[settings.network_server]
         self.reconcilers = {ranch.ranch_id: RanchReconciler(settings) for ranch in layout.ranches}
         self.herds = {}
+        self.histories = defaultdict(list)
         for ranch in layout.ranches:
             for herd in ranch.herds:
                 records = self.herds[ranch.ranch_id, herd.herd_id] = [
@@ -61,13 +64,20 @@ class CellRun:
     def save_edit(self, edit):
         now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
         activate_at = edit.activate_at_s and int(EPOCH + edit.activate_at_s)
-        assignment = Assignment(edit.index + 1, Fence((edit.ring,)), activate_at, edit.urgent, now)
-        records = self.herds[edit.ranch_id, edit.herd_id]
-        for index, record in enumerate(records):
-            held_fences = (*(item.fence for item in record.assignments), *record.held_fences)
-            records[index] = structs.replace(
-                record, assignments=(assignment,), held_fences=held_fences[:KNOWN_FENCE_COUNT]
+        records, fence = self.herds[edit.ranch_id, edit.herd_id], Fence((edit.ring,))
+        history = self.histories[edit.ranch_id, edit.herd_id]
+        has_handover = history and not edit.urgent and has_walkable_opening(history[-1].fence, fence)
+        previous_fingerprint = history[-1].fence.fingerprint if has_handover else None
+        history.append(
+            assignment := Assignment(
+                edit.index + 1, fence, activate_at, edit.urgent, now, previous_fingerprint
             )
+        )
+        past = [item for item in history[:-1] if (item.activate_at or 0) <= now]
+        assignments = tuple(history[max(len(past) - 1, 0) :] if activate_at else history[-1:])
+        held_fences = tuple(dict.fromkeys(item.fence for item in reversed(past)))
+        for index, record in enumerate(records):
+            records[index] = structs.replace(record, assignments=assignments, held_fences=held_fences)
             self._update_queue(record.dev_eui, reconciler.update_collar(records[index]))
         estimate = reconciler.estimate_completion(assignment.version, now)
         self.cell.rollout.record_saved_edit(edit, assignment.version, estimate - EPOCH)

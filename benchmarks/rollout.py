@@ -16,6 +16,7 @@ import msgspec
 
 from benchmarks.in_process import run_scenario
 from benchmarks.system_runs import TENTH_SIZE, execute_run, format_overrides
+from cuesta.simulator.run.options import list_default_overrides
 from cuesta.simulator.scenario import load_scenario
 
 POLICIES = {
@@ -84,7 +85,7 @@ SUITES = {
 
 
 def simulate_in_process(pool, case, seed, policy, directory):
-    overrides = [f"{key}={value}" for key, value in case.overrides.items()]
+    overrides = list_default_overrides(policy) + [f"{key}={value}" for key, value in case.overrides.items()]
     report = run_scenario(pool, load_scenario(case.scenario, overrides, seed), policy)
     directory.mkdir(parents=True)
     (directory / "report.json").write_bytes(msgspec.json.encode(report))

@@ -31,7 +31,9 @@ class Walker:
     def send_move(self, fence, previous=None):
         self.version += 1
         move = Assignment(self.version, fence, previous_fingerprint=previous and previous.fingerprint)
-        self.collar.receive_downlink(plan_move_list(MoveList((move,))).build_payload(KEY, DEV_EUI, 0), self.now)
+        self.collar.receive_downlink(
+            plan_move_list(MoveList((move,))).build_payload(KEY, DEV_EUI, 0), self.now
+        )
         assert self.collar.flash.active == move
 
     def take_fix(self, easting, interval_s=60):
@@ -65,8 +67,12 @@ def test_gps_error_closes_no_fence_in_front_of_an_animal_that_rests_in_the_openi
 
 def test_new_exclusion_zone_applies_once_the_animal_is_outside_it():
     walker = Walker()
-    walker.send_move(Fence((create_rectangle(80, -100, 400, 100), create_rectangle(90, -20, 130, 20))), PADDOCKS[0])
-    assert {walker.take_fix(easting) for easting in (100, 100, 100, 100, 50, 50, 50)} == {Containment.CONTAINED}
+    walker.send_move(
+        Fence((create_rectangle(80, -100, 400, 100), create_rectangle(90, -20, 130, 20))), PADDOCKS[0]
+    )
+    assert {walker.take_fix(easting) for easting in (100, 100, 100, 100, 50, 50, 50)} == {
+        Containment.CONTAINED
+    }
     assert walker.take_fix(100) is Containment.ESCAPED
 
 
@@ -74,7 +80,9 @@ def test_straggler_reports_itself_and_is_released_rather_than_cut_off():
     walker, states = Walker(), []
     for index in range(1, 10):
         walker.send_move(PADDOCKS[index], PADDOCKS[index - 1])
-        states.append((walker.take_fix(100), decode_report(walker.collar.build_report(None, 50)).status.handover))
+        states.append(
+            (walker.take_fix(100), decode_report(walker.collar.build_report(None, 50)).status.handover)
+        )
     assert states == [
         (Containment.CONTAINED, HandoverState.OPEN),
         *[(Containment.CONTAINED, HandoverState.STRAGGLING)] * 7,
@@ -96,4 +104,6 @@ def test_walk_to_the_active_fence_gets_no_stimulus_through_superseded_handovers(
         distance = 200 * active_index + 100 - easting
         easting += max(-30, min(distance, 30)) * random.random()
         containment = walker.take_fix(easting)
-        assert containment is Containment.CONTAINED or (skips_versions and containment is Containment.NOT_ENTERED)
+        assert containment is Containment.CONTAINED or (
+            skips_versions and containment is Containment.NOT_ENTERED
+        )

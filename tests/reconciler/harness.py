@@ -23,8 +23,8 @@ class Ranch:
         self.records = {}
         self.frame_counters = {}
 
-    def add_collar(self, *assignments, key=KEY):
-        collar = Collar(f"{len(self.records):016X}", key)
+    def add_collar(self, *assignments, key=KEY, capabilities=None):
+        collar = Collar(f"{len(self.records):016X}", key, capabilities)
         self.records[collar.dev_eui] = CollarRecord(collar.dev_eui, KEY)
         self.frame_counters[collar.dev_eui] = 0
         self.update_record(collar, assignments=assignments)

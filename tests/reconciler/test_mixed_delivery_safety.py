@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import NO_FENCE, Assignment
-from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
 from cuesta.protocol.records import ClaimResult
+from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
 from tests.protocol.strategies import SEEDED
 from tests.reconciler.harness import Ranch
 from tests.support.fences import KEY, advance_strip, create_paddock
@@ -37,10 +37,14 @@ class Rollout:
         activate_at = random.choice([None, now + random.randint(1, 3000)])
         self.timeline = [move for move in self.timeline if (move.activate_at or 0) < (activate_at or 0)]
         for _ in range(random.randint(1, 6)):
-            previous = random.choice([None, random.choice(FENCES), *[move.fence for move in self.timeline[-1:]] * 3])
+            previous = random.choice(
+                [None, random.choice(FENCES), *[move.fence for move in self.timeline[-1:]] * 3]
+            )
             version = max(self.assigned, default=0) + random.choice([1, 1, 9000])
             move = Assignment(version, random.choice([*FENCES, NO_FENCE]), activate_at)
-            self.assigned[version] = move = replace(move, previous_fingerprint=previous and previous.fingerprint)
+            self.assigned[version] = move = replace(
+                move, previous_fingerprint=previous and previous.fingerprint
+            )
             self.timeline.append(move)
             activate_at = (activate_at or now) + random.choice([400, 900])
         self.ranch.update_record(
@@ -85,12 +89,17 @@ class Rollout:
         assert (flash.active.activate_at or 0) <= self.ranch.now
         assert flash.active.version >= self.highest_version
         self.highest_version = flash.active.version
-        assigned_fences = {move.fence for move in self.assigned.values() if move.version < flash.active.version}
+        assigned_fences = {
+            move.fence for move in self.assigned.values() if move.version < flash.active.version
+        }
         assert {item.fence for item in flash.open_fences} <= assigned_fences
         # A collar whose newest move is current holds exactly the plan up to it: no gap, no withdrawn move.
-        versions = [move.version for move in self.timeline if move.version > flash.active.version]
-        if flash.stored and flash.stored.version in versions:
-            assert [move.version for move in flash.stored_moves] == versions[: len(flash.stored_moves)]
+        stored_versions, planned_versions = (
+            [move.version for move in moves if (move.activate_at or 0) > self.ranch.now]
+            for moves in (flash.stored_moves, self.timeline)
+        )
+        if stored_versions and stored_versions[-1] in planned_versions:
+            assert stored_versions == planned_versions[: len(stored_versions)]
 
 
 @SEEDED

@@ -51,8 +51,11 @@ class CollarShell:
                 interval_s = collar.get_report_interval(_IDLE_INTERVAL_S, _TRANSFER_INTERVAL_S)
                 return f"{interval_s} {'exact' if collar.is_next_report_timed else 'jitter'}"
             case ["slot", spreading_factor, unix_ms]:
-                is_slotted = collar.capabilities.slotted_uplinks and collar.clock_offset_s is not None
-                return str(find_slot_start_ms(int(unix_ms), int(spreading_factor))) if is_slotted else unix_ms
+                return (
+                    str(find_slot_start_ms(int(unix_ms), int(spreading_factor)))
+                    if collar.uses_slots
+                    else unix_ms
+                )
         raise ValueError(f"unknown command {' '.join(words)!r}")
 
 

@@ -26,4 +26,6 @@ def has_walkable_opening(previous: Fence, following: Fence) -> bool:
     half_width_m = MIN_OPENING_WIDTH_M / 2
     entry_area = second - (first - second).buffer(ENTRY_DEPTH_M)
     passable_area = (first | second).buffer(MAX_GAP_M / 2).buffer(-MAX_GAP_M / 2 - half_width_m)
-    return any(part.intersects(first) and part.intersects(entry_area) for part in shapely.get_parts(passable_area))
+    return any(
+        part.intersects(first) and part.intersects(entry_area) for part in shapely.get_parts(passable_area)
+    )

@@ -19,6 +19,11 @@ class Capabilities(Struct, frozen=True, gc=False):
     short_reports: bool = False
     timed_hints: bool = False
 
+    @property
+    def known_fence_count(self) -> int:
+        """The fences that the backend relies on. Unacknowledged ones may have evicted the others."""
+        return max(self.library_size // 2, self.library_size - MIN_LIBRARY_SIZE)
+
     def to_int(self) -> int:
         return (
             self.library_size // MIN_LIBRARY_SIZE << 19

@@ -154,6 +154,10 @@ class Collar:
         )
 
     @property
+    def uses_slots(self) -> bool:
+        return self.capabilities.slotted_uplinks and self.clock_offset_s is not None
+
+    @property
     def is_next_report_timed(self) -> bool:
         """Whether `get_report_interval` is exact, so that no jitter may be applied."""
         return self._hint.next_uplink_s is not None and not self._reports_since_hint

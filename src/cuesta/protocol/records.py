@@ -7,9 +7,10 @@ from enum import Enum
 
 from msgspec import Struct
 
+from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import HELD_FENCE_COUNT
 from cuesta.protocol.fence import Assignment, Fence, Point
-from cuesta.protocol.report import Containment
+from cuesta.protocol.report import Containment, HandoverState
 from cuesta.protocol.tags import ReceiptKind
 
 # The backend relies on half of a collar's fences, so that unacknowledged ones do not evict a delta's base.
@@ -32,6 +33,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     has_wrong_clock: bool = False  # It has activated a move at the wrong time, so it must not store one.
     is_escaped: bool = False
     uplink_order: bytes = b""  # Of its latest contact.
+    capabilities: Capabilities | None = None  # None for a protocol 1 collar, or one that has not been heard.
+    confirmed_fence: Fence | None = None  # None if it is unknown.
 
 
 class ReceiptClaim(Struct, frozen=True, gc=False):
@@ -84,3 +87,6 @@ class Contact(Struct, frozen=True, gc=False):
     condition: Condition | None
     position_at: float | None = None  # The time of the uplink that reported `position`.
     uplink_order: bytes = b""  # Only the reconciler interprets it.
+    capabilities: int | None = None  # The protocol's field. None replaces an earlier value.
+    has_valid_time: bool | None = None
+    handover: HandoverState | None = None

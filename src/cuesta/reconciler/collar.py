@@ -6,7 +6,8 @@ from operator import attrgetter
 from msgspec import Struct, field, structs
 
 from cuesta.lorawan.events import Reception, Uplink
-from cuesta.protocol.fence import NO_FENCE, Assignment, Point
+from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
+from cuesta.protocol.fence import Assignment, Fence, Point, add_points
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import (
     NO_TRANSFER,
@@ -14,11 +15,12 @@ from cuesta.protocol.report import (
     Containment,
     Receipt,
     Report,
+    StatusSection,
     TransferSection,
     TransferState,
 )
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.reconciler.storage_probe import StorageProbe, build_probe_transfer
+from cuesta.reconciler.storage_probe import build_probe_transfer
 from cuesta.reconciler.uplink_loss import LinkHistory
 from cuesta.reconciler.uplink_order import UplinkOrder, decode_order, encode_order
 
@@ -43,6 +45,8 @@ class CollarState(Struct, gc=False):
     active: ActiveSection | None = None
     progress: TransferSection = NO_TRANSFER
     stored: Receipt | None = None
+    status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
+    announced_capabilities: Capabilities | None = None
     position: Point | None = None
     position_at: float | None = None
     battery_percent: int | None = None
@@ -53,16 +57,51 @@ class CollarState(Struct, gc=False):
     settled_loss_version: int = 0
     invalid_receipt: Receipt | None = None  # Its tag does not match the registered key.
 
+    @property
+    def capabilities(self) -> Capabilities:
+        return self.announced_capabilities or NO_CAPABILITIES
+
+    @property
+    def has_reliable_clock(self) -> bool:
+        return not self.record.has_wrong_clock and (self.status is None or self.status.has_valid_time)
+
+    @property
+    def active_version(self) -> int:
+        return max(self.record.confirmed_version, self.active.receipt.version if self.active else 0)
+
+    @property
+    def newest_version(self) -> int:
+        """The collar ignores fragments up to this version."""
+        return max(self.active_version, self.stored.version if self.stored else self.record.stored_version)
+
+    @property
+    def holds_withdrawn_move(self) -> bool:
+        return self.newest_version > self.active_version and self.find_fence(self.newest_version) is None
+
+    def list_stored_moves(self) -> list[Assignment]:
+        """Moves are delivered in order, so the newest stored one implies all before it."""
+        active_version, newest_version = self.active_version, self.newest_version
+        return [item for item in self.record.assignments if active_version < item.version <= newest_version]
+
+    def find_fence(self, version: int) -> Fence | None:
+        if version == self.record.confirmed_version:
+            return self.record.confirmed_fence
+        return next((item.fence for item in self.record.assignments if item.version == version), None)
+
     def update_record(self, record: CollarRecord) -> None:
         """Replace the record. It may have been read before the latest receipt was committed."""
         known = self.record
         if known.confirmed_version > record.confirmed_version:
             record = structs.replace(
-                record, confirmed_version=known.confirmed_version, confirmed_at=known.confirmed_at
+                record,
+                confirmed_version=known.confirmed_version,
+                confirmed_at=known.confirmed_at,
+                confirmed_fence=known.confirmed_fence,
             )
         self.record = record
         if record.last_seen_at > self.last_seen_at:
             self.last_seen_at, self.is_escaped = record.last_seen_at, record.is_escaped
+            self.announced_capabilities = record.capabilities
             encoded_order = record.uplink_order
             self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
         self.settled_receipts, self.invalid_receipt = (), None
@@ -75,16 +114,34 @@ class CollarState(Struct, gc=False):
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
-        if report is None:
-            return
-        self.active = report.active or self.active
+        if report is not None:
+            self._apply_report(report)
+
+    def _apply_report(self, report: Report) -> None:
+        if status := report.status:
+            self.status = status
+            self.announced_capabilities = status.capabilities or self.announced_capabilities
+        elif report.is_whole_protocol_1 or (
+            report.progress and report.progress.state is TransferState.CHECKSUM_FAILED
+        ):
+            self.status = self.announced_capabilities = None  # The firmware can have been rolled back.
+        if report.active and not (self.active and _is_repeated(report.active.receipt, self.active.receipt)):
+            self.active = report.active
+        elif report.active and self.active:
+            self.active = ActiveSection(self.active.receipt, report.active.containment)
         self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
-        self.stored = report.stored or self.stored
+        if report.stored and not (self.stored and _is_repeated(report.stored, self.stored)):
+            self.stored = report.stored
         self.is_escaped = self.is_escaped_after(report)
         if telemetry := report.telemetry:
-            self.battery_percent = telemetry.battery_percent
-            if telemetry.position:
-                self.position, self.position_at = telemetry.position, self.last_seen_at
+            if telemetry.battery_percent is not None:
+                self.battery_percent = telemetry.battery_percent
+            if position := telemetry.position or self._resolve_offset(telemetry.offset):
+                self.position, self.position_at = position, self.last_seen_at
+
+    def _resolve_offset(self, offset: Point | None) -> Point | None:
+        fence = self.find_fence(self.active.receipt.version) if self.active else None
+        return add_points(fence.rings[0][0], offset) if offset and fence and fence.rings else None
 
     def is_escaped_after(self, report: Report) -> bool:
         """An escape lasts until the animal is reported inside its fence, or the farmer removes the fence."""
@@ -100,39 +157,19 @@ class CollarState(Struct, gc=False):
             self.has_separate_copies |= len(receptions) > len(self.receptions)
             self.receptions = receptions
 
-    def select_target(self, now: float) -> Assignment | None:
-        """Return what the collar should receive: the newest assignment that is due, else the next one."""
-        record = self.record
-        active_version = max(record.confirmed_version, self.active.receipt.version if self.active else 0)
-        target, has_wrong_clock = None, record.has_wrong_clock
-        for assignment in record.assignments:
-            is_due = (assignment.activate_at or 0) <= now
-            if assignment.version <= active_version:
-                has_wrong_clock |= not is_due
-            elif is_due or not target:
-                target = assignment
-        if target and target.version <= (self.stored.version if self.stored else record.stored_version):
-            target = None
-        if target and (target.activate_at or 0) <= now:
-            return target
-        transfer = self.progress.transfer if self.progress.state is TransferState.RECEIVING else None
-        # A collar ignores the probe while it receives a later version.
-        if self.may_have_lost_storage() and not (transfer and transfer.version > record.confirmed_version):
-            is_answered = transfer == build_probe_transfer(record.confirmed_version)
-            return (
-                None
-                if is_answered
-                else StorageProbe(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
-            )
-        return None if has_wrong_clock else target
-
     def list_claims(self, uplink: Uplink, report: Report, received_at: float) -> list[ReceiptClaim]:
         """List the acknowledgements in `report` that are not known to be durable or refused."""
         receipts = []
-        if report.active and report.active.receipt.version not in (0, self.record.confirmed_version):
-            receipts.append((ReceiptKind.CONFIRMED, report.active.receipt))
-        if report.stored and report.stored.version not in (0, self.record.stored_version):
-            receipts.append((ReceiptKind.STORED, report.stored))
+        if (
+            (active := report.active)
+            and active.receipt.tag
+            and active.receipt.version not in (0, self.record.confirmed_version)
+        ):
+            receipts.append((ReceiptKind.CONFIRMED, active.receipt))
+        if (stored := report.stored) and stored.tag and stored.version not in (0, self.record.stored_version):
+            receipts.append((ReceiptKind.STORED, stored))
+        for receipt in report.earlier_stored:
+            receipts.append((ReceiptKind.STORED, receipt))
         if not receipts:
             return []
         gateway_ids = tuple(reception.gateway_id for reception in uplink.receptions)
@@ -154,10 +191,11 @@ class CollarState(Struct, gc=False):
                 record,
                 confirmed_version=claim.version,
                 confirmed_at=claim.received_at,
+                confirmed_fence=self.find_fence(claim.version),
                 assignments=tuple(item for item in record.assignments if item.version > claim.version),
             )
         elif (receipt := Receipt(claim.version, claim.tag)) not in self.settled_receipts:
-            self.settled_receipts = (receipt, *self.settled_receipts[: len(ReceiptKind) - 1])
+            self.settled_receipts = (receipt, *self.settled_receipts[: self.capabilities.plan_size])
             if result is ClaimResult.INVALID_TAG and self._is_reported(receipt):
                 self.invalid_receipt = receipt
 
@@ -207,6 +245,9 @@ class CollarState(Struct, gc=False):
             fragment_count=transfer.fragment_count if transfer else 0,
             condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
             uplink_order=encode_order(self.order),
+            capabilities=self.announced_capabilities.to_int() if self.announced_capabilities else None,
+            has_valid_time=self.status.has_valid_time if self.status else None,
+            handover=self.status.handover if self.status else None,
         )
 
 
@@ -221,3 +262,8 @@ def merge_receptions(receptions: tuple[Reception, ...], others: Iterable[Recepti
 
 def _sort_receptions(receptions: Iterable[Reception]) -> tuple[Reception, ...]:
     return tuple(sorted(receptions, key=_get_signal_dbm, reverse=True))
+
+
+def _is_repeated(receipt: Receipt, earlier: Receipt) -> bool:
+    """Return whether a short report repeats the version of an earlier receipt, whose tag still counts."""
+    return not receipt.tag and receipt.version == earlier.version

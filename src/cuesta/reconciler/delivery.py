@@ -8,13 +8,20 @@ from functools import cache
 from msgspec import Struct
 
 from cuesta.protocol.fence import Assignment
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, Transfer, TransferPlan, plan_transfer
+from cuesta.protocol.fragment import (
+    MAX_FRAGMENT_BYTES,
+    TIMED_HINT_BYTES,
+    PollHint,
+    Transfer,
+    TransferPlan,
+    remove_timing,
+)
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import EncodingName
-from cuesta.reconciler.storage_probe import StorageProbe
+from cuesta.reconciler.transfer_planning import plan_delivery
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
 # attempts gives a weak collar as many more attempts as its link needs.
@@ -45,16 +52,21 @@ class Delivery(Struct, gc=False):
 
     @property
     def plan(self) -> TransferPlan:
-        if isinstance(self.assignment, StorageProbe):
-            return self.assignment.plan_transfer()
         if self._plan is None:
-            self._plan = plan_transfer(
-                self.assignment,
-                is_raw=self.encoding == EncodingName.RAW,
-                held_fences=self.collar.record.held_fences if self.encoding == EncodingName.DELTA else (),
-                max_payload_bytes=self._payload_limit,
-            )
+            self._plan = plan_delivery(self.collar, self.assignment, self.encoding, self._payload_limit)
         return self._plan
+
+    @property
+    def accepts_timed_hint(self) -> bool:
+        """Whether the collar honours a timed hint, and TIMED_HINT_BYTES fit beside `plan.payload_bytes`."""
+        is_supported = self.collar.capabilities.timed_hints
+        return is_supported and self.plan.payload_bytes + TIMED_HINT_BYTES <= self._payload_limit
+
+    def build_payload(self, fragment_index: int, hint: PollHint) -> bytes:
+        record = self.collar.record
+        if not ((hint.next_uplink_s or hint.doubles_interval) and self.accepts_timed_hint):
+            hint = remove_timing(hint)
+        return self.plan.build_payload(record.key, record.dev_eui, fragment_index, hint)
 
     @property
     def queued_at(self) -> float:
@@ -77,9 +89,11 @@ class Delivery(Struct, gc=False):
             progress = NO_TRANSFER
         has_changed = progress != self._progress
         self._progress = progress
-        if progress.state and self.encoding == EncodingName.DELTA:
-            # The delta has failed, or another node has begun the full encoding.
-            self.encoding, self._plan = EncodingName.COMPACT, None
+        if progress.state >= TransferState.DELTA_FAILED and self.encoding == EncodingName.DELTA:
+            self.encoding = EncodingName.COMPACT
+        # Once the collar holds a part of the body, the body must not change.
+        if not (progress.bitmap and self._plan and self._plan.transfer == progress.transfer):
+            self._plan = None
         if has_changed:
             self._expected_arrival_count = self.retry_at = 0.0
             if self.condition is Condition.NOT_RECEIVING:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
+from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
 from cuesta.reconciler.backlog import Backlog
@@ -14,6 +15,7 @@ from cuesta.reconciler.gateways import GatewayTable
 from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
 from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
+from cuesta.reconciler.target_selection import select_target
 from cuesta.reconciler.uplink_loss import UplinkLossModel
 from cuesta.reconciler.windows import list_windows
 
@@ -48,7 +50,7 @@ class Dispatcher:
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
         dev_eui = collar.record.dev_eui
-        target = collar.select_target(now)
+        target = select_target(collar, now)
         delivery = self.backlog.by_collar.get(dev_eui)
         if target and delivery and target == delivery.assignment:
             return None
@@ -82,8 +84,11 @@ class Dispatcher:
     ) -> QueueUpdate | None:
         settings, now = self._settings, uplink.received_at
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
-        if windows and settings.large_fragments:
-            delivery.set_payload_limit(windows[0].payload_limit)
+        if windows:
+            collar = delivery.collar
+            is_unlimited = settings.large_fragments and not (collar.status or collar.announced_capabilities)
+            limit = MAX_DOWNLINK_BYTES if is_unlimited else collar.capabilities.max_downlink_bytes
+            delivery.set_payload_limit(min(limit, windows[0].payload_limit))
         plan = delivery.plan
         missing_indices = delivery.list_missing_fragments(plan.transfer)
         self.backlog.update_gateway_totals(delivery, len(missing_indices))
@@ -111,5 +116,5 @@ class Dispatcher:
         success_probability = routes[0].success_probability if routes else 0.0
         if not self.queues.offer(uplink, (plan.transfer, missing_indices[0]), success_probability):
             return None
-        payload = plan.build_payload(delivery.collar.record.key, uplink.dev_eui, missing_indices[0], hint)
+        payload = delivery.build_payload(missing_indices[0], hint)
         return QueueUpdate(uplink.queue_address, uplink.port, payload)

@@ -34,9 +34,9 @@ class DeliverySettings:
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
-    # Sizes fragments to the data rate, up to 242 bytes, so that most fences take one downlink. It is off
-    # because a collar must accept such frames, and a transfer restarts when its data rate drops. Turn it on
-    # where the firmware allows it. See journal/large-fragments.md.
+    # Sizes fragments for protocol 1 collars to the data rate, up to 242 bytes, so that most fences take one
+    # downlink. It is off because those collars cannot announce that they accept such frames. Turn it on if
+    # all of them do. See journal/large-fragments.md.
     large_fragments: bool = False
 
     @property

@@ -17,7 +17,8 @@ class DueNotice(Assignment):
 def select_target(collar: CollarState, now: float) -> Assignment | None:
     """Return the newest assignment that is due, else the next one that the collar has room for."""
     record, active_version, newest_version = collar.record, collar.active_version, collar.newest_version
-    due, upcoming, may_store = None, [], collar.has_reliable_clock
+    upcoming: list[Assignment] = []
+    due, may_store = None, collar.has_reliable_clock
     for assignment in record.assignments:
         if (assignment.activate_at or 0) <= now:
             due, upcoming = assignment, []

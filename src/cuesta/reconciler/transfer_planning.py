@@ -31,11 +31,17 @@ def plan_delivery(
     if encoding != EncodingName.DELTA:
         library, preceding_fence = (), None
     elif kept_moves:
-        library = tuple(dict.fromkeys((*(move.fence for move in reversed(kept_moves) if move.fence.rings), *library)))
+        library = tuple(
+            dict.fromkeys((*(move.fence for move in reversed(kept_moves) if move.fence.rings), *library))
+        )
         preceding_fence = kept_moves[-1].fence
-    library = library[: capabilities.known_fence_count]
+    transfer = collar.progress.transfer
+    has_started = transfer and transfer.version == target.version  # Only a full encoding is ever partial.
+    library = () if has_started else library[: capabilities.known_fence_count]
     if len(moves) == 1 and moves[0].previous_fingerprint is None and not (kept_moves or is_marked_due):
-        return plan_transfer(moves[0], is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes)
+        return plan_transfer(
+            moves[0], is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes
+        )
     return plan_move_list(
         MoveList(tuple(moves), is_marked_due),
         is_raw=is_raw,

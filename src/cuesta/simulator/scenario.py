@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, field
 
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.simulator.scenario_overrides import apply_override
 
 MAX_FILE_BYTES = 1 << 20  # Several hundred times the size of the largest packaged scenario.
@@ -119,6 +120,18 @@ class CollarSettings(_Table, frozen=True):
     empty_uplink_probability: Fraction = 0.0
     other_port_probability: Fraction = 0.0
     data_rate_drop_probability: Fraction = 0.0
+    gps_error_m: Annotated[float, Meta(ge=0, le=1000)] = 0.0
+    protocol_1_fraction: Fraction = 0.0
+    # The remaining keys describe the protocol 2 collars.
+    clock_error_s: Annotated[float, Meta(ge=0, le=10)] = 0.02
+    invalid_clock_fraction: Fraction = 0.0
+    library_size: Annotated[int, Meta(ge=8, le=248, multiple_of=8)] = REFERENCE_CAPABILITIES.library_size
+    plan_size: Annotated[int, Meta(ge=1, le=31)] = REFERENCE_CAPABILITIES.plan_size
+    max_downlink_bytes: Annotated[int, Meta(ge=51, le=242)] = REFERENCE_CAPABILITIES.max_downlink_bytes
+    handover: bool = True
+    slotted_uplinks: bool = True
+    short_reports: bool = True
+    timed_hints: bool = True
 
     def __post_init__(self) -> None:
         if (

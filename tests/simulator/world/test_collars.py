@@ -120,7 +120,7 @@ def test_animals_walk_into_their_fence_and_keep_moving_inside_it():
     early, late = reports[False], reports[True]
     assert any(report.active.containment is Containment.NOT_ENTERED for report in early)
     assert sum(report.active.containment is Containment.CONTAINED for report in late) > 0.95 * len(late)
-    assert len({report.telemetry.position for report in late}) > len(late) / 2
+    assert len({report.telemetry.position or report.telemetry.offset for report in late}) > len(late) / 2
 
 
 def test_silent_and_deaf_collars_do_not_prevent_convergence():

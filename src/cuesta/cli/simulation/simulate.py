@@ -20,7 +20,7 @@ from cuesta.reconciler.settings import DeliverySettings, EncodingName, Scheduler
 from cuesta.simulator.report.model import Report
 from cuesta.simulator.report.writer import format_duration
 from cuesta.simulator.run.errors import SimulationError
-from cuesta.simulator.run.options import RunObserver, RunOptions
+from cuesta.simulator.run.options import RunObserver, RunOptions, list_default_overrides
 from cuesta.simulator.run.simulation import run_simulation
 from cuesta.simulator.scenario import Scenario, ScenarioError, list_packaged_scenarios, load_scenario
 
@@ -85,8 +85,9 @@ def simulate_scenario(
     options = RunOptions(
         policy, is_accelerated=clock == "accelerated", worker_count=workers, replays_webhooks=replay
     )
+    overrides = [*list_default_overrides(policy), *(overrides or ())]
     with translate_simulator_errors():
-        run_and_print(load_scenario(scenario, overrides or (), seed), options, output_directory)
+        run_and_print(load_scenario(scenario, overrides, seed), options, output_directory)
 
 
 @contextlib.contextmanager

@@ -31,6 +31,14 @@ class ScheduledMoves(Struct, frozen=True):
     within_5_s_ratio: float | None
 
 
+class Handovers(Struct, frozen=True):
+    completed_count: int
+    closing_delay_s: Percentiles
+    premature_closing_count: int
+    walking_stimulus_count: int
+    extra_fixes_per_handover: float | None
+
+
 class EstimateAccuracy(Struct, frozen=True):
     edit_count: int
     relative_error: Percentiles
@@ -74,7 +82,9 @@ class Report(Struct, frozen=True):
     confirmations_per_minute: float | None
     unreachable_downlink_count: int
     duty_cycle_violation_count: int
+    protocol_1_latency_s: Percentiles
     scheduled_moves: ScheduledMoves
+    handovers: Handovers
     completion_estimates: EstimateAccuracy
     settings: dict[str, Any]
     scenario: Scenario

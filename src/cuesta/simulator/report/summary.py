@@ -7,11 +7,18 @@ from math import inf
 from typing import Any
 
 from cuesta.simulator.report.ideal import compute_ideal_latencies
-from cuesta.simulator.report.model import EstimateAccuracy, FaultResult, RanchSummary, Report, ScheduledMoves
+from cuesta.simulator.report.model import (
+    EstimateAccuracy,
+    FaultResult,
+    Handovers,
+    RanchSummary,
+    Report,
+    ScheduledMoves,
+)
 from cuesta.simulator.report.percentiles import compute_percentiles, compute_quantiles, compute_ratio
 from cuesta.simulator.report.timeline import build_timeline
 from cuesta.simulator.scenario import Scenario
-from cuesta.simulator.world.results import CellResult, EditResult
+from cuesta.simulator.world.results import CellResult, EditResult, HandoverCounts
 
 SWITCH_TOLERANCE_S = 5.0
 ESTIMATE_TOLERANCE = 0.25
@@ -72,6 +79,13 @@ def build_report(
         duty_cycle_violation_count=sum(
             gateway.duty_cycle_violation_count for cell in cells for gateway in cell.gateways
         ),
+        protocol_1_latency_s=compute_percentiles(
+            assignment.confirmed_at_s - result.edit.at_s
+            for result in edits
+            for assignment in result.reachable_assignments
+            if assignment.is_protocol_1
+        ),
+        handovers=_summarize_handovers([cell.handovers for cell in cells]),
         scheduled_moves=_summarize_scheduled_moves(edits),
         completion_estimates=_summarize_estimates(reachable_edits),
         settings=dict(settings),
@@ -142,6 +156,19 @@ def _summarize_scheduled_moves(edits: list[EditResult]) -> ScheduledMoves:
         stored_latency_s=compute_percentiles(stored_latencies_s),
         switch_delay_s=compute_percentiles(switch_delays_s),
         within_5_s_ratio=compute_ratio(punctual_count, len(switch_delays_s)),
+    )
+
+
+def _summarize_handovers(cells: list[HandoverCounts]) -> Handovers:
+    delays_s = [delay_s for counts in cells for delay_s in counts.closing_delays_s]
+    return Handovers(
+        completed_count=len(delays_s),
+        closing_delay_s=compute_percentiles(delays_s),
+        premature_closing_count=sum(counts.premature_closing_count for counts in cells),
+        walking_stimulus_count=sum(counts.walking_stimulus_count for counts in cells),
+        extra_fixes_per_handover=compute_ratio(
+            sum(counts.extra_fix_count for counts in cells), len(delays_s)
+        ),
     )
 
 

@@ -37,6 +37,12 @@ class RunOptions:
     """Replaces the simulated network server. Requires `is_accelerated` to be False."""
 
 
+def list_default_overrides(policy: Mapping[str, str | bool]) -> list[str]:
+    """Return the scenario overrides that precede the user's. The baseline's collars speak protocol 1."""
+    is_baseline = (policy.get("scheduler"), policy.get("encoding")) == ("greedy", "raw")
+    return ["collar.protocol_1_fraction=1"] if is_baseline else []
+
+
 class RunObserver(Protocol):
     def show_message(self, message: str) -> None:
         """Announce a phase of the run, a fault or a recovery."""

@@ -31,6 +31,11 @@ class Animal:
         self._stream = stream
         self._time_s = 0.0
 
+    @property
+    def is_walking(self) -> bool:
+        """Whether the animal is on its way through an opening to the next paddock."""
+        return False
+
     def advance_time(self, time_s: float, fence: Fence) -> None:
         """Take one step, which covers the time since the previous call. `fence` is the active fence."""
         elapsed_s, self._time_s = time_s - self._time_s, time_s

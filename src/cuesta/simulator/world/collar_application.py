@@ -9,10 +9,8 @@ from random import Random
 
 from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.report import decode_report
-from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
 from cuesta.simulator.world.firmware import create_firmware

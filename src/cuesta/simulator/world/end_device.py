@@ -6,7 +6,7 @@ the best online gateway.
 """
 
 from collections.abc import Callable
-from math import inf
+from math import ceil, inf
 from random import Random
 from typing import Any, Literal
 
@@ -16,7 +16,8 @@ from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_a
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import RX2_OFFSET_S, Channel, Region
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
-from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES
+from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES, MAX_REPORT_BYTES
+from cuesta.protocol.slots import find_slot_start_ms
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication
 from cuesta.simulator.world.context import CellContext
@@ -95,6 +96,7 @@ class EndDevice:
         self.initial_spreading_factor = selector.select_data_rate(links).spreading_factor
         self._events = context.events
         self._region = context.region
+        self._epoch = context.epoch
         self._settings = context.scenario.collar
         self._layout = layout
         self._mac = mac
@@ -109,6 +111,8 @@ class EndDevice:
         self._windows_end_s = 0.0
         self._stop_time_s = layout.silent_from_s
         self._uplink_event_id: int | None = None
+        self._uplink_start_s = 0.0
+        self._slot_spreading_factor = self.initial_spreading_factor
         self._schedule_uplink(layout.first_uplink_s, is_regular=True)
 
     def stop_transmitting(self) -> None:
@@ -124,16 +128,23 @@ class EndDevice:
         self._cancel_uplink()
         self._schedule_next_uplink()
 
-    def _transmit_uplink(self, is_regular: bool) -> None:
+    def _transmit_uplink(self, is_regular: bool, data_rate: DataRate | None) -> None:
         self._uplink_event_id = None
         time_s, application = self._events.time_s, self._application
         if application.prepare_uplink():
             self._mac.reset_session()
-        data_rate = self._select_data_rate()
+        data_rate = data_rate or self._select_data_rate()
+        if application.firmware.uses_slots and data_rate.spreading_factor != self._slot_spreading_factor:
+            self._slot_spreading_factor = data_rate.spreading_factor
+            self._schedule_uplink(time_s, is_regular, data_rate)
+            return
+        max_report_bytes = (
+            MAX_REPORT_BYTES if application.firmware.is_protocol_2 else MAX_PROTOCOL_1_REPORT_BYTES
+        )
         max_payload_bytes = self._region.uplink_payload_limits[data_rate]
         # The payload is built only once a channel is free, so this assumes the longest report.
         start_s, frequency_hz = self._select_channel(
-            compute_uplink_airtime_s(min(MAX_PROTOCOL_1_REPORT_BYTES, max_payload_bytes), data_rate)
+            compute_uplink_airtime_s(min(max_report_bytes, max_payload_bytes), data_rate)
         )
         if start_s > time_s:
             self._schedule_uplink(start_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular)
@@ -149,6 +160,7 @@ class EndDevice:
             Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
         )
         self._windows_end_s = signal.end_s + uplink.rx1_delay_s + RX2_OFFSET_S + MAX_DOWNLINK_AIRTIME_S
+        self._uplink_start_s = time_s
         if is_regular:
             self._interval_start_s = time_s
             self._jitter_factor = 1 + self._settings.interval_jitter * self._stream.uniform(-1, 1)
@@ -178,15 +190,24 @@ class EndDevice:
 
     def _schedule_next_uplink(self) -> None:
         earliest_s = max(self._windows_end_s, self._events.time_s)
-        report_s = self._interval_start_s + self._jitter_factor * self._application.get_report_interval()
+        interval_s = self._application.get_report_interval()
+        report_s = self._interval_start_s + self._jitter_factor * interval_s
+        if self._application.firmware.is_next_report_timed:
+            report_s = self._uplink_start_s + interval_s
         if self._mac.needs_uplink:
             self._schedule_uplink(earliest_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular=False)
         else:
             self._schedule_uplink(max(earliest_s, report_s), is_regular=True)
 
-    def _schedule_uplink(self, time_s: float, is_regular: bool) -> None:
+    def _schedule_uplink(self, time_s: float, is_regular: bool, data_rate: DataRate | None = None) -> None:
+        if self._application.firmware.uses_slots:
+            start_ms = find_slot_start_ms(ceil(1000 * (self._epoch + time_s)), self._slot_spreading_factor)
+            time_s = max(time_s, start_ms / 1000 - self._epoch)
+            time_s += self._stream.uniform(0, self._settings.clock_error_s)
         if time_s < self._stop_time_s:
-            self._uplink_event_id = self._events.schedule(time_s, self._transmit_uplink, is_regular)
+            self._uplink_event_id = self._events.schedule(
+                time_s, self._transmit_uplink, is_regular, data_rate
+            )
 
     def _cancel_uplink(self) -> None:
         self._events.cancel(self._uplink_event_id)

@@ -78,6 +78,7 @@ class RadioNetwork:
             gateways=[gateway.result for gateway in self.gateways.values()],
             traffic=self._context.rollout.traffic,
             unfenced_animal_s=self._context.rollout.sum_unfenced_time_s(),
+            handovers=self._context.rollout.handovers,
         )
 
     def _create_devices(

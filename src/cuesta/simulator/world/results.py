@@ -22,6 +22,7 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     fragment_count: int  # 0 if the collar received no fragment of this version.
     first_uplink_s: float  # The phase of the collar's idle reports.
     spreading_factor: int  # At the start of the run.
+    is_protocol_1: bool = False
 
 
 class EditResult(Struct, frozen=True):
@@ -54,9 +55,17 @@ class TrafficCounts(Struct):
     uplink_outcomes: dict[tuple[int, LossCause | None], int] = field(default_factory=dict)
 
 
+class HandoverCounts(Struct):
+    closing_delays_s: list[float] = field(default_factory=list)  # From the animal's passing the margin.
+    premature_closing_count: int = 0  # The animal was not inside the new fence.
+    walking_stimulus_count: int = 0
+    extra_fix_count: int = 0
+
+
 class CellResult(Struct, frozen=True):
     duration_s: float
     edits: list[EditResult]
     gateways: list[GatewayResult]
     traffic: TrafficCounts
     unfenced_animal_s: float = 0.0
+    handovers: HandoverCounts = field(default_factory=HandoverCounts)

@@ -13,7 +13,13 @@ from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
 from cuesta.simulator.world.layout import CellLayout, CollarLayout, Replacement
 from cuesta.simulator.world.messages import ReportedState
-from cuesta.simulator.world.results import AssignmentResult, EditResult, LossCause, TrafficCounts
+from cuesta.simulator.world.results import (
+    AssignmentResult,
+    EditResult,
+    HandoverCounts,
+    LossCause,
+    TrafficCounts,
+)
 
 
 class _VersionLog:
@@ -47,6 +53,7 @@ class _CollarProgress:
     has_measured_edit: bool = False
     required_version: int = 0  # The highest version that the backend is known to have assigned.
     has_lost_fence: bool = False
+    is_protocol_1: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -62,6 +69,7 @@ class _EditProgress:
 class RolloutTracker:
     def __init__(self, layout: CellLayout, edits: list[PlannedEdit], events: EventQueue) -> None:
         self.traffic = TrafficCounts()
+        self.handovers = HandoverCounts()
         self.containment = ContainmentLog(events)
         self.confirmed_count = 0  # Assignments of reachable collars, measured or not.
         self._events = events
@@ -136,6 +144,10 @@ class RolloutTracker:
         collar.has_lost_fence = collar.enforced.version > 0
         self._awaited_dev_euis.discard(dev_eui)
         self._update_pending(collar)
+
+    def record_protocol(self, dev_eui: str, is_protocol_1: bool) -> None:
+        if collar := self._collars.get(dev_eui):
+            collar.is_protocol_1 = is_protocol_1
 
     def record_fragment(self, dev_eui: str, version: int, fragment_count: int) -> None:
         self._collars[dev_eui].fragment_counts[version] = fragment_count
@@ -231,4 +243,5 @@ def _build_assignment_result(
         fragment_count=collar.fragment_counts.get(version, 0),
         first_uplink_s=collar.layout.first_uplink_s,
         spreading_factor=spreading_factor,
+        is_protocol_1=collar.is_protocol_1,
     )
