@@ -21,6 +21,7 @@ from cuesta.storage.connection.primary import (
     WRITE_WAL,
     Connection,
     Primary,
+    acquire_before,
     describe_error,
     execute_commit,
     find_primary,
@@ -33,6 +34,9 @@ __all__ = ["BULK_TIMEOUT_S", "Connection", "Database"]
 TIMEOUT_S = 5.0  # For a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # For transactions whose size is that of a ranch.
 RECONNECT_INTERVAL_S = 0.25
+# The part of a timeout that may pass in a queue. Without this bound, each transaction of a backlog starts
+# just before its timeout, and none commits (journal/fault-runs.md).
+MAX_QUEUE_FRACTION = 0.6
 DISK_FULL_DURATION_S = 120.0
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
@@ -80,7 +84,7 @@ class Database:
     async def fetch(self, query: str, *arguments: object) -> list[asyncpg.Record]:
         """Run one read-only statement."""
         async with self._use_primary(TIMEOUT_S) as primary:
-            async with primary.acquire() as connection:
+            async with primary.acquire(_compute_queue_deadline(TIMEOUT_S)) as connection:
                 rows = await connection.fetch(query, *arguments)
             await primary.wait_for_replication()
         return rows
@@ -89,7 +93,7 @@ class Database:
     async def read(self, timeout_s: float | None = TIMEOUT_S) -> AsyncIterator[Connection]:
         """Run read-only statements on one snapshot."""
         async with self._use_primary(timeout_s) as primary:
-            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s) as connection:
+            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s, None) as connection:
                 yield connection
                 await connection.execute("COMMIT")
             await primary.wait_for_replication()
@@ -103,13 +107,12 @@ class Database:
         Transactions with the same `lock_key` wait for each other without a connection, so that contention
         for one row cannot exhaust the pool.
         """
-        lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else nullcontext()
+        lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else None
         is_commit_sent = False
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
-                lock,
-                _begin(primary, "READ COMMITTED", timeout_s) as connection,
+                _begin(primary, "READ COMMITTED", timeout_s, lock) as connection,
             ):
                 yield connection
                 is_commit_sent = True
@@ -153,10 +156,20 @@ class Database:
             listener(ranch_id)
 
 
+def _compute_queue_deadline(timeout_s: float | None) -> float | None:
+    return asyncio.get_running_loop().time() + MAX_QUEUE_FRACTION * timeout_s if timeout_s else None
+
+
 @asynccontextmanager
-async def _begin(primary: Primary, isolation: str, timeout_s: float | None) -> AsyncIterator[Connection]:
+async def _begin(
+    primary: Primary, isolation: str, timeout_s: float | None, lock: asyncio.Lock | None
+) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
-    async with primary.acquire() as connection:
+    deadline = _compute_queue_deadline(timeout_s)
+    async with (
+        acquire_before(lock, deadline) if lock else nullcontext(),
+        primary.acquire(deadline) as connection,
+    ):
         settings = "" if timeout_s else _DISABLE_TIMEOUTS
         if timeout_s and connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
             # No other timeout ends the session of a node that is suspended between Parse and Bind.

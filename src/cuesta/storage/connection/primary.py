@@ -80,6 +80,19 @@ async def execute_commit(connection: Connection, statement: str) -> None:
         raise ConnectionError("the wait for synchronous replication was cancelled")
 
 
+@asynccontextmanager
+async def acquire_before(
+    lock: asyncio.Lock | asyncio.Semaphore, deadline: float | None
+) -> AsyncIterator[None]:
+    """Hold `lock`, or raise TimeoutError if it is not free by `deadline` on the event loop's clock."""
+    async with asyncio.timeout_at(deadline):
+        await lock.acquire()
+    try:
+        yield
+    finally:
+        lock.release()
+
+
 def describe_error(error: BaseException) -> str:
     return "timed out" if isinstance(error, TimeoutError) else str(error)
 
@@ -121,9 +134,9 @@ class Primary:
             connection.terminate()
 
     @asynccontextmanager
-    async def acquire(self) -> AsyncIterator[Connection]:
+    async def acquire(self, queue_deadline: float | None) -> AsyncIterator[Connection]:
         """Lend a connection. After an exception it is discarded, and a barrier tests the server."""
-        async with self._slots:
+        async with acquire_before(self._slots, queue_deadline):
             if not self.is_open:
                 raise ConnectionError(self._failure)
             connection = None
