@@ -15,7 +15,7 @@ from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, RetryPolicy, Transport
 from cuesta.schema.base import Page
 from cuesta.schema.people import CreatedToken, Identity
-from cuesta.schema.proof import PublicKey
+from cuesta.schema.proof import PublicKeys
 from cuesta.schema.ranches import GatewayLoad, Node, Ranch
 
 
@@ -54,9 +54,9 @@ class CuestaClient:
         """Exchange the invitation code, which this client has as its token, for a token."""
         return await (self._root / "invitation" / "accept").write("POST", None, CreatedToken)
 
-    async def get_public_key(self) -> str:
+    async def get_public_keys(self) -> PublicKeys:
         """Return the key that verifies the deployment's proofs, in hexadecimal."""
-        return (await (self._root / "proof-key").get(PublicKey)).public_key
+        return await (self._root / "proof-key").get(PublicKeys)
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
         return (self._root / "ranches").iterate(Page[Ranch])

@@ -63,6 +63,20 @@ groups:
         annotations:
           summary: Fewer than two database standbys are streaming. One more failure stops writes.
 
+      - alert: CuestaWalArchiveStale
+        expr: min(cuesta_backup_age_seconds{kind="wal"}) > 60
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: WAL is not reaching the archive. The loss of all disks would lose the edits since then.
+
+      - alert: CuestaBackupStale
+        expr: min(cuesta_backup_age_seconds{kind="base"}) > 86400
+        for: 2h  # A backup starts when the previous one is a day old.
+        labels: {severity: warning}
+        annotations:
+          summary: The archive has no recent base backup. See the log of cuesta-maintenance on the primary.
+
       - alert: CuestaNoWebhooks
         expr: sum(rate(cuesta_webhooks_total{outcome="handled"}[10m])) == 0 and sum(cuesta_owned_collars) > 0
         labels: {severity: critical}

@@ -19,6 +19,7 @@ from cuesta.server.ranches.owner_view import OwnerView
 from cuesta.server.ranches.registry import MAX_CONCURRENT_LOADS, POLL_INTERVAL_S, Ranches
 from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
 from cuesta.server.runtime.loop_monitor import TICK_INTERVAL_S, LoopMonitor
+from cuesta.server.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.server.webhooks.directory import Directory
@@ -31,7 +32,6 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
 from cuesta.storage.connection.replication import count_streaming_standbys
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.maintenance.schema import migrate
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
@@ -54,6 +54,7 @@ class Node:
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
         self._downlinks = Downlinks(settings, tasks, metrics)
+        self._store_monitor = StoreMonitor(database, settings, metrics)
         ownership = Ownership(settings.node_address)
         self.ranches = ranches = Ranches(settings, database, ownership, tasks, self._downlinks.send_removals)
         self.peers = peers = Peers(settings, tasks, self.get_status, self._update_ring)
@@ -87,7 +88,7 @@ class Node:
         warning = ThrottledWarning("waiting_for_store")
         while True:
             try:
-                await migrate(self.database)
+                await self._store_monitor.open_store()
                 await self.clock.measure_skew(self.database)
                 addresses = await self._exchange_registrations()
                 # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
@@ -108,6 +109,7 @@ class Node:
             (self._poll_store, POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
+            (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_clocks, periodic_writes.WRITE_INTERVAL_S),

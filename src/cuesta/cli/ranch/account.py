@@ -40,7 +40,7 @@ async def log_in(session: Session) -> None:
 
 
 async def _save_session(session: Session, token: str, ranch_id: str | None) -> None:
-    public_key = await session.client.get_public_key()
-    save_login(replace(session.login, token=token, ranch_id=ranch_id, public_key=public_key))
+    keys = await session.client.get_public_keys()
+    save_login(replace(session.login, token=token, ranch_id=ranch_id, **keys.model_dump()))
     if token != session.login.token and os.environ.keys() & {"CUESTA_URL", "CUESTA_TOKEN", "CUESTA_DATA_DIR"}:
         print_warning("to use this login, unset CUESTA_URL, CUESTA_TOKEN and CUESTA_DATA_DIR")

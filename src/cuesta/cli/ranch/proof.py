@@ -41,10 +41,13 @@ async def export_proof(
 
 @app.command("key")
 @api_command
-async def print_public_key(session: Session) -> None:
+async def print_public_key(
+    session: Session,
+    include_previous: Annotated[bool, typer.Option("--all", help="Also the keys of earlier proofs.")] = False,
+) -> None:
     """Print the deployment's public key, which others need to verify its proofs."""
-    public_key = await session.client.get_public_key()
-    session.print_result({"public_key": public_key}, public_key)
+    keys = await session.client.get_public_keys()
+    session.print_result(keys, ",".join([keys.public_key, *(keys.previous_keys if include_previous else [])]))
 
 
 @app.command("verify")
@@ -53,7 +56,7 @@ def verify_proof(
     public_key: Annotated[
         str | None,
         typer.Option(
-            envvar="CUESTA_PUBLIC_KEY", help="The trusted key. By default, that of the latest login."
+            envvar="CUESTA_PUBLIC_KEY", help="Trusted keys, separated by commas. Default: the latest login's."
         ),
     ] = None,
     collar_keys: Annotated[
@@ -64,10 +67,11 @@ def verify_proof(
     as_json: JsonOption = False,
 ) -> None:
     """Verify a proof offline. The exit status is 1 if any field was altered."""
-    trusted_key = _parse_key(public_key or _get_saved_public_key(), _PUBLIC_KEY_BYTES, "--public-key")
+    key_texts = public_key.split(",") if public_key else _get_saved_public_keys()
+    trusted_keys = [_parse_key(text.strip(), _PUBLIC_KEY_BYTES, "--public-key") for text in key_texts]
     keys = None if collar_keys is None else _read_collar_keys(collar_keys)
     try:
-        proof = verify_signature(file.read_bytes(), trusted_key)
+        proof = verify_signature(file.read_bytes(), *trusted_keys)
         tag_count = None if keys is None else verify_receipts(proof.statement, keys)
     except InvalidProofError as error:
         raise CommandError(f"{file} is not valid: {error}", EXIT_FAILURE) from None
@@ -93,10 +97,10 @@ def _print_statement(statement: Statement, tag_count: int | None) -> None:
     )
 
 
-def _get_saved_public_key() -> str:
+def _get_saved_public_keys() -> list[str]:
     for login in load_logins():
         if login.public_key is not None:
-            return login.public_key
+            return [login.public_key, *login.previous_keys]
     raise CommandError("no trusted key: pass --public-key with the issuer's output of `cuesta proof key`")
 
 

@@ -1,0 +1,47 @@
+"""The rules of a restore from the archive. benchmarks/production_hosts runs whole restores with Barman."""
+
+import subprocess
+from datetime import UTC, datetime
+
+import pytest
+
+from cuesta.deploy.archive.barman import Archive, BaseBackup
+from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import write_private_file
+
+
+def mock_archive(directory, scripts):
+    for name, script in scripts.items():
+        write_private_file(directory / f"barman-cloud-{name}", f"#!/bin/sh\n{script}")
+    return Archive("s3://bucket/path", str(directory), "password")
+
+
+@pytest.mark.parametrize(("barman_status", "expected_status"), [(0, 0), (1, 1), (2, 255), (4, 255)])
+def test_only_a_missing_segment_ends_the_recovery(tmp_path, barman_status, expected_status):
+    command = mock_archive(tmp_path, {"wal-restore": f"exit {barman_status}"}).build_restore_command(tmp_path)
+    assert subprocess.run(["sh", "-c", command], check=False).returncode == expected_status
+
+
+@pytest.mark.parametrize(
+    "scripts",
+    [
+        {"backup-list": "exit 2"},
+        {"backup-list": """echo '{"backups_list": []}'""", "check-wal-archive": "exit 1"},
+    ],
+    ids=["unreachable", "only WAL"],
+)
+async def test_no_empty_database_is_created_unless_the_archive_is_known_to_be_empty(tmp_path, scripts):
+    with pytest.raises(ClusterError, match="barman-cloud"):
+        await create_data_directory(mock_archive(tmp_path, scripts), tmp_path / "data", finish_restore=None)
+    assert not (tmp_path / "data").exists()
+
+
+def test_recovery_starts_from_the_latest_backup_before_its_target():
+    days = [datetime(2027, 1, day, tzinfo=UTC) for day in range(1, 5)]
+    first, second = backups = [BaseBackup("first", 1, days[1]), BaseBackup("second", 2, days[3])]
+    assert RecoveryTarget().select_backup(backups) == second
+    assert RecoveryTarget(days[2]).select_backup(backups) == first
+    assert RecoveryTarget(timeline=1).select_backup(backups) == first
+    with pytest.raises(ClusterError, match="precedes the first base backup"):
+        RecoveryTarget(days[0]).select_backup(backups)
