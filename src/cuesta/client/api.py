@@ -54,8 +54,11 @@ class CuestaClient:
         """Exchange the invitation code, which this client has as its token, for a token."""
         return await (self._root / "invitation" / "accept").write("POST", None, CreatedToken)
 
+    async def get_public_key(self) -> str:
+        """Return the key that verifies the deployment's new proofs, in hexadecimal."""
+        return (await self.get_public_keys()).public_key
+
     async def get_public_keys(self) -> PublicKeys:
-        """Return the key that verifies the deployment's proofs, in hexadecimal."""
         return await (self._root / "proof-key").get(PublicKeys)
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
