@@ -13,8 +13,6 @@ from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import Database
 
-# Each import is a parser process that may use a core and 1 GiB.
-MAX_CONCURRENT_IMPORTS = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,9 +23,6 @@ class ApiContext:
     clock: Clock
     upload_slots: UploadSlots = field(default_factory=UploadSlots)
     event_polls: EventPolls = field(default_factory=EventPolls)
-    import_semaphore: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_IMPORTS)
-    )
 
 
 # Dependencies are coroutines because FastAPI would run a plain function in a thread.
