@@ -1,6 +1,5 @@
 """What the node supplies to the API."""
 
-import asyncio
 from dataclasses import dataclass, field
 from typing import Annotated
 
@@ -12,7 +11,6 @@ from cuesta.server.overload import UploadSlots
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import Database
-
 
 
 @dataclass(frozen=True, slots=True)
