@@ -11,13 +11,16 @@ from msgspec import structs
 
 from cuesta.geometry.openings import has_walkable_opening
 from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
+from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.tts import webhook as tts_webhook
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
+from cuesta.reconciler.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.report.summary import build_report
+from cuesta.simulator.run.deployment import describe_network
 from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
@@ -30,19 +33,13 @@ PARSERS = {"tts": tts_webhook.parse_webhook, "chirpstack": chirpstack_webhook.pa
 
 class CellRun:
     def __init__(self, scenario, layout, edits, policy):
-        radio = scenario.radio
-        settings = DeliverySettings(
-            network_server=scenario.network_server.dialect,
-            region=radio.region,
-            rx2_spreading_factor=radio.rx2_spreading_factor,
-            max_downlinks_per_minute=radio.max_downlinks_per_minute,
-            duty_cycle_model=radio.duty_cycle_model,
-            network_enforces_duty_cycle=scenario.network_server.enforce_duty_cycle,
-            **policy,
-        )
+        settings = DeliverySettings(**describe_network(scenario), **policy)
+        gateways = GatewayTable(settings)
         self.cell = Cell(scenario, layout, edits, FLEET_KEY, EPOCH)
         self.parse_webhook = PARSERS[settings.network_server]
-        self.reconcilers = {ranch.ranch_id: RanchReconciler(settings) for ranch in layout.ranches}
+        self.reconcilers = {
+            ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
+        }
         self.herds = {}
         self.histories = defaultdict(list)
         for ranch in layout.ranches:
@@ -78,7 +75,7 @@ class CellRun:
         held_fences = tuple(dict.fromkeys(item.fence for item in reversed(past)))
         for index, record in enumerate(records):
             records[index] = structs.replace(record, assignments=assignments, held_fences=held_fences)
-            self._update_queue(record.dev_eui, reconciler.update_collar(records[index]))
+            self._update_queue(reconciler, record.dev_eui, reconciler.update_collar(records[index]))
         estimate = reconciler.estimate_completion(assignment.version, now)
         self.cell.rollout.record_saved_edit(edit, assignment.version, estimate - EPOCH)
 
@@ -86,15 +83,19 @@ class CellRun:
         reconciler = self.reconcilers[webhook.ranch_id]
         event = self.parse_webhook(webhook.body, webhook.content_type.encode(), webhook.query.encode())
         if event and (commands := reconciler.handle_event(event, EPOCH + webhook.time_s)):
-            self._update_queue(webhook.dev_eui, commands.queue_update)
+            self._update_queue(reconciler, webhook.dev_eui, commands.queue_update)
             for claim in commands.claims:
                 reconciler.resolve_claim(claim, ClaimResult.RECORDED)
         self.cell.complete_webhook(webhook, succeeded=True)
 
-    def _update_queue(self, dev_eui, update):
+    def _update_queue(self, reconciler, dev_eui, update):
         if update:
-            items = [QueueItem(update.port, update.payload)] if update.payload else []
-            self.cell.update_queue(QueueRequest(dev_eui, items, replace=True))
+            item = QueueItem(
+                update.port, update.payload, "HIGH", get_item_id(dev_eui), update.expires_at or 0
+            )
+            request = QueueRequest(dev_eui, [item] if update.payload else [], replace=True)
+            if self.cell.update_queue(request).status != 200:
+                reconciler.handle_enqueue_failure(dev_eui, EPOCH + self.cell.time_s)
 
 
 def run_cell(scenario, layout, edits, policy):

@@ -46,6 +46,7 @@ URGENT = {
     "edits.0.start_s": 1800,
     "edits.0.spread_s": 60,
 }
+SHARED_CELLS = TENTH_SIZE | {"fleet.ranches_per_cell": 4}
 VARIATIONS = {
     "skew": {"fleet.ranch_size_sigma": 1.2, "fleet.gateway_allocation": "equal"},
     "shared-cells": {"fleet.ranches_per_cell": 3},
@@ -63,6 +64,7 @@ VARIATIONS = {
 STEPS = ("baseline", "greedy-compact", "greedy", "window", "no-hints", "default", "large")
 SUITES = {
     "dawn": [Case("dawn", "dawn", {})],
+    "field": [Case("field", "field", {})],
     "rotation": [Case("rotation", "rotation", {})],
     "storm": [Case("storm", "storm", {}, ("baseline", "raw", "default"))],
     "storm-scale": [
@@ -72,6 +74,10 @@ SUITES = {
     "urgent": [
         Case("urgent-busy", "dawn", {**URGENT, "edits.1.start_s": 0}, ("default",)),
         Case("urgent-idle", "dawn", URGENT, ("default",)),
+    ],
+    "urgent-shared": [
+        Case("urgent-shared-busy", "dawn", {**SHARED_CELLS, **URGENT, "edits.1.start_s": 0}, ("default",)),
+        Case("urgent-shared-idle", "dawn", SHARED_CELLS | URGENT, ("default",)),
     ],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],

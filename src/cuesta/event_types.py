@@ -12,6 +12,7 @@ EventType = Literal[
     "collar_silent",
     "battery_low",
     "herd_ready",
+    "gateway_recovered",
     "edit_complete",
     "edit_superseded",
 ]

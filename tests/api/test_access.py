@@ -15,6 +15,7 @@ OWNER_OPERATIONS = {"create_token", "create_invitation", "list_tokens", "revoke_
 ADMINISTRATOR_OPERATIONS = {
     "list_ranches",
     "list_gateways",
+    "put_gateway",
     "list_nodes",
     "list_collar_keys",
     "transfer_collar",
@@ -47,6 +48,7 @@ async def other_ids(other_ranch):
         "dev_eui": dev_eui,
         "herd_id": HERD_ID,
         "feature_id": "f",
+        "gateway_id": "hill",
         "token_id": token.id,
         "file_format": "kml",
     }
@@ -69,6 +71,7 @@ def build_requests(operation, template, ids, is_stream_read=False):
         schema = operation["requestBody"]["content"]["application/json"]["schema"]
         bodies = {
             "RanchRequest": [{"name": "changed"}],
+            "GatewayRequest": [{"name": "changed"}],
             "TokenRequest": [{"name": "changed"}],
             "FeatureRequest": [{"name": "changed", "geometry": EAST_PADDOCK}],
             "CollarUpdate": [{"herd_id": "taken"}],

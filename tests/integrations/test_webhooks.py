@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from cuesta.integrations.chirpstack.webhook import parse_webhook as parse_chirpstack_body
 from cuesta.integrations.errors import WebhookError
 from cuesta.integrations.tts.webhook import parse_webhook as parse_tts_body
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, Reception, Uplink
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, PathRank, Reception, Uplink
 
 CAPTURED = json.loads(Path(__file__).with_name("captured_webhooks.json").read_text())
 TTS, CHIRPSTACK = CAPTURED["tts"], CAPTURED["chirpstack"]
@@ -164,7 +164,7 @@ def test_chirpstack_uplink_without_payload_or_lora_modulation(parse_chirpstack):
 
 
 def test_chirpstack_downlink_and_join_events(parse_chirpstack):
-    sent = DownlinkSent(CHIRPSTACK_EUI, 1799377509.185383, "0280aaf01ba616c2", 867_500_000, 9, 125_000)
+    sent = DownlinkSent(CHIRPSTACK_EUI, 1799377509.185383, "0280aaf01ba616c2", 867_500_000, 9, 125_000, 0)
     assert parse_chirpstack("txack", CHIRPSTACK["txack"]) == sent
     assert parse_chirpstack("join", CHIRPSTACK["join"]) == Join(
         CHIRPSTACK_EUI, pytest.approx(1799377498.975, abs=0.001)
@@ -213,3 +213,36 @@ def test_corrupted_body_raises_no_other_error(parse_body, content_type, body, of
     corrupted[offset % len(body)] = value
     with contextlib.suppress(WebhookError):
         parse_body(bytes(corrupted), content_type, b"event=up")
+
+
+@pytest.mark.parametrize(
+    ("metadata", "expected"),
+    [
+        (
+            {
+                "packet_broker": {
+                    "forwarder_net_id": "000013",
+                    "forwarder_tenant_id": "ttn",
+                    "forwarder_gateway_id": "a/b=",
+                }
+            },
+            ("a_b_@ttn.000013", PathRank.FORWARDED),
+        ),
+        ({"relay": {"device_id": "barn"}}, ("barn@relay", PathRank.FORWARDED)),
+        ({"downlink_path_constraint": "DOWNLINK_PATH_CONSTRAINT_NEVER"}, ("hill", PathRank.NEVER)),
+    ],
+)
+def test_tts_reception_names_its_transmitter_and_rank(metadata, expected):
+    message = next(item for item in TTS.values() if "uplink_message" in item)
+    receptions = [{"gateway_ids": {"gateway_id": "hill"}, **metadata}]
+    [reception] = parse_tts(change_field(message, "uplink_message.rx_metadata", receptions)).receptions
+    assert (reception.gateway_id, reception.rank) == expected
+
+
+@pytest.mark.parametrize(
+    ("location", "expected"),
+    [({"longitude": -4.5, "latitude": 40.2}, (-4.5, 40.2)), ({}, None), ({"latitude": 400}, None)],
+)
+def test_gateway_location_is_read_only_if_it_is_possible(parse_chirpstack, location, expected):
+    uplink = parse_chirpstack("up", change_field(CHIRPSTACK["empty_up"], "rxInfo.0.location", location))
+    assert uplink.receptions[0].location == expected

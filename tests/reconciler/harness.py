@@ -17,7 +17,7 @@ NO_COMMANDS = Commands(None, [], None)
 
 class Ranch:
     def __init__(self, **settings):
-        self.reconciler = RanchReconciler(DeliverySettings(**settings))
+        self.reconciler = RanchReconciler(DeliverySettings(**{"max_downlinks_per_minute": 6} | settings))
         self.now = START
         self.is_overloaded = False
         self.records = {}

@@ -81,6 +81,7 @@ class ScriptedCollar:
         self.ranch = harness.client.select_ranch(self.ranch_id)
         self.path = f"/v1/webhooks/tts/{self.ranch_id}"
         self.firmware = Collar(self.dev_eui, KEY)
+        self.gateway_id = f"gateway-{number}"
         self.sent_bodies = []
         self._harness = harness
         self.timestamp = time.time()
@@ -105,7 +106,7 @@ class ScriptedCollar:
         frame_counter = len(self.sent_bodies) + 1
         payload = self.firmware.build_report((CENTER[0] + frame_counter % 10, CENTER[1]), 90)
         [body] = encode_uplink_copies(
-            self.ranch_id, self.dev_eui, self.timestamp, frame_counter, payload, 7, [("gateway", -90)]
+            self.ranch_id, self.dev_eui, self.timestamp, frame_counter, payload, 7, [(self.gateway_id, -90)]
         )
         self.sent_bodies.append(body)
         return body

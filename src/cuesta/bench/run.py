@@ -13,6 +13,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
+from cuesta.bench.fleet import MAX_DOWNLINKS_PER_MINUTE
 from cuesta.bench.generator import Generator
 from cuesta.bench.plan import LoadPlan, Target, plan_ranches
 from cuesta.bench.report import BenchReport, build_report
@@ -99,6 +100,7 @@ def _create_cluster(
     clock: SharedClock,
 ) -> LocalCluster:
     environment = {
+        "CUESTA_MAX_DOWNLINKS_PER_MINUTE": str(MAX_DOWNLINKS_PER_MINUTE),
         "CUESTA_NETWORK_SERVER_KEY": key,
         "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
     }

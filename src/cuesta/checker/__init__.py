@@ -1,1 +1,1 @@
-"""Checks a recorded history against promises P1 to P5. Shares no code with the backend or the simulator."""
+"""Checks a recorded history against the promises. Shares no code with the backend or the simulator."""

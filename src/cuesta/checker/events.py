@@ -5,7 +5,7 @@ recorded before it is sent and a response after it has arrived, so the checker t
 preceding another only if it really did. `simulated_s` is the time on the ranch's own clock.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -144,6 +144,24 @@ class Replay(_RanchEvent, frozen=True):
     changes: list[tuple[dict[str, Any], dict[str, Any]]]  # API resources before and after.
 
 
+class Frame(NamedTuple):
+    """A LoRa frame that a gateway transmitted. `start_s` is a simulated time."""
+
+    start_s: float
+    frequency_hz: int
+    spreading_factor: int
+    bandwidth_hz: int
+    phy_payload_bytes: int
+    is_from_backend: bool  # False for a join accept, MAC commands alone, or another service's payload.
+
+
+class GatewayLog(_RanchEvent, frozen=True):
+    """All frames of one gateway that stands on this ranch, to the devices of any ranch."""
+
+    gateway_id: str
+    frames: list[Frame]
+
+
 Event = (
     RanchCreation
     | Registration
@@ -159,6 +177,7 @@ Event = (
     | WebhookResponse
     | StatusRead
     | Replay
+    | GatewayLog
 )
 
 

@@ -62,6 +62,7 @@ class RanchHistory:
         self.edits: dict[str, EditHistory] = {}
         self.collars: dict[str, CollarHistory] = {}
         self.replays: list[events.Replay] = []
+        self.gateway_logs: list[events.GatewayLog] = []
         self._listing: events.EditListing | None = None
         self._herd_edits: defaultdict[str, list[EditHistory]] = defaultdict(list)
         self._geometries: dict[int, Geometry] = {}
@@ -104,6 +105,8 @@ class RanchHistory:
                 self._listing = event
             case events.Replay():
                 self.replays.append(event)
+            case events.GatewayLog():
+                self.gateway_logs.append(event)
             case _:
                 self._add_collar_event(self._get_collar(event.dev_eui), event)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from cuesta.checker.airtime import check_airtime
 from cuesta.checker.backpressure import check_backpressure
 from cuesta.checker.convergence import check_convergence
 from cuesta.checker.durability import check_durability
@@ -10,7 +11,7 @@ from cuesta.checker.index import index_events
 from cuesta.checker.safety import check_safety
 from cuesta.checker.status import check_status
 
-_CHECKS = (check_durability, check_safety, check_status, check_convergence, check_backpressure)
+_CHECKS = (check_durability, check_safety, check_status, check_convergence, check_backpressure, check_airtime)
 
 
 def find_violations(history: Iterable[Event]) -> list[Violation]:

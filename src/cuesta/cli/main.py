@@ -56,8 +56,8 @@ COMMANDS: list[CommandEntry] = [
     # Commands that generate load.
     CommandEntry("demo", "simulation.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "simulation.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
-    CommandEntry("check", "simulation.check:check_history", SIMULATE, "Check a history against P1 to P5."),
     CommandEntry("collar", "simulation.collar:app", SIMULATE, "Test collar firmware against the protocol."),
+    CommandEntry("check", "simulation.check:check_history", SIMULATE, "Check a history for violations."),
     CommandEntry("bench", "simulation.bench:bench", SIMULATE, "Measure a cluster under webhook load."),
     CommandEntry(
         "simulate-udp",

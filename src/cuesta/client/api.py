@@ -14,9 +14,10 @@ from cuesta.client.ranch import RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, RetryPolicy, Transport
 from cuesta.schema.base import Page
+from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
 from cuesta.schema.people import CreatedToken, Identity
 from cuesta.schema.proof import PublicKeys
-from cuesta.schema.ranches import GatewayLoad, Node, Ranch
+from cuesta.schema.ranches import Node, Ranch
 
 
 class CuestaClient:
@@ -66,6 +67,9 @@ class CuestaClient:
 
     def list_gateways(self) -> AsyncIterator[GatewayLoad]:
         return (self._root / "gateways").iterate(Page[GatewayLoad])
+
+    async def put_gateway(self, gateway_id: str, request: GatewayRequest) -> Gateway:
+        return await (self._root / "gateways" / gateway_id).write("PUT", request, Gateway)
 
     def list_nodes(self) -> AsyncIterator[Node]:
         return (self._root / "nodes").iterate(Page[Node])

@@ -35,13 +35,13 @@ from cuesta.schema.features import (
     FeatureKind,
     FeatureRequest,
 )
+from cuesta.schema.gateways import GatewayLoad
 from cuesta.schema.herds import Herd
 from cuesta.schema.imports import CollarImportOptions, CollarImportResult, ImportResult, MapImportOptions
 from cuesta.schema.people import CreatedToken, Invitation, RanchRole, Token, TokenRequest
 from cuesta.schema.proof import ProofSubject
 from cuesta.schema.ranches import (
     Event,
-    GatewayLoad,
     Ranch,
     RanchDetail,
     RanchRequest,

@@ -1,9 +1,12 @@
 """Constraints on webhook fields, checked during decoding so that no later stage sees an invalid value."""
 
 from datetime import datetime
+from functools import lru_cache
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import Meta, Struct
+
+from cuesta.lorawan.events import Location
 
 Eui = Annotated[str, Meta(pattern=r"\A[0-9A-Fa-f]{16}\Z")]
 GatewayId = Annotated[str, Meta(pattern=r"\A[0-9A-Za-z_-]{1,64}\Z")]
@@ -18,3 +21,17 @@ Bandwidth = Literal[125_000, 250_000, 500_000]
 # slowest LoRa data rate, so that airtime and payload limits are estimated conservatively.
 FALLBACK_SPREADING_FACTOR: SpreadingFactor = 12
 FALLBACK_BANDWIDTH_HZ: Bandwidth = 125_000
+
+
+class GatewayLocation(Struct, frozen=True, gc=False):
+    longitude: float | None = 0.0
+    latitude: float | None = 0.0
+
+
+@lru_cache(maxsize=8192)  # The receptions of one gateway share the result.
+def convert_location(location: GatewayLocation) -> Location | None:
+    """Return None for an unset or impossible location, which is no reason to refuse an uplink."""
+    longitude, latitude = location.longitude, location.latitude
+    if longitude is None or latitude is None or longitude == latitude == 0:
+        return None
+    return (longitude, latitude) if abs(longitude) <= 180 and abs(latitude) <= 90 else None

@@ -3,6 +3,7 @@
 A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the network server's clock.
 """
 
+from enum import IntEnum
 from functools import lru_cache
 
 from msgspec import Struct
@@ -11,12 +12,26 @@ from msgspec import Struct
 _share_level = lru_cache(maxsize=8192)(float)
 
 
+Location = tuple[float, float]  # Longitude and latitude in degrees.
+
+
+class PathRank(IntEnum):
+    """The Things Stack tries the downlink paths of a higher rank first, whatever their signal."""
+
+    NEVER = 0  # A receive-only gateway.
+    FORWARDED = 1  # Through Packet Broker or a relay.
+    PREFER_OTHER = 2
+    NORMAL = 3
+
+
 class Reception(Struct, gc=False):
     """One gateway's copy of an uplink."""
 
     gateway_id: str
     rssi_dbm: float
     snr_db: float
+    rank: PathRank = PathRank.NORMAL
+    location: Location | None = None  # Of the gateway.
     signal_dbm: float = 0.0  # Derived. RSSI measures signal plus noise; this omits the noise, to within 1 dB.
 
     def __post_init__(self) -> None:
@@ -60,6 +75,7 @@ class DownlinkSent(_DownlinkEvent, frozen=True):
     frequency_hz: int | None = None
     spreading_factor: int | None = None
     bandwidth_hz: int | None = None
+    downlink_counter: int | None = None
 
 
 class DownlinkFailed(_DownlinkEvent, frozen=True):

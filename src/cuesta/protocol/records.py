@@ -33,6 +33,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     has_wrong_clock: bool = False  # It has activated a move at the wrong time, so it must not store one.
     is_escaped: bool = False
     uplink_order: bytes = b""  # Of its latest contact.
+    gateway_id: str | None = None  # The same.
     capabilities: Capabilities | None = None  # None for a protocol 1 collar, or one that has not been heard.
     confirmed_fence: Fence | None = None  # None if it is unknown.
 

@@ -6,19 +6,17 @@ probably be needed within seconds by collars of higher priority. journal/schedul
 behind each constant.
 """
 
-from collections import defaultdict, deque
+from math import inf
 
 from cuesta.protocol.fragment import PollHint
 from cuesta.reconciler.downlink_routes import Route
-from cuesta.reconciler.gateways import Gateway
+from cuesta.reconciler.gateways import MAX_DEMAND_COUNT, Gateway
 from cuesta.reconciler.poll_hints import (
     CONGESTED_FRAMES_PER_UPLINK,
     choose_acknowledgement_count,
     choose_interval_s,
 )
 from cuesta.reconciler.scheduler import Opportunity, Scheduler
-from cuesta.reconciler.slot_holds import SlotHolds
-from cuesta.reconciler.windows import compute_downlink_rate
 
 # Priority is first in, first out by edit, which keeps a herd together. Bonuses are in seconds of waiting.
 STARTED_BONUS_S = 120.0
@@ -30,7 +28,6 @@ PRECEDING_RATE = 0.15
 SLOT_EXPONENT = 1.6
 URGENT_RESERVE_S = 180.0  # Keep a free slot for each urgent uplink expected in this time.
 DEMAND_PERIOD_S = 120.0
-MAX_DEMAND_COUNT = 48
 
 # A gateway's last slot needs this chance of success. The bar falls with each further free slot, and in
 # proportion to the backlog below FULL_BACKLOG_S.
@@ -43,15 +40,7 @@ INTERFERENCE_PENALTY = 0.7  # Two downlinks that overlap can destroy each other.
 STRAGGLER_COUNT = 60  # Slots are held for this many last collars of an edit.
 
 
-# An uplink's time, priority, chance of a successful downlink, and whether its edit is urgent.
-_Demand = tuple[float, float, float, bool]
-
-
 class AirtimeScheduler(Scheduler):
-    def __init__(self) -> None:
-        self._demands: defaultdict[str, deque[_Demand]] = defaultdict(lambda: deque(maxlen=MAX_DEMAND_COUNT))
-        self._holds = SlotHolds()
-
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
         priority = (
@@ -59,7 +48,9 @@ class AirtimeScheduler(Scheduler):
             + MISSED_UPLINK_BONUS_S * (opportunity.frames_per_uplink - 1)
             - delivery.queued_at
         )
-        self._holds.remove_hold(delivery)
+        dev_eui, gateways = delivery.collar.record.dev_eui, opportunity.gateways
+        for reception in opportunity.candidates:
+            gateways[reception.gateway_id].holds.remove_hold(dev_eui)
         is_admitted = False
         for route in routes:
             if self._may_use_route(opportunity, route, priority):
@@ -67,14 +58,16 @@ class AirtimeScheduler(Scheduler):
                 break
         now, rx1, is_urgent = opportunity.now, opportunity.windows[0], delivery.assignment.urgent
         for reception in opportunity.candidates:
-            self._demands[reception.gateway_id].append(
+            gateways[reception.gateway_id].demands.append(
                 (now, priority, rx1.predict_success(reception), is_urgent)
             )
             if routes and reception.gateway_id == routes[-1].gateway.gateway_id:
                 break  # The network server would not reach the others.
         # An admitted fragment may be lost too. If it arrives, the next poll removes the hold.
         if delivery.missing_count > is_admitted and _is_straggler(opportunity):
-            self._holds.add_hold(delivery, opportunity.now)
+            gateways[opportunity.candidates[0].gateway_id].holds.add_hold(
+                dev_eui, _get_rank(opportunity), now
+            )
         return is_admitted
 
     def choose_hint(self, opportunity: Opportunity) -> PollHint:
@@ -91,13 +84,13 @@ class AirtimeScheduler(Scheduler):
     def _may_use_route(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
         if not _is_likely_to_arrive(opportunity, route):
             return False
-        is_held = route.free_slot_count <= 1 and self._holds.is_held_against(
-            opportunity.delivery, route.gateway, opportunity.now
+        is_held = route.free_slot_count <= 1 and route.gateway.holds.is_held_against(
+            _get_rank(opportunity), opportunity.now
         )
         return not is_held and not self._must_yield(opportunity, route, priority)
 
     def _must_yield(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
-        demands = self._demands[route.gateway.gateway_id]
+        demands = route.gateway.demands
         period_s = DEMAND_PERIOD_S
         if len(demands) == MAX_DEMAND_COUNT:
             oldest_time = demands[0][0]
@@ -120,6 +113,10 @@ class AirtimeScheduler(Scheduler):
         )
 
 
+def _get_rank(opportunity: Opportunity) -> float:
+    return -inf if opportunity.delivery.assignment.urgent else opportunity.delivery.queued_at
+
+
 def _is_straggler(opportunity: Opportunity) -> bool:
     """Exclude a collar whose next report will probably be lost, because its slot would stay idle."""
     return (
@@ -131,11 +128,7 @@ def _is_straggler(opportunity: Opportunity) -> bool:
 
 def _compute_backlog_s(opportunity: Opportunity, gateway: Gateway) -> float:
     """Return the time that the gateway's waiting fragments take. An urgent edit waits for none of them."""
-    if opportunity.delivery.assignment.urgent:
-        return 0.0
-    payload_bytes = opportunity.delivery.plan.payload_bytes
-    downlink_rate = compute_downlink_rate(opportunity.settings, opportunity.windows, payload_bytes)
-    return gateway.pending_fragment_count / downlink_rate
+    return 0.0 if opportunity.delivery.assignment.urgent else gateway.backlog_s
 
 
 def _is_likely_to_arrive(opportunity: Opportunity, route: Route) -> bool:

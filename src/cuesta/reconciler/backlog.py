@@ -1,14 +1,18 @@
 """A ranch's deliveries, indexed by collar and by version, with each gateway's totals kept current."""
 
 from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.gateways import GatewayTable
+from cuesta.reconciler.gateways import RanchGateways
 
 
 class Backlog:
-    def __init__(self, gateways: GatewayTable) -> None:
+    """A new backlog replaces the ranch's earlier one in the totals of `gateways`."""
+
+    def __init__(self, gateways: RanchGateways) -> None:
         self.by_collar: dict[str, Delivery] = {}
         self.by_version: dict[int, dict[str, Delivery]] = {}
         self._gateways = gateways
+        for link in gateways.values():
+            link.add_pending(-link.pending_collar_count, -link.pending_fragment_count)
 
     def add_delivery(self, delivery: Delivery) -> None:
         dev_eui = delivery.collar.record.dev_eui
@@ -24,18 +28,17 @@ class Backlog:
             del self.by_version[version][dev_eui]
             if not self.by_version[version]:
                 del self.by_version[version]
-            _add_to_gateway(delivery, -1)
+            self._add_to_gateway(delivery, -1)
 
     def update_gateway_totals(self, delivery: Delivery, missing_count: int) -> None:
-        receptions = delivery.collar.receptions
-        gateway = self._gateways[receptions[0].gateway_id] if receptions else None
+        collar = delivery.collar
+        gateway_id = collar.receptions[0].gateway_id if collar.receptions else collar.record.gateway_id
+        gateway = self._gateways.table[gateway_id] if gateway_id else None
         if gateway is not delivery.gateway or missing_count != delivery.missing_count:
-            _add_to_gateway(delivery, -1)
+            self._add_to_gateway(delivery, -1)
             delivery.gateway, delivery.missing_count = gateway, missing_count
-            _add_to_gateway(delivery, 1)
+            self._add_to_gateway(delivery, 1)
 
-
-def _add_to_gateway(delivery: Delivery, sign: int) -> None:
-    if gateway := delivery.gateway:
-        gateway.pending_collar_count += sign
-        gateway.pending_fragment_count += sign * delivery.missing_count
+    def _add_to_gateway(self, delivery: Delivery, sign: int) -> None:
+        if delivery.gateway:
+            self._gateways[delivery.gateway.gateway_id].add_pending(sign, sign * delivery.missing_count)

@@ -26,7 +26,7 @@ from cuesta.reconciler.uplink_order import UplinkOrder, decode_order, encode_ord
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _get_gateway_id = attrgetter("gateway_id")
-_get_signal_dbm = attrgetter("signal_dbm")
+_get_preference = attrgetter("rank", "signal_dbm")
 
 
 class CollarState(Struct, gc=False):
@@ -36,7 +36,7 @@ class CollarState(Struct, gc=False):
     uplink_at: float = 0.0  # The time of the latest uplink that this node accepted.
     uplink_timestamp: float = 0.0  # The same on the network server's clock.
     link: LinkHistory = field(default_factory=LinkHistory)
-    # The strongest first. Unlike a list, a tuple of them is not tracked by the garbage collector.
+    # The server's first choice first. Unlike a list, a tuple of them is not tracked by the garbage collector.
     receptions: tuple[Reception, ...] = ()
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
     frequency_hz: int = 0
@@ -261,7 +261,7 @@ def merge_receptions(receptions: tuple[Reception, ...], others: Iterable[Recepti
 
 
 def _sort_receptions(receptions: Iterable[Reception]) -> tuple[Reception, ...]:
-    return tuple(sorted(receptions, key=_get_signal_dbm, reverse=True))
+    return tuple(sorted(receptions, key=_get_preference, reverse=True))
 
 
 def _is_repeated(receipt: Receipt, earlier: Receipt) -> bool:

@@ -4,20 +4,19 @@ from collections.abc import Sequence
 
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
-from cuesta.protocol.fragment import NO_HINT
+from cuesta.protocol.fragment import NO_HINT, TIMED_HINT_BYTES, remove_timing
 from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
 from cuesta.reconciler.backlog import Backlog
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.device_queues import DeviceQueues
-from cuesta.reconciler.downlink_routes import Router
-from cuesta.reconciler.gateways import GatewayTable
+from cuesta.reconciler.device_queues import QueueItem
+from cuesta.reconciler.downlink_accounting import DownlinkAccounting
+from cuesta.reconciler.gateways import RanchGateways
 from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
-from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.target_selection import select_target
 from cuesta.reconciler.uplink_loss import UplinkLossModel
-from cuesta.reconciler.windows import list_windows
+from cuesta.reconciler.windows import Window, compute_duty_cycle_rate, list_windows
 
 _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
     SchedulerName.AIRTIME: AirtimeScheduler,
@@ -26,26 +25,34 @@ _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
 }
 
 
+# MAC commands take up to this much of a frame, and the network server then defers an item that no longer
+# fits.
+_MAX_MAC_COMMAND_BYTES = 15
+_DISPLACED_ITEM_COUNT = 3  # A command that the collar answers displaces only one.
+_RATE_SAMPLE_LIMIT = 30
+
+
 class Dispatcher:
-    def __init__(self, settings: DeliverySettings) -> None:
-        self.gateways = GatewayTable(settings)
-        self.backlog = Backlog(self.gateways)
-        self.sent_events = SentEvents()
-        self.queues = DeviceQueues(self.sent_events)
-        self.router = Router(settings, self.gateways, self.sent_events)
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
+        self.gateways = gateways
+        self.backlog = Backlog(gateways)
+        self.accounting = DownlinkAccounting(settings, gateways)
+        self.router = self.accounting.router
         self.loss_model = UplinkLossModel()
+        self._queues = self.accounting.queues
         self._settings = settings
         self._scheduler = _SCHEDULERS[settings.scheduler]()
+        self._displaced_dev_euis: set[str] = set()  # Their fragments must leave room for MAC commands.
+        self._has_uplinks = False
 
     def measure_link(self, collar: CollarState, frame_gap: int) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
-        if not collar.receptions:
-            return
-        for reception in reversed(collar.receptions):  # Ends with the strongest.
-            gateway = self.gateways[reception.gateway_id]
-            if collar.last_seen_at > gateway.last_seen_at:
-                gateway.last_seen_at = collar.last_seen_at
-        self.loss_model.record_uplink(collar.link, gateway.frame_gap, reception.signal_dbm, frame_gap)
+        self._has_uplinks = True
+        self.accounting.record_uplink(collar)
+        if collar.receptions:
+            reception = collar.receptions[0]
+            gateway = self.gateways.table[reception.gateway_id]
+            self.loss_model.record_uplink(collar.link, gateway.frame_gap, reception.signal_dbm, frame_gap)
 
     def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
@@ -57,11 +64,15 @@ class Dispatcher:
         removal = self.end_delivery(dev_eui)
         if target:
             self.backlog.add_delivery(Delivery(collar, target, self._settings.encoding))
+            if collar.last_seen_at and not self._has_uplinks:
+                self._queues.inherited_dev_euis.add(dev_eui)
         return removal
 
     def end_delivery(self, dev_eui: str) -> QueueUpdate | None:
         self.backlog.remove_delivery(dev_eui)
-        return self.queues.flush(dev_eui)
+        self._displaced_dev_euis.discard(dev_eui)
+        del self._queues.unsent_counts[dev_eui]
+        return self._queues.flush(dev_eui)
 
     def dispatch(
         self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], previous_uplink_at: float
@@ -73,48 +84,81 @@ class Dispatcher:
         if delivery is None:
             return removal
         delivery.apply_progress(
-            self.queues.get_sent_success_probability(uplink.dev_eui, previous_uplink_at), now
+            self._queues.get_sent_success_probability(uplink.dev_eui, previous_uplink_at), now
         )
         if now < delivery.retry_at:
-            return self.queues.flush(uplink.dev_eui)
+            return self._queues.flush(uplink.dev_eui)
         return self._offer_fragment(delivery, uplink, receptions) or removal
 
     def _offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception]
     ) -> QueueUpdate | None:
-        settings, now = self._settings, uplink.received_at
+        settings, queues, dev_eui, now = self._settings, self._queues, uplink.dev_eui, uplink.received_at
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
         if windows:
-            collar = delivery.collar
-            is_unlimited = settings.large_fragments and not (collar.status or collar.announced_capabilities)
-            limit = MAX_DOWNLINK_BYTES if is_unlimited else collar.capabilities.max_downlink_bytes
-            delivery.set_payload_limit(min(limit, windows[0].payload_limit))
+            self._limit_payload(delivery, windows)
         plan = delivery.plan
         missing_indices = delivery.list_missing_fragments(plan.transfer)
         self.backlog.update_gateway_totals(delivery, len(missing_indices))
-        hint, routes = NO_HINT, []
+        item = QueueItem(uplink.queue_address, uplink.port, (plan.transfer, missing_indices[0]), now)
+        if lifetime_s := self.accounting.get_item_lifetime_s(dev_eui):
+            item.expires_at = now + lifetime_s
+        item.has_waited = queues.must_wait(dev_eui, item)
+        if item.has_waited and lifetime_s:  # Its airtime is paid, and it is too late to remove it.
+            queues.record_loss(dev_eui)
+            return None
+        hint = NO_HINT
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
         if windows and receptions:
-            candidates = self.router.list_candidates(receptions, windows[0])
-            routes = self.router.predict_routes(candidates, windows, plan.payload_bytes, now)
-            frames_per_uplink = self.loss_model.estimate_frames_per_uplink(delivery.collar.link)
-            opportunity = Opportunity(
-                delivery,
-                now,
-                frames_per_uplink,
-                windows,
-                candidates,
-                routes,
-                settings,
-                len(self.backlog.by_version[delivery.assignment.version]),
-            )
-            if not self._scheduler.admit(opportunity):
-                return self.queues.flush(uplink.dev_eui)
-            self.router.reserve_routes(uplink.dev_eui, routes, windows, plan.payload_bytes)
+            opportunity = self._build_opportunity(delivery, receptions, windows)
+            if not (opportunity.candidates and self._scheduler.admit(opportunity)):
+                return queues.flush(dev_eui)
             if settings.poll_hints:
                 hint = self._scheduler.choose_hint(opportunity)
-        success_probability = routes[0].success_probability if routes else 0.0
-        if not self.queues.offer(uplink, (plan.transfer, missing_indices[0]), success_probability):
+            payload_bytes = plan.payload_bytes + TIMED_HINT_BYTES * (hint != remove_timing(hint))
+            if not self.accounting.reserve_capacity(opportunity, payload_bytes, lifetime_s):
+                return queues.flush(dev_eui)
+            if opportunity.routes:
+                item.success_probability = opportunity.routes[0].success_probability
+        may_be_queued = queues.may_be_queued(dev_eui)
+        queues.record_offer(dev_eui, item)
+        if item.has_waited:
             return None
         payload = delivery.build_payload(missing_indices[0], hint)
-        return QueueUpdate(uplink.queue_address, uplink.port, payload)
+        expires_at = lifetime_s and delivery.collar.uplink_timestamp + lifetime_s
+        return QueueUpdate(item.queue_address, item.port, payload, may_be_queued, expires_at)
+
+    def _limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
+        settings, collar, dev_eui = self._settings, delivery.collar, delivery.collar.record.dev_eui
+        is_unlimited = settings.large_fragments and not (collar.status or collar.announced_capabilities)
+        limit = MAX_DOWNLINK_BYTES if is_unlimited else collar.capabilities.max_downlink_bytes
+        if self._queues.unsent_counts[dev_eui] >= _DISPLACED_ITEM_COUNT:
+            self._displaced_dev_euis.add(dev_eui)
+        if dev_eui in self._displaced_dev_euis:
+            # The Things Stack uses any window that fits. ChirpStack requires the first.
+            usable_windows = windows if settings.network_server == "tts" else windows[:1]
+            limit = min(
+                limit, max(window.payload_limit for window in usable_windows) - _MAX_MAC_COMMAND_BYTES
+            )
+        delivery.set_payload_limit(min(limit, windows[0].payload_limit))
+
+    def _build_opportunity(
+        self, delivery: Delivery, receptions: Sequence[Reception], windows: tuple[Window, ...]
+    ) -> Opportunity:
+        collar, payload_bytes = delivery.collar, delivery.plan.payload_bytes
+        candidates = self.router.list_candidates(receptions, collar.spreading_factor)
+        routes = self.router.predict_routes(candidates, windows, payload_bytes, collar.uplink_at)
+        if (gateway := delivery.gateway) and (routes or not gateway.duty_cycle_interval_s.sample_count):
+            interval_s = 1 / compute_duty_cycle_rate(self._settings, windows, payload_bytes)
+            gateway.duty_cycle_interval_s.add_sample(interval_s, _RATE_SAMPLE_LIMIT)
+        return Opportunity(
+            delivery,
+            collar.uplink_at,
+            self.loss_model.estimate_frames_per_uplink(collar.link),
+            windows,
+            payload_bytes,
+            candidates,
+            routes,
+            self.gateways.table,
+            len(self.backlog.by_version[delivery.assignment.version]),
+        )

@@ -97,7 +97,7 @@ class CompletionEstimator:
                 continue
             rate = compute_downlink_rate(self._settings, windows, delivery.plan.payload_bytes)
             for rank, reception in enumerate(
-                self._dispatcher.router.list_candidates(collar.receptions, windows[0])
+                self._dispatcher.router.list_candidates(collar.receptions, collar.spreading_factor)
             ):
                 success_probability = windows[0].predict_success(reception)
                 if rank == 0 or success_probability >= MIN_FALLBACK_SUCCESS:

@@ -1,72 +1,149 @@
-"""A gateway as the backend knows it from webhooks: its remaining capacity and the work that waits for it."""
+"""Gateways as a node knows them. All of its ranches share them, and they outlive a reload of any."""
 
 from collections import deque
+from collections.abc import Sequence
+from math import inf
 
 from msgspec import Struct
 
-from cuesta.lorawan.duty_cycle import TransmitBudget
-from cuesta.lorawan.regions import REGIONS
+from cuesta.lorawan.duty_cycle import MINUTE_S
+from cuesta.lorawan.events import Location, Reception
+from cuesta.lorawan.regions import SubBand
+from cuesta.reconciler.airtime_ledger import AirtimeAccount
+from cuesta.reconciler.downlink_limit import DownlinkLimitEstimator
+from cuesta.reconciler.mac_traffic import MacTraffic
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.slot_holds import SlotHolds
+from cuesta.reconciler.transmit_schedule import TransmitSchedule
 from cuesta.reconciler.uplink_loss import RecentMean
 
-_LOAD_PERIOD_S = 300.0
+MAX_DEMAND_COUNT = 48
+
+# An uplink's time, priority, chance of a successful downlink, and whether its edit is urgent.
+Demand = tuple[float, float, float, bool]
 
 
 class GatewayLoad(Struct, frozen=True):
     gateway_id: str
     last_seen_at: float
-    pending_collar_count: int  # Collars with fragments to receive that this gateway hears best.
+    pending_collar_count: int  # The ranch's collars with fragments to receive that this gateway hears best.
     pending_fragment_count: int
     downlinks_per_minute: float
     utilization: float  # Used fraction of the tightest limit: downlinks per minute or a duty cycle.
-    uplink_delivery_ratio: float  # Of the collars that this gateway hears best, from frame counter gaps.
+    uplink_delivery_ratio: float | None  # Of the collars that it hears best, from frame counter gaps.
+    total_pending_fragment_count: int = 0  # Of all ranches.
+    downlink_limit_per_minute: int | None = None
+    backlog_s: float | None = None
 
 
 class Gateway:
-    def __init__(self, gateway_id: str, settings: DeliverySettings) -> None:
+    def __init__(self, gateway_id: str, settings: DeliverySettings, is_leased: bool) -> None:
         self.gateway_id = gateway_id
-        self._max_per_minute = settings.max_downlinks_per_minute
-        self.budget = TransmitBudget(
-            REGIONS[settings.region], settings.duty_cycle_model, self._max_per_minute
-        )
         self.last_seen_at = 0.0
+        self.location: Location | None = None
         self.frame_gap = RecentMean()
-        self.pending_collar_count = 0
-        self.pending_fragment_count = 0
-        # Enqueued downlinks that the network server has not yet reported as sent.
-        self.reserved_frame_count = 0
-        self.reserved_airtime_s = 0.0
-        self._transmission_times: deque[float] = deque()
+        self.pending_fragment_count = 0  # Of all ranches.
+        self.schedule = TransmitSchedule()
+        self.accounts: dict[SubBand, AirtimeAccount] = {}
+        self.limit_estimator = DownlinkLimitEstimator()
+        self.duty_cycle_interval_s = RecentMean(0.0)  # Between fragments, if only the duty cycle limits them.
+        self.demands: deque[Demand] = deque(maxlen=MAX_DEMAND_COUNT)
+        self.holds = SlotHolds()
+        self._settings = settings
+        self._is_leased = is_leased
+
+    @property
+    def downlink_limit(self) -> float:
+        """Downlinks per minute, as configured or else as learned."""
+        return self._settings.max_downlinks_per_minute or self.limit_estimator.limit
+
+    @property
+    def backlog_s(self) -> float:
+        """The time that the waiting fragments take at the rate that the gateway can sustain."""
+        interval_s = max(MINUTE_S / self.downlink_limit, self.duty_cycle_interval_s.value)
+        return self.pending_fragment_count * interval_s
 
     def get_free_frame_count(self, time: float) -> float:
-        return self.budget.get_remaining_frame_count(time) - self.reserved_frame_count
+        return self.downlink_limit - self.schedule.count_frames(time - MINUTE_S)
 
-    def record_transmission(self, start: float, airtime_s: float, frequency_hz: int) -> None:
-        self.budget.record_transmission(start, airtime_s, frequency_hz)
-        self._transmission_times.append(start)
-        while self._transmission_times[0] < start - _LOAD_PERIOD_S:
-            self._transmission_times.popleft()
-
-    def build_load(self, now: float) -> GatewayLoad:
-        rate = sum(time > now - _LOAD_PERIOD_S for time in self._transmission_times) * 60 / _LOAD_PERIOD_S
-        rate_utilization = rate / self._max_per_minute if self._max_per_minute else 0.0
-        return GatewayLoad(
-            gateway_id=self.gateway_id,
-            last_seen_at=self.last_seen_at,
-            pending_collar_count=self.pending_collar_count,
-            pending_fragment_count=self.pending_fragment_count,
-            downlinks_per_minute=rate,
-            utilization=min(max(rate_utilization, self.budget.get_duty_cycle_utilization(now)), 1.0),
-            uplink_delivery_ratio=1 / self.frame_gap.value,
-        )
+    def get_account(self, sub_band: SubBand) -> AirtimeAccount:
+        if sub_band not in self.accounts:
+            is_enforced = not self._settings.must_enforce_duty_cycle
+            self.accounts[sub_band] = AirtimeAccount(self.gateway_id, sub_band, is_enforced, self._is_leased)
+        return self.accounts[sub_band]
 
 
 class GatewayTable(dict[str, Gateway]):
-    """A ranch's gateways by id. A gateway is added when it is first looked up."""
+    """A node's gateways by id, each added on first use. `is_shared` means that other nodes use them too."""
 
-    def __init__(self, settings: DeliverySettings) -> None:
+    def __init__(self, settings: DeliverySettings, is_shared: bool = False) -> None:
+        self.mac_traffic = MacTraffic()
         self._settings = settings
+        self.is_leased = is_shared and settings.must_enforce_duty_cycle
 
     def __missing__(self, gateway_id: str) -> Gateway:
-        gateway = self[gateway_id] = Gateway(gateway_id, self._settings)
+        gateway = self[gateway_id] = Gateway(gateway_id, self._settings, self.is_leased)
         return gateway
+
+
+class GatewayLink(Struct):
+    """What one gateway does for one ranch."""
+
+    gateway: Gateway
+    last_seen_at: float = 0.0
+    last_preferred_at: float = 0.0  # The latest uplink for which it was the first choice.
+    pending_collar_count: int = 0
+    pending_fragment_count: int = 0
+
+    def add_pending(self, collar_count: int, fragment_count: int) -> None:
+        self.pending_collar_count += collar_count
+        self.pending_fragment_count += fragment_count
+        self.gateway.pending_fragment_count += fragment_count
+
+    def build_load(self, now: float) -> GatewayLoad:
+        gateway = self.gateway
+        limit, rate = gateway.downlink_limit, gateway.schedule.compute_frames_per_minute(now)
+        utilizations = [item.get_used_s(now) / item.allowance_s for item in gateway.accounts.values()]
+        is_rate_unknown = limit == inf and not gateway.duty_cycle_interval_s.sample_count
+        return GatewayLoad(
+            gateway_id=gateway.gateway_id,
+            last_seen_at=gateway.last_seen_at,
+            pending_collar_count=self.pending_collar_count,
+            pending_fragment_count=self.pending_fragment_count,
+            downlinks_per_minute=rate,
+            utilization=min(max([rate / limit, *utilizations]), 1.0),
+            uplink_delivery_ratio=1 / gateway.frame_gap.value if gateway.frame_gap.sample_count else None,
+            total_pending_fragment_count=gateway.pending_fragment_count,
+            downlink_limit_per_minute=None if limit == inf else int(limit),
+            backlog_s=None if is_rate_unknown and gateway.pending_fragment_count else gateway.backlog_s,
+        )
+
+
+class RanchGateways(dict[str, GatewayLink]):
+    """A ranch's links by gateway id, each added on first use."""
+
+    def __init__(self, table: GatewayTable) -> None:
+        self.table = table
+        self.heard_count = 0  # The links with an uplink that this node has handled.
+        self.account_use_times: dict[AirtimeAccount, float] = {}  # Of those to report to the other nodes.
+
+    def __missing__(self, gateway_id: str) -> GatewayLink:
+        link = self[gateway_id] = GatewayLink(self.table[gateway_id])
+        return link
+
+    def record_receptions(self, receptions: Sequence[Reception], now: float) -> None:
+        """`receptions` are in the network server's order."""
+        for reception in receptions:
+            link = self[reception.gateway_id]
+            if now > link.last_seen_at:
+                self.heard_count += not link.last_seen_at
+                link.last_seen_at = link.gateway.last_seen_at = now
+                link.gateway.location = reception.location
+        if receptions:
+            self[receptions[0].gateway_id].last_preferred_at = now
+
+    def use_account(self, gateway: Gateway, sub_band: SubBand, now: float) -> AirtimeAccount:
+        account = gateway.get_account(sub_band)
+        if sub_band.duty_cycle < 1:
+            self.account_use_times[account] = now
+        return account

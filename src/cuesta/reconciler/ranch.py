@@ -10,17 +10,18 @@ from functools import lru_cache
 
 from msgspec import Struct, structs
 
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, QueueUpdate, Uplink
+from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import Containment, Report, decode_report
+from cuesta.reconciler.airtime_ledger import AirtimeClaim
 from cuesta.reconciler.collar import CollarState, merge_receptions
 from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.estimate import CompletionEstimator
-from cuesta.reconciler.gateways import GatewayLoad
+from cuesta.reconciler.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.uplink_order import MAX_WEBHOOK_LATENCY_S, convert_timestamp
+from cuesta.reconciler.uplink_order import convert_timestamp
 
 # The gateways' copies of an uplink arrive within milliseconds of each other.
 _decode_report = lru_cache(maxsize=256)(decode_report)
@@ -40,11 +41,16 @@ class Commands(Struct, frozen=True, gc=False):
     claims: list[ReceiptClaim]
     storage_loss: StorageLoss | None
     escape_contact: Contact | None = None  # It starts or ends an escape, and must not wait for a batch.
+    airtime_claim: AirtimeClaim | None = None  # It must be paid before `queue_update` is sent.
 
 
 class RanchReconciler:
-    def __init__(self, settings: DeliverySettings) -> None:
-        self._dispatcher = Dispatcher(settings)
+    """Ranches whose `gateways` have the same table are scheduled together."""
+
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways | None = None) -> None:
+        if gateways is None:
+            gateways = RanchGateways(GatewayTable(settings))
+        self._dispatcher = Dispatcher(settings, gateways)
         self._estimator = CompletionEstimator(settings, self._dispatcher)
         self._collars: dict[str, CollarState] = {}
         self._contacted: dict[str, CollarState] = {}
@@ -80,20 +86,10 @@ class RanchReconciler:
         collar = self._collars.get(event.dev_eui)
         if collar is None:
             return None
-        dispatcher = self._dispatcher
-        dispatcher.sent_events.may_be_refused = is_overloaded
+        self._dispatcher.accounting.sent_events.may_be_refused = is_overloaded
         if isinstance(event, Uplink):
             return self._handle_uplink(collar, event, now)
-        if isinstance(event, DownlinkSent):
-            dispatcher.sent_events.are_enabled = True
-            sent_at = collar.uplink_at + (event.sent_at - collar.uplink_timestamp)
-            if sent_at <= now + MAX_WEBHOOK_LATENCY_S:
-                dispatcher.queues.record_sent(event.dev_eui, sent_at)
-                dispatcher.router.record_sent(structs.replace(event, sent_at=sent_at))
-        else:
-            dispatcher.queues.record_loss(event.dev_eui)
-            if isinstance(event, DownlinkFailed):
-                dispatcher.router.release_routes(event.dev_eui)
+        self._dispatcher.accounting.record_event(collar, event, now)
         return None
 
     def needs_commit(self, uplink: Uplink) -> bool:
@@ -104,8 +100,8 @@ class RanchReconciler:
             or bool(collar.list_claims(uplink, report, uplink.received_at))
         )
 
-    def handle_enqueue_failure(self, dev_eui: str) -> None:
-        self._dispatcher.queues.record_loss(dev_eui)
+    def handle_enqueue_failure(self, dev_eui: str, now: float) -> None:
+        self._dispatcher.accounting.record_enqueue_failure(dev_eui, now)
 
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):
@@ -131,7 +127,7 @@ class RanchReconciler:
         return None if remaining_s is None else now + remaining_s
 
     def get_gateway_loads(self, now: float) -> list[GatewayLoad]:
-        return [gateway.build_load(now) for gateway in self._dispatcher.gateways.values()]
+        return [link.build_load(now) for link in self._dispatcher.gateways.values()]
 
     def _build_contact(self, collar: CollarState) -> Contact:
         delivery = self._dispatcher.backlog.by_collar.get(collar.record.dev_eui)
@@ -151,7 +147,10 @@ class RanchReconciler:
         storage_loss = collar.detect_storage_loss(uplink, report, received_at)
         contact = self._build_contact(collar) if collar.is_escaped != collar.record.is_escaped else None
         if queue_update or claims or storage_loss or contact:
-            return Commands(queue_update, claims, storage_loss, contact)
+            airtime_claim = None
+            if queue_update and queue_update.payload:
+                airtime_claim = self._dispatcher.accounting.reservations.get_unpaid_claim(uplink.dev_eui)
+            return Commands(queue_update, claims, storage_loss, contact, airtime_claim)
         return None
 
     def _apply_new_uplink(

@@ -10,7 +10,7 @@ from cuesta.lorawan.events import Reception
 from cuesta.protocol.fragment import NO_HINT, PollHint
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.downlink_routes import Route
-from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.gateways import GatewayTable
 from cuesta.reconciler.windows import Window
 
 
@@ -21,9 +21,10 @@ class Opportunity(Struct, frozen=True, gc=False):
     now: float
     frames_per_uplink: float
     windows: tuple[Window, ...]
+    payload_bytes: int
     candidates: Sequence[Reception]  # In the network server's order.
     routes: list[Route]  # Empty if no gateway has capacity.
-    settings: DeliverySettings
+    gateways: GatewayTable
     version_pending_count: int  # Collars that still await this version.
 
     @property

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+_MISS_RATIO_WEIGHT = 0.25  # Three misses in a row take the ratio above one half.
+
 
 @dataclass(slots=True)
 class SentEvents:
@@ -10,3 +12,12 @@ class SentEvents:
     # Under overload, webhooks are refused. Taking a missing event for free airtime would then multiply the
     # enqueues, and so prolong the overload (journal/overload.md).
     may_be_refused: bool = False
+    _miss_ratio: float = 0.0
+
+    @property
+    def are_enqueues_late(self) -> bool:
+        """Whether most recent items were not sent in the windows for which they were enqueued."""
+        return self._miss_ratio > 0.5
+
+    def record_attempt(self, is_sent: bool) -> None:
+        self._miss_ratio += ((not is_sent) - self._miss_ratio) * _MISS_RATIO_WEIGHT

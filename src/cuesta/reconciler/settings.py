@@ -2,11 +2,12 @@
 
 from dataclasses import dataclass
 from enum import StrEnum
+from functools import cached_property
 from math import inf
 from typing import Literal
 
 from cuesta.lorawan.duty_cycle import DutyCycleModel
-from cuesta.lorawan.regions import RegionName
+from cuesta.lorawan.regions import REGIONS, RegionName
 
 
 class SchedulerName(StrEnum):
@@ -26,8 +27,10 @@ class DeliverySettings:
     network_server: Literal["tts", "chirpstack"] = "tts"
     region: RegionName = "EU868"
     rx2_spreading_factor: int = 9
-    max_downlinks_per_minute: int = 6  # Per gateway; 0 means no limit.
+    rx_window: int = 0  # ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
+    max_downlinks_per_minute: int = 0  # Per gateway. With 0, each gateway's limit is learned, if it has one.
     duty_cycle_model: DutyCycleModel = "sliding_hour"
+    basics_station: bool = False  # The gateways run LoRa Basics Station, which enforces off times of its own.
     # Whether the network server or its gateways refuse a frame beyond the duty cycle, and then try RX2.
     # None selects the server's default: The Things Stack does, and ChirpStack does not.
     network_enforces_duty_cycle: bool | None = None
@@ -44,8 +47,14 @@ class DeliverySettings:
         """A gateway's limit in downlinks per second."""
         return self.max_downlinks_per_minute / 60 or inf
 
-    @property
+    @cached_property
+    def must_enforce_duty_cycle(self) -> bool:
+        """Whether the region has a duty cycle that only the backend can keep."""
+        sub_bands = REGIONS[self.region].sub_bands
+        return not self.is_duty_cycle_enforced and any(sub_band.duty_cycle < 1 for sub_band in sub_bands)
+
+    @cached_property
     def is_duty_cycle_enforced(self) -> bool:
         if self.network_enforces_duty_cycle is None:
-            return self.network_server == "tts"
+            return self.network_server == "tts" or self.basics_station
         return self.network_enforces_duty_cycle

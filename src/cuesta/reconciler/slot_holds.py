@@ -5,45 +5,26 @@ idle interval. Their reports are periodic, so a slot is kept free for the minute
 """
 
 from itertools import takewhile
-from math import inf
-
-from msgspec import Struct
-
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.gateways import Gateway
 
 IDLE_INTERVAL_S = 300.0
 _TOLERANCE_S = 33.0  # The report's jitter, and a margin.
 
 
-class _Hold(Struct, frozen=True, gc=False):
-    gateway: Gateway | None
-    expected_at: float
-    rank: float
-
-
 class SlotHolds:
     def __init__(self) -> None:
-        self._holds: dict[str, _Hold] = {}  # By DevEUI, earliest first.
+        self._holds: dict[str, tuple[float, float]] = {}  # Expected time and rank by DevEUI, earliest first.
 
-    def add_hold(self, delivery: Delivery, now: float) -> None:
-        hold = _Hold(delivery.gateway, now + IDLE_INTERVAL_S, _get_rank(delivery))
-        self._holds[delivery.collar.record.dev_eui] = hold
+    def add_hold(self, dev_eui: str, rank: float, now: float) -> None:
+        self._holds[dev_eui] = now + IDLE_INTERVAL_S, rank
 
-    def remove_hold(self, delivery: Delivery) -> None:
-        self._holds.pop(delivery.collar.record.dev_eui, None)
+    def remove_hold(self, dev_eui: str) -> None:
+        self._holds.pop(dev_eui, None)
 
-    def is_held_against(self, delivery: Delivery, gateway: Gateway, now: float) -> bool:
-        due_holds = list(
-            takewhile(lambda item: item[1].expected_at < now + _TOLERANCE_S, self._holds.items())
-        )
-        for dev_eui, hold in due_holds:
-            if hold.expected_at < now - _TOLERANCE_S:
+    def is_held_against(self, rank: float, now: float) -> bool:
+        due_holds = list(takewhile(lambda item: item[1][0] < now + _TOLERANCE_S, self._holds.items()))
+        for dev_eui, (expected_at, held_rank) in due_holds:
+            if expected_at < now - _TOLERANCE_S:
                 del self._holds[dev_eui]
-            elif hold.gateway is gateway and hold.rank < _get_rank(delivery):
+            elif held_rank < rank:
                 return True
         return False
-
-
-def _get_rank(delivery: Delivery) -> float:
-    return -inf if delivery.assignment.urgent else delivery.queued_at

@@ -1,29 +1,34 @@
 """The receive windows in which a fragment can follow an uplink, and the chance that the collar hears it."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import lru_cache
 from math import erfc, sqrt
 
 from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
-from cuesta.lorawan.events import Reception
-from cuesta.lorawan.regions import REGIONS, RX2_OFFSET_S
+from cuesta.lorawan.events import DownlinkSent, Reception
+from cuesta.lorawan.regions import REGIONS, RX2_OFFSET_S, Channel, SubBand
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
 from cuesta.reconciler.settings import DeliverySettings
 
 _PREDICTION_SIGMA_DB = 4.5  # Fading differs between the measured uplink and the downlink.
 _ERFC_SCALE_DB = _PREDICTION_SIGMA_DB * sqrt(2)
+# Basics Station applies 0.1% to this sub-band, where the law and the network servers allow 1%.
+_STATION_DUTY_CYCLES = {865_000_000: 0.001}
 
 
 class Window(Struct, frozen=True, gc=False):
     offset_s: float  # From the opening of RX1.
     frequency_hz: int
     data_rate: DataRate
-    duty_cycle: float
+    sub_band: SubBand
     payload_limit: int
     # The uplink signal at which half of the downlinks arrive. Path loss is equal in both directions.
     threshold_dbm: float
+    # After a frame, the sub-band is blocked for a multiple of its airtime.
+    off_time_factor: float  # The next window is tried instead.
+    gateway_off_time_factor: float  # The frame is dropped.
 
     def predict_success(self, reception: Reception) -> float:
         return erfc((self.threshold_dbm - reception.signal_dbm) / _ERFC_SCALE_DB) / 2
@@ -36,30 +41,72 @@ class Window(Struct, frozen=True, gc=False):
 def list_windows(
     settings: DeliverySettings, frequency_hz: int, spreading_factor: int, bandwidth_hz: int
 ) -> tuple[Window, ...]:
-    """List RX1 and RX2 of an uplink; none if the configured region has no such uplink.
-
-    RX2 is used only when RX1 is refused, so it is omitted unless the network enforces the duty cycle.
-    """
+    """List an uplink's windows in the order in which they are tried; none if the region lacks its channel."""
     region = REGIONS[settings.region]
-    channels = [region.get_rx1_channel(frequency_hz, DataRate(spreading_factor, bandwidth_hz))]
-    if settings.is_duty_cycle_enforced:
-        channels.append(region.get_rx2_channel(settings.rx2_spreading_factor))
-    windows = []
-    for index, channel in enumerate(channels):
-        try:
-            sub_band = region.get_sub_band(channel.frequency_hz)
-            payload_limit = region.downlink_payload_limits[channel.data_rate]
-        except (ValueError, KeyError):
-            return ()
-        gain_db = sub_band.gateway_eirp_dbm - region.device_eirp_dbm
-        threshold_dbm = get_device_sensitivity_dbm(channel.data_rate) - gain_db
-        windows.append(
-            Window(index * RX2_OFFSET_S, *channel, sub_band.duty_cycle, payload_limit, threshold_dbm)
-        )
-    return tuple(windows)
+    rx1 = _build_window(
+        settings, region.get_rx1_channel(frequency_hz, DataRate(spreading_factor, bandwidth_hz))
+    )
+    rx2 = _build_window(settings, region.get_rx2_channel(settings.rx2_spreading_factor), RX2_OFFSET_S)
+    return ((rx1, rx2), (rx1,), (rx2,))[settings.rx_window] if rx1 and rx2 else ()
 
 
-def compute_downlink_rate(settings: DeliverySettings, windows: Iterable[Window], payload_bytes: int) -> float:
+@lru_cache(maxsize=16)
+def list_slowest_windows(settings: DeliverySettings) -> tuple[Window, ...]:
+    """List, for each sub-band, the slowest window that any uplink can open."""
+    region = REGIONS[settings.region]
+    windows = {
+        window.sub_band: window
+        for frequency_hz in region.uplink_frequencies_hz
+        for window in list_windows(settings, frequency_hz, *DataRate(region.max_uplink_spreading_factor))
+    }
+    return tuple(windows.values())
+
+
+def find_window(settings: DeliverySettings, event: DownlinkSent) -> Window | None:
+    """Return the window that `event` names, if any."""
+    if not (event.frequency_hz and event.spreading_factor and event.bandwidth_hz):
+        return None
+    channel = Channel(event.frequency_hz, DataRate(event.spreading_factor, event.bandwidth_hz))
+    is_rx2 = channel == REGIONS[settings.region].get_rx2_channel(settings.rx2_spreading_factor)
+    return _build_window(settings, channel, RX2_OFFSET_S * is_rx2)
+
+
+def compute_duty_cycle_rate(
+    settings: DeliverySettings, windows: Sequence[Window], payload_bytes: int
+) -> float:
+    """Return the downlinks per second that the duty cycles of `windows` permit one gateway.
+
+    The second window is used when the first is refused, which is rare unless the network enforces them.
+    """
+    return sum(
+        window.sub_band.duty_cycle / window.compute_airtime_s(payload_bytes)
+        for window in (windows if settings.is_duty_cycle_enforced else windows[:1])
+    )
+
+
+def compute_downlink_rate(settings: DeliverySettings, windows: Sequence[Window], payload_bytes: int) -> float:
     """Return the downlinks per second that one gateway can sustain in `windows`."""
-    duty_cycle_rate = sum(window.duty_cycle / window.compute_airtime_s(payload_bytes) for window in windows)
-    return min(settings.max_downlink_rate, duty_cycle_rate)
+    return min(settings.max_downlink_rate, compute_duty_cycle_rate(settings, windows, payload_bytes))
+
+
+def _build_window(settings: DeliverySettings, channel: Channel, offset_s: float = 0.0) -> Window | None:
+    region = REGIONS[settings.region]
+    try:
+        sub_band = region.get_sub_band(channel.frequency_hz)
+        payload_limit = region.downlink_payload_limits[channel.data_rate]
+    except (ValueError, KeyError):
+        return None
+    gain_db = sub_band.gateway_eirp_dbm - region.device_eirp_dbm
+    threshold_dbm = get_device_sensitivity_dbm(channel.data_rate) - gain_db
+    off_time_factors = _get_off_time_factors(settings, sub_band)
+    return Window(offset_s, *channel, sub_band, payload_limit, threshold_dbm, *off_time_factors)
+
+
+def _get_off_time_factors(settings: DeliverySettings, sub_band: SubBand) -> tuple[float, float]:
+    if sub_band.duty_cycle == 1:
+        return 0.0, 0.0
+    if not settings.basics_station:
+        return (settings.duty_cycle_model == "off_time") / sub_band.duty_cycle, 0.0
+    station_factor = 1 / _STATION_DUTY_CYCLES.get(sub_band.min_frequency_hz, sub_band.duty_cycle)
+    # The Things Stack selects the window by the legal off time. ChirpStack lets the gateway try both.
+    return (1 / sub_band.duty_cycle if settings.network_server == "tts" else station_factor), station_factor

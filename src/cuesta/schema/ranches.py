@@ -52,17 +52,6 @@ class Event(ResponseModel):
     details: dict[str, Any] = Field(description="Further facts, which depend on `type`.")
 
 
-class GatewayLoad(ResponseModel):
-    ranch_id: str
-    gateway_id: str
-    downlinks_per_minute: float
-    utilization: float = Field(description="The used fraction of the gateway's downlink capacity.")
-    pending_collar_count: int = Field(description="Collars that wait for fragments through this gateway.")
-    pending_fragment_count: int
-    uplink_delivery_ratio: float
-    last_seen_at: datetime
-
-
 class Node(ResponseModel):
     address: str
     is_live: bool

@@ -122,11 +122,11 @@ groups:
           summary: "Acknowledgements are refused as {{ $labels.outcome }}. See the log event receipt_refused."
 
       - alert: CuestaGatewayBacklog
-        expr: cuesta_gateway_pending_fragments > 360 and cuesta_gateway_utilization_ratio > 0.8
+        expr: max by (gateway) (cuesta_gateway_backlog_seconds > 3600 and cuesta_gateway_utilization_ratio > 0.8)
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.gateway }} of {{ $labels.ranch }} has over an hour of downlinks, at 6 a minute."
+          summary: "{{ $labels.gateway }} has over an hour of downlinks to send."
 
       - alert: CuestaGatewaySilent
         expr: time() - max by (gateway) (cuesta_gateway_last_seen_timestamp_seconds) > 1800 < 86400

@@ -9,6 +9,7 @@ from contextlib import suppress
 from math import nan
 
 from cuesta.domain.clock import Clock
+from cuesta.server.gateways import leases, links
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, Peers
 from cuesta.server.observability.gauges import StateCollector
@@ -63,8 +64,10 @@ class Node:
         self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
         self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor, self.clock)
         receipts = Receipts(database, settings.fleet_key, tasks, metrics)
+        self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
+        self._links = links.GatewayLinks(database, ranches, self.clock)
         ingestion = Ingestion(
-            ranches, receipts, self._downlinks, self._loop_monitor, peers, metrics, self.clock
+            ranches, receipts, self._downlinks, self._leases, self._loop_monitor, peers, metrics, self.clock
         )
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
@@ -93,6 +96,8 @@ class Node:
                 addresses = await self._exchange_registrations()
                 # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
                 self.ranches.set_nodes([self.settings.node_address, *addresses])
+                await self._links.load_cells()
+                await self._leases.renew_reserve()
                 await self.ranches.poll_store()
                 if self.ranches.is_store_available:
                     await self.peers.send_heartbeats()
@@ -114,6 +119,9 @@ class Node:
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_clocks, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
+            (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
+            (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
+            (self._links.poll_store, links.POLL_INTERVAL_S),
         ]:
             self.tasks.start_periodic(function, interval_s)
         await self._renew_registration()
@@ -137,6 +145,8 @@ class Node:
         with suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(SHUTDOWN_WRITE_TIMEOUT_S):
                 await self._writes.write_contacts()
+                await self._links.write_contacts(min_interval_s=0.0)
+                await self._leases.release_leases()
                 if self._is_registered:
                     await remove_node(self.database, self.settings.node_address)
         await self.database.close()

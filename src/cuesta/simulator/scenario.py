@@ -32,6 +32,7 @@ DailyRate = Annotated[float, Meta(ge=0, le=1440)]
 SpreadingFactor = Annotated[int, Meta(ge=7, le=12)]
 CornerCount = Annotated[int, Meta(ge=3, le=32)]
 Hectares = Annotated[float, Meta(ge=0.1, le=100_000)]
+GatewayRole = Literal["own", "prefer_other", "receive_only", "packet_broker", "relay"]
 FaultAction = Literal["kill", "pause", "partition", "wipe"]
 FaultTarget = Literal[
     "backend", "database_primary", "database_replica", "machine", "network_server", "gateway"
@@ -158,7 +159,11 @@ class NetworkServerSettings(_Table, frozen=True):
     rx1_delay_s: Annotated[int, Meta(ge=1, le=15)] | None = None  # None selects the dialect's default.
     flush_queue_on_join: bool | None = None  # None selects the dialect's default.
     enforce_duty_cycle: bool = True
+    basics_station: bool = False
+    rx_window: Literal[0, 1, 2] = 0
+    gateway_roles: Annotated[tuple[GatewayRole, ...], Meta(min_length=1)] = ("own",)
     mac_command_probability: Fraction = 0.0
+    rejected_mac_command_fraction: Fraction = 0.0
     tx_ack_loss_probability: Fraction = 0.0
     tx_failure_probability: Fraction = 0.0
     queue_api_delay_s: Seconds = 0.0
@@ -173,12 +178,19 @@ class NetworkServerSettings(_Table, frozen=True):
         _check_range("queue_api_outage_s", self.queue_api_outage_s)
         if self.webhook_format == "protobuf" and self.dialect != "chirpstack":
             raise ValueError('webhook_format "protobuf" requires dialect "chirpstack"')
+        if self.rx_window and self.dialect != "chirpstack":
+            raise ValueError('rx_window requires dialect "chirpstack"')
+        if set(self.gateway_roles) != {"own"} and self.dialect != "tts":
+            raise ValueError('gateway_roles requires dialect "tts"')
+        if self.basics_station and not self.enforce_duty_cycle:
+            raise ValueError("basics_station requires enforce_duty_cycle")
 
 
 class BackendSettings(_Table, frozen=True):
     node_count: Annotated[int, Meta(ge=1, le=16)] = 3
     database_node_count: Literal[1, 3] = 1
     ranch_queue_limit: Annotated[int, Meta(ge=1)] | None = None
+    configure_downlink_limit: bool = True
 
 
 class EditWave(_Table, frozen=True):

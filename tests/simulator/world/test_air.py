@@ -8,7 +8,7 @@ from statistics import mean, stdev
 import pytest
 
 from cuesta.lorawan.airtime import DataRate, compute_airtime_s
-from cuesta.simulator.scenario import RadioSettings
+from cuesta.simulator.scenario import NetworkServerSettings, RadioSettings
 from cuesta.simulator.world.air import Air, DownlinkSignal, UplinkSignal
 from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.interference import CollisionModel
@@ -22,7 +22,9 @@ NO_CAPTURE = CollisionModel(capture_threshold_db=inf, expendable_preamble_symbol
 
 def create_gateways(count):
     return [
-        Gateway(index, GatewayLayout(f"gateway-{index}", "", "", (0, 0)), STEADY_RADIO)
+        Gateway(
+            index, GatewayLayout(f"gateway-{index}", "", "", (0, 0)), STEADY_RADIO, NetworkServerSettings()
+        )
         for index in range(count)
     ]
 

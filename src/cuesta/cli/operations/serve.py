@@ -59,8 +59,14 @@ def serve(
     rx2_spreading_factor: Annotated[
         int, _option("RX2_SPREADING_FACTOR", "As configured in the network server.", min=7, max=12)
     ] = _DEFAULTS.rx2_spreading_factor,
+    rx_window: Annotated[
+        int, _option("RX_WINDOW", "ChirpStack's rx_window: 1 for RX1 only, 2 for RX2 only.", min=0, max=2)
+    ] = _DEFAULTS.rx_window,
+    basics_station: Annotated[
+        bool, _option("BASICS_STATION", "The gateways run LoRa Basics Station with its duty cycle enabled.")
+    ] = _DEFAULTS.basics_station,
     max_downlinks_per_minute: Annotated[
-        int, _option("MAX_DOWNLINKS_PER_MINUTE", "A gateway's limit; 0 for none.", min=0)
+        int, _option("MAX_DOWNLINKS_PER_MINUTE", "A gateway's limit; 0 learns it, if there is one.", min=0)
     ] = _DEFAULTS.max_downlinks_per_minute,
     duty_cycle_model: Annotated[
         DutyCycleModel, _option("DUTY_CYCLE_MODEL", "How gateways account for their duty cycle.")
@@ -88,6 +94,8 @@ def serve(
         network_server=network_server.value,
         region=region,
         rx2_spreading_factor=rx2_spreading_factor,
+        rx_window=rx_window,
+        basics_station=basics_station,
         max_downlinks_per_minute=max_downlinks_per_minute,
         duty_cycle_model=duty_cycle_model,
         network_enforces_duty_cycle=network_enforces_duty_cycle,

@@ -5,7 +5,8 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.common.session import Columns, Session, api_command
-from cuesta.schema.ranches import GatewayLoad, Ranch, RanchRequest
+from cuesta.schema.gateways import GatewayLoad
+from cuesta.schema.ranches import Ranch, RanchRequest
 
 app = typer.Typer()
 
@@ -15,9 +16,12 @@ TimeZoneOption = Annotated[str | None, typer.Option(help="An IANA time zone such
 GATEWAY_COLUMNS: Columns[GatewayLoad] = {
     "Ranch": lambda load: load.ranch_id,
     "Gateway": lambda load: load.gateway_id,
-    "Utilization": lambda load: f"{load.utilization:.0%}",
+    "Name": lambda load: load.name,
+    "Last seen": lambda load: load.last_seen_at,
+    "Utilization": lambda load: "silent" if load.is_silent else f"{load.utilization:.0%}",
     "Downlinks/min": lambda load: load.downlinks_per_minute,
     "Pending collars": lambda load: load.pending_collar_count,
+    "Delayed herds": lambda load: ", ".join(herd.herd_id for herd in load.delayed_herds),
 }
 
 

@@ -59,6 +59,13 @@ class _RxInfo(_Message, frozen=True):
     ns_time: fields.Timestamp | None = None  # Absent from a roaming partner's reception.
     rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
+    location: fields.GatewayLocation | None = None
+
+    def to_reception(self) -> Reception:
+        location = fields.convert_location(self.location) if self.location else None
+        return Reception(
+            intern(self.gateway_id or _UNNAMED_GATEWAY_ID), self.rssi, self.snr, location=location
+        )
 
 
 class _UplinkEvent(_Message, frozen=True):
@@ -83,10 +90,7 @@ class _UplinkEvent(_Message, frozen=True):
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            [
-                Reception(intern(info.gateway_id or _UNNAMED_GATEWAY_ID), info.rssi, info.snr)
-                for info in self.rx_info
-            ],
+            [info.to_reception() for info in self.rx_info],
             self.dev_addr,
         )
 
@@ -106,6 +110,7 @@ class _TxAckEvent(_Message, frozen=True):
     tx_info: _TxInfo
     gateway_id: _GatewayId = ""
     queue_item_id: str = ""
+    f_cnt_down: fields.Uint32 = 0
 
     def to_event(self) -> DownlinkSent:
         lora = self.tx_info.modulation.lora
@@ -116,6 +121,7 @@ class _TxAckEvent(_Message, frozen=True):
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,
+            self.f_cnt_down,
             has_foreign_id=self.device_info.is_foreign_item(self.queue_item_id),
         )
 
@@ -167,6 +173,7 @@ def _read_uplink(body: bytes) -> dict[str, Any]:
                 "nsTime": info.ns_time.ToDatetime(UTC) if info.HasField("ns_time") else None,
                 "rssi": info.rssi,
                 "snr": info.snr,
+                "location": {"longitude": info.location.longitude, "latitude": info.location.latitude},
             }
             for info in message.rx_info
         ],
@@ -182,6 +189,7 @@ def _read_tx_ack(body: bytes) -> dict[str, Any]:
     message = integration.TxAckEvent.FromString(body)
     return _read_common_fields(message) | {
         "gatewayId": message.gateway_id,
+        "fCntDown": message.f_cnt_down,
         "queueItemId": message.queue_item_id,
         "txInfo": _read_tx_info(message.tx_info),
     }

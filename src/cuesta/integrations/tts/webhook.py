@@ -4,6 +4,7 @@ This is the hottest path of a node. The structs declare only the fields in use, 
 without allocating. The server omits zero values, so every numeric field has a default.
 """
 
+import re
 from sys import intern
 
 import msgspec
@@ -11,7 +12,15 @@ from msgspec import Struct
 
 from cuesta.integrations import fields
 from cuesta.integrations.errors import WebhookError
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
+from cuesta.lorawan.events import (
+    DownlinkFailed,
+    DownlinkSent,
+    Join,
+    NetworkEvent,
+    PathRank,
+    Reception,
+    Uplink,
+)
 
 
 class _Message(Struct, frozen=True, gc=False):
@@ -33,11 +42,26 @@ class _GatewayIds(_Message, frozen=True):
     gateway_id: fields.GatewayId
 
 
+class _PacketBroker(_Message, frozen=True):
+    forwarder_net_id: str = ""
+    forwarder_tenant_id: str = ""
+    forwarder_gateway_id: str | None = None  # The forwarder may send a Base64 hash of it, or nothing.
+    forwarder_gateway_eui: str | None = None
+
+
+class _Relay(_Message, frozen=True):
+    device_id: str = ""
+
+
 class _RxMetadata(_Message, frozen=True):
     gateway_ids: _GatewayIds
     rssi: fields.Decibels = 0.0
     channel_rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
+    location: fields.GatewayLocation | None = None
+    downlink_path_constraint: str | int = 0
+    packet_broker: _PacketBroker | None = None
+    relay: _Relay | None = None
 
 
 class _Lora(_Message, frozen=True):
@@ -99,6 +123,13 @@ FIELD_MASK_PATHS = (
     "up.join_accept.received_at",
 )
 
+_CONSTRAINT_RANKS: dict[str | int, PathRank] = {
+    "DOWNLINK_PATH_CONSTRAINT_PREFER_OTHER": PathRank.PREFER_OTHER,
+    "DOWNLINK_PATH_CONSTRAINT_NEVER": PathRank.NEVER,
+}
+_INVALID_ID_CHARACTER = re.compile(r"[^0-9A-Za-z_@.-]")
+_MAX_GATEWAY_ID_LENGTH = 64
+
 # Not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
 _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
 
@@ -125,14 +156,7 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             uplink.settings.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            [
-                Reception(
-                    intern(metadata.gateway_ids.gateway_id),
-                    metadata.channel_rssi or metadata.rssi,
-                    metadata.snr,
-                )
-                for metadata in uplink.rx_metadata
-            ],
+            list(map(_convert_reception, uplink.rx_metadata)),
             uplink.session_key_id + ids.dev_addr,
         )
     if message.downlink_sent is not None:
@@ -144,6 +168,25 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
     if message.join_accept is not None:
         return Join(dev_eui, _get_server_time(message.received_at))
     return None
+
+
+def _convert_reception(metadata: _RxMetadata) -> Reception:
+    gateway_id = metadata.gateway_ids.gateway_id
+    rank = _CONSTRAINT_RANKS.get(metadata.downlink_path_constraint, PathRank.NORMAL)
+    if forwarder := metadata.packet_broker or metadata.relay:
+        gateway_id, rank = _build_forwarder_id(forwarder), min(rank, PathRank.FORWARDED)
+    location = fields.convert_location(metadata.location) if metadata.location else None
+    return Reception(intern(gateway_id), metadata.channel_rssi or metadata.rssi, metadata.snr, rank, location)
+
+
+def _build_forwarder_id(forwarder: _PacketBroker | _Relay) -> str:
+    """All forwarded receptions have the gateway id `packetbroker` or `relay`."""
+    if isinstance(forwarder, _Relay):
+        forwarder_id = f"{forwarder.device_id}@relay"
+    else:
+        gateway_id = forwarder.forwarder_gateway_id or forwarder.forwarder_gateway_eui or "unnamed"
+        forwarder_id = f"{gateway_id}@{forwarder.forwarder_tenant_id}.{forwarder.forwarder_net_id}"
+    return _INVALID_ID_CHARACTER.sub("_", forwarder_id[:_MAX_GATEWAY_ID_LENGTH])
 
 
 def _get_server_time(received_at: fields.Timestamp | None) -> float:

@@ -12,7 +12,18 @@ from cuesta.console.app import create_console_app
 from cuesta.domain.clock import Clock
 from cuesta.schema.base import Problem
 from cuesta.schema.features import COLLECTION_PATHS
-from cuesta.server.api import collars, edits, events, exports, imports, progress, proofs, ranches, tokens
+from cuesta.server.api import (
+    collars,
+    edits,
+    events,
+    exports,
+    gateways,
+    imports,
+    progress,
+    proofs,
+    ranches,
+    tokens,
+)
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.features import create_feature_router
 from cuesta.server.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
@@ -51,7 +62,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     )
     app.state.context = ApiContext(database, settings, live_view, clock)
     add_problem_handlers(app)
-    modules = (ranches, tokens, collars, edits, progress, imports, exports, events, proofs)
+    modules = (ranches, tokens, collars, edits, progress, imports, exports, events, proofs, gateways)
     routers = [*(module.router for module in modules), collars.bulk_router, tokens.invitation_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(

@@ -1,20 +1,17 @@
 """Routes for ranches and for the cooperative view."""
 
-import asyncio
 from dataclasses import asdict
 
 from fastapi import Response
-from msgspec import structs
 
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
 from cuesta.schema.people import Identity
-from cuesta.schema.ranches import GatewayLoad, Node, Ranch, RanchDetail, RanchRequest
+from cuesta.schema.ranches import Node, Ranch, RanchDetail, RanchRequest
 from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import RANCH_PATH, create_router
-from cuesta.server.ranches.live_view import LiveView
 from cuesta.storage.ranches import ranch_records
 
 router = create_router("ranches", prefix="")
@@ -47,29 +44,12 @@ async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
     return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
 
 
-@router.get(f"{RANCH_PATH}/gateways")
-async def list_ranch_gateways(context: Context, ranch_id: RanchId) -> Page[GatewayLoad]:
-    """List the gateways that hear the ranch's collars, busiest first, in one page."""
-    await ranch_records.get_ranch(context.database, ranch_id)
-    return Page(items=await _fetch_gateway_loads(context.live_view, ranch_id), next_cursor=None)
-
-
 @router.get("/ranches", dependencies=ADMINISTRATOR_ONLY)
 async def list_ranches(
     context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
 ) -> Page[Ranch]:
     summaries = await ranch_records.list_ranch_summaries(context.database, after=cursor, limit=limit + 1)
     return build_page([_convert_ranch(summary) for summary in summaries], limit, lambda ranch: ranch.id)
-
-
-@router.get("/gateways", dependencies=ADMINISTRATOR_ONLY)
-async def list_gateways(context: Context, cursor: Cursor = None) -> Page[GatewayLoad]:
-    """List all gateways. A page holds those of up to 100 ranches, and may be empty before the last."""
-    page = await list_ranches(context, cursor)
-    groups = await asyncio.gather(
-        *(_fetch_gateway_loads(context.live_view, ranch.id) for ranch in page.items)
-    )
-    return Page(items=[load for loads in groups for load in loads], next_cursor=page.next_cursor)
 
 
 @router.get("/nodes", dependencies=ADMINISTRATOR_ONLY)
@@ -79,10 +59,3 @@ async def list_nodes(context: Context) -> Page[Node]:
 
 def _convert_ranch(summary: ranch_records.RanchSummary) -> Ranch:
     return Ranch(id=summary.ranch_id, **asdict(summary))
-
-
-async def _fetch_gateway_loads(live_view: LiveView, ranch_id: str) -> list[GatewayLoad]:
-    if (view := await live_view.get_ranch(ranch_id)) is None:
-        return []
-    loads = [GatewayLoad(ranch_id=ranch_id, **structs.asdict(load)) for load in view.gateway_loads]
-    return sorted(loads, key=lambda load: (load.pending_fragment_count, load.utilization), reverse=True)

@@ -16,6 +16,7 @@ from cuesta.storage.connection.database import Database
 # Each maps a metric name to a field of GatewayLoad and a description.
 _GATEWAY_GAUGES = {
     "pending_fragments": ("pending_fragment_count", "Fragments to deliver through this gateway."),
+    "backlog_seconds": ("backlog_s", "Time that the fragments of all ranches take on this gateway."),
     "utilization_ratio": ("utilization", "Used fraction of the gateway's tightest downlink limit."),
     "uplink_delivery_ratio": ("uplink_delivery_ratio", "Fraction of its collars' uplinks that are heard."),
     "last_seen_timestamp_seconds": ("last_seen_at", "Time of the latest uplink through this gateway."),
@@ -65,5 +66,6 @@ class StateCollector(Collector):
         for name, (field_name, description) in _GATEWAY_GAUGES.items():
             family = GaugeMetricFamily(f"cuesta_gateway_{name}", description, labels=["ranch", "gateway"])
             for ranch_id, load in loads:
-                family.add_metric([ranch_id, load.gateway_id], getattr(load, field_name))
+                if (value := getattr(load, field_name)) is not None:
+                    family.add_metric([ranch_id, load.gateway_id], value)
             yield family

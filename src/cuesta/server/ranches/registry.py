@@ -9,11 +9,14 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.records import CollarRecord, Contact
+from cuesta.reconciler.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.observability.logs import logger
@@ -77,6 +80,8 @@ class Ranches:
         self.is_store_available = True
         self.owned_counts = (0, 0)  # Ranches and collars, as of the latest poll.
         self.unwritten_contacts: dict[str, Contact] = {}  # Drained from reconcilers, by DevEUI.
+        self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
+        self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
         self._database = database
         self._ownership = ownership
@@ -117,11 +122,12 @@ class Ranches:
                 ranch.invalidate()
 
     def set_nodes(self, addresses: list[str]) -> None:
-        """Apply a new ring. A ranch that this node gains or loses is reloaded before its next use."""
-        previously_owned = set(self.list_owned())
-        self._ownership.set_nodes(addresses)
-        for ranch in previously_owned.symmetric_difference(self.list_owned()):
-            ranch.set_active(False)
+        with self._change_ownership():
+            self._ownership.set_nodes(addresses)
+
+    def set_cells(self, cell_ids: dict[str, str]) -> None:
+        with self._change_ownership():
+            self._ownership.set_cells(cell_ids)
 
     async def poll_store(self) -> None:
         """Load, one at a time, each held ranch that is behind the database, and release the other ranches."""
@@ -143,10 +149,21 @@ class Ranches:
         owned = self.list_owned()
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
+    @contextmanager
+    def _change_ownership(self) -> Iterator[None]:
+        """A ranch that this node gains or loses is reloaded before its next use."""
+        previously_owned = set(self.list_owned())
+        yield
+        for ranch in previously_owned.symmetric_difference(self.list_owned()):
+            ranch.set_active(False)
+
+    def _create_reconciler(self, ranch_id: str) -> RanchReconciler:
+        return RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
+
     def _get_or_add(self, ranch_id: str) -> LoadedRanch:
         ranch = self._ranches.get(ranch_id)
         if ranch is None:
-            ranch = self._ranches[ranch_id] = LoadedRanch(ranch_id, RanchReconciler(self._settings.delivery))
+            ranch = self._ranches[ranch_id] = LoadedRanch(ranch_id, self._create_reconciler(ranch_id))
         return ranch
 
     def _release_unowned(self) -> None:
@@ -196,7 +213,7 @@ class Ranches:
     def _apply_changes(self, ranch: LoadedRanch, changes: RanchChanges) -> None:
         if changes.is_complete:
             self.drain_contacts(ranch)
-            ranch.reconciler = RanchReconciler(self._settings.delivery)
+            ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.standby_records = {}
         ranch.revision = changes.revision
         if not ranch.is_active:

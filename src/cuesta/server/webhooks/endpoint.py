@@ -40,6 +40,7 @@ class WebhookEndpoint:
         self._router = router
         self._tasks = tasks
         self._get_counter = cache(metrics.webhooks.labels)
+        self._get_counter("handled")  # The alert CuestaNoWebhooks needs this series before the first one.
         self._dialect = settings.delivery.network_server
         self._parse_webhook = load_adapter(Dialect(self._dialect)).parse_webhook
         self._webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)

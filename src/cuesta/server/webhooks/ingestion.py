@@ -12,8 +12,10 @@ from typing import Literal
 
 from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
+from cuesta.reconciler.airtime_ledger import AirtimeClaim
 from cuesta.reconciler.ranch import Commands
 from cuesta.server import overload
+from cuesta.server.gateways.leases import AirtimeLeases
 from cuesta.server.http.asgi import HttpError
 from cuesta.server.membership.peers import Peers
 from cuesta.server.observability.metrics import Metrics
@@ -37,6 +39,7 @@ class Ingestion:
         ranches: Ranches,
         receipts: Receipts,
         downlinks: Downlinks,
+        leases: AirtimeLeases,
         loop_monitor: LoopMonitor,
         peers: Peers,
         metrics: Metrics,
@@ -46,6 +49,7 @@ class Ingestion:
         self._ranches = ranches
         self._receipts = receipts
         self._downlinks = downlinks
+        self._leases = leases
         self._loop_monitor = loop_monitor
         self._peers = peers
         self._metrics = metrics
@@ -91,7 +95,9 @@ class Ingestion:
             commits = self._receipts.start_commits(ranch, commands)
             if commands.queue_update:
                 task = asyncio.create_task(
-                    self._update_queue(ranch, dev_eui, commands.queue_update, started_at)
+                    self._update_queue(
+                        ranch, dev_eui, commands.queue_update, commands.airtime_claim, started_at
+                    )
                 )
                 self._queue_updates.add(task)
                 task.add_done_callback(self._queue_updates.discard)
@@ -106,12 +112,18 @@ class Ingestion:
         return "handled"
 
     async def _update_queue(
-        self, ranch: LoadedRanch, dev_eui: str, update: QueueUpdate, started_at: float
+        self,
+        ranch: LoadedRanch,
+        dev_eui: str,
+        update: QueueUpdate,
+        claim: AirtimeClaim | None,
+        started_at: float,
     ) -> None:
-        if await self._downlinks.update_queue(ranch.ranch_id, update):
+        is_paid = claim is None or await self._leases.pay_claim(ranch.ranch_id, claim)
+        if is_paid and await self._downlinks.update_queue(ranch.ranch_id, update):
             self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
         else:
-            ranch.reconciler.handle_enqueue_failure(dev_eui)
+            ranch.reconciler.handle_enqueue_failure(dev_eui, self._clock.get_time(ranch.ranch_id))
 
 
 async def await_attempt(attempt: Attempt) -> Outcome | None:

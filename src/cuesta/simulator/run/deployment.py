@@ -4,11 +4,29 @@ import json
 from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from cuesta.cluster.local import ClusterConfig
 from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.scenario import Scenario
+
+
+def describe_network(scenario: Scenario) -> dict[str, Any]:
+    """Return the options of `cuesta serve` that describe the scenario's radio network."""
+    radio, server = scenario.radio, scenario.network_server
+    settings = {
+        "network_server": server.dialect,
+        "network_enforces_duty_cycle": server.enforce_duty_cycle,
+        "region": radio.region,
+        "rx2_spreading_factor": radio.rx2_spreading_factor,
+        "rx_window": server.rx_window,
+        "duty_cycle_model": radio.duty_cycle_model,
+        "basics_station": server.basics_station,
+    }
+    if scenario.backend.configure_downlink_limit:
+        settings["max_downlinks_per_minute"] = radio.max_downlinks_per_minute
+    return settings
 
 
 def configure_cluster(
@@ -20,17 +38,11 @@ def configure_cluster(
     ranch_queue_urls: Mapping[str, str],
     node_clock: SharedClock | None,
 ) -> ClusterConfig:
-    radio = scenario.radio
     settings = {
-        "network_server": scenario.network_server.dialect,
         "network_server_url": default_queue_url,
         "network_server_urls": json.dumps(ranch_queue_urls),
         "network_server_key": queue_api_key,
-        "network_enforces_duty_cycle": scenario.network_server.enforce_duty_cycle,
-        "region": radio.region,
-        "rx2_spreading_factor": radio.rx2_spreading_factor,
-        "max_downlinks_per_minute": radio.max_downlinks_per_minute,
-        "duty_cycle_model": radio.duty_cycle_model,
+        **describe_network(scenario),
         **options.policy,
     }
     config = ClusterConfig(

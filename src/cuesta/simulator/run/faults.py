@@ -5,9 +5,9 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
-from cuesta.client.api import CuestaClient
 from cuesta.cluster import faults as cluster_faults
 from cuesta.cluster.local import LocalCluster
+from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.run.probes import Probes
 from cuesta.simulator.run.worker import Worker
 from cuesta.simulator.run.worker_process import WorkerPool
@@ -41,11 +41,6 @@ class FaultInjector:
         self._offline_gateway_ids: set[str] = set()
         self._network_server_fault_count = 0
 
-    async def measure_node_loads(self, client: CuestaClient) -> None:
-        for ranch in self._ranches:
-            detail = await client.select_ranch(ranch.ranch_id).get_ranch()
-            self._node_loads[detail.owner] += detail.collar_count
-
     async def inject_fault(self, fault: Fault) -> _Recovery:
         """Apply `fault` to one target, and return the function that reverts it."""
         if fault.target == "network_server":
@@ -56,6 +51,8 @@ class FaultInjector:
             gateway_id = self._stream.choice(sorted(gateway_ids - self._offline_gateway_ids or gateway_ids))
             await self._set_gateway_online(gateway_id, False)
             return partial(self._set_gateway_online, gateway_id, True)
+        if not self._cluster_faults:
+            await self._measure_node_loads()
         injected = await self._cluster.inject_fault(
             fault.action, fault.target, await self._select_index(fault.target)
         )
@@ -66,6 +63,14 @@ class FaultInjector:
         """Wait until every standby has caught up, unless a fault keeps a database node down."""
         if not any(fault.target in _DATABASE_TARGETS for fault in self._cluster_faults):
             await self._cluster.database.wait_until_healthy()
+
+    async def _measure_node_loads(self) -> None:
+        """Ownership changes during a run, as the backend discovers which ranches share gateways."""
+        self._node_loads.clear()
+        async with BackendAccess.from_cluster(self._cluster).create_client() as client:
+            for ranch in self._ranches:
+                detail = await client.select_ranch(ranch.ranch_id).get_ranch()
+                self._node_loads[detail.owner] += detail.collar_count
 
     async def _select_index(self, target: cluster_faults.FaultTarget) -> int | None:
         """Return the busiest node or a target that has no fault yet, or None for the default target."""

@@ -55,3 +55,17 @@ def build_probe_uplink(scenario: Scenario, ranch_id: str, dev_eui: str, frame_co
             "txInfo": {"frequency": frequency_hz, "modulation": {"lora": lora}},
         }
     return Webhook(0.0, ranch_id, dev_eui, "uplink", query, "application/json", msgspec.json.encode(document))
+
+
+def build_probe_tx_ack(scenario: Scenario, ranch_id: str, dev_eui: str) -> Webhook:
+    """Without ChirpStack's `txack`, the backend would conclude that its enqueues miss their windows."""
+    lora = {"bandwidth": _BANDWIDTH_HZ, "spreadingFactor": _SPREADING_FACTOR}
+    frequency_hz = REGIONS[scenario.radio.region].uplink_frequencies_hz[0]
+    document = {
+        "deviceInfo": {"devEui": dev_eui.lower()},
+        "time": datetime.now(UTC),
+        "gatewayId": dev_eui.lower(),
+        "txInfo": {"frequency": frequency_hz, "modulation": {"lora": lora}},
+    }
+    body = msgspec.json.encode(document)
+    return Webhook(0.0, ranch_id, dev_eui, "downlink_sent", "event=txack", "application/json", body)

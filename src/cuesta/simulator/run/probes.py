@@ -19,7 +19,7 @@ from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.errors import SimulationError
-from cuesta.simulator.run.probe_uplinks import build_probe_uplink
+from cuesta.simulator.run.probe_uplinks import build_probe_tx_ack, build_probe_uplink
 from cuesta.simulator.run.webhooks import WebhookSender
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
@@ -88,7 +88,7 @@ class Probes:
         raise SimulationError(f"only nodes {sorted(owners)} own any of {_MAX_CANDIDATE_COUNT} probe ranches")
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
-        """Handle a request to the queue API. No item is transmitted, so collars stay pending."""
+        """Handle a request to the queue API. No item reaches its collar, so all stay pending."""
         if not self.is_network_server_online:
             return QueueResponse(503)
         if request.items and request.dev_eui in self._unanswered_uplinks:
@@ -143,6 +143,8 @@ class Probes:
         dev_eui = ranch.dev_euis[index]
         self._unanswered_uplinks[dev_eui] = ranch.deliveries, time.monotonic()
         await sender.send_webhook(build_probe_uplink(self._scenario, ranch.ranch_id, dev_eui, frame_counter))
+        if self._scenario.network_server.dialect == "chirpstack" and dev_eui not in self._unanswered_uplinks:
+            await sender.send_webhook(build_probe_tx_ack(self._scenario, ranch.ranch_id, dev_eui))
 
     async def _save_edit(self, client: CuestaClient, ranch: _ProbeRanch) -> None:
         started_at = time.monotonic()

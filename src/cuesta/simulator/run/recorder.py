@@ -2,6 +2,7 @@
 
 import time
 from collections import deque
+from collections.abc import Iterable
 from functools import lru_cache
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from cuesta.schema.collars import Collar
 from cuesta.simulator.run.webhooks import is_success
 from cuesta.simulator.world.layout import CollarLayout, RanchLayout
 from cuesta.simulator.world.messages import FenceEnforced, ReportedState, Webhook
+from cuesta.simulator.world.results import GatewayResult
 
 _RECENT_COLLAR_COUNT = 4  # Few enough that several nodes are asked about a collar while its status changes.
 
@@ -38,6 +40,12 @@ class Recorder(SegmentWriter):
         for collar in collars:
             if not collar.is_reachable:
                 self.write_event(events.Exclusion(time.monotonic(), ranch_id, collar.dev_eui))
+
+    def record_gateways(self, gateways: Iterable[GatewayResult]) -> None:
+        for gateway in gateways:
+            self.write_event(
+                events.GatewayLog(time.monotonic(), gateway.ranch_id, gateway.gateway_id, gateway.frames)
+            )
 
     def record_enforcement(self, ranch_id: str, enforced: FenceEnforced) -> None:
         geometry = _convert_to_geojson(enforced.fence)

@@ -121,7 +121,6 @@ class _Simulation:
         if scenario.faults:
             async with access.create_client() as client:
                 await self._probes.create_ranches(client)
-                await injector.measure_node_loads(client)
         # Collars keep activation times in whole seconds.
         epoch = math.ceil(time.time() + collar_count * _MAX_SETUP_S_PER_COLLAR)
         await workers.call_all(Worker.create_cells, access, epoch=epoch)

@@ -157,6 +157,7 @@ class Worker:
             await asyncio.gather(*self._readers)
             for ranch in self._ranches:
                 await read_back_ranch(client, self._recorder, ranch)
+        self._recorder.record_gateways(gateway for result in results for gateway in result.gateways)
         return WorkerResult(results, self._recorder.close())
 
     async def _create_cell(

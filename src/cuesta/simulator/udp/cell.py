@@ -12,6 +12,7 @@ from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Uplink
 from cuesta.lorawan.regions import Channel
 from cuesta.simulator.udp.forwarder import DownlinkRequest, PacketForwarder, ReceivedPacket, TransmitStatus
+from cuesta.simulator.udp.frames import read_port
 from cuesta.simulator.udp.mac import LoRaWanMac
 from cuesta.simulator.world.air import GatewayReception
 from cuesta.simulator.world.cell import RadioCell
@@ -108,5 +109,5 @@ class UdpCell(RadioCell):
         if gateway.has_conflict(start_s, compute_airtime_s(len(frame), channel.data_rate, crc_enabled=False)):
             return "COLLISION_PACKET"
         window = Window("rx1" if delay_s == transmission.uplink.rx1_delay_s else "rx2", start_s, channel)
-        self._radio.transmit_downlink(gateway, transmission, window, frame, len(frame))
+        self._radio.transmit_downlink(gateway, transmission, window, frame, len(frame), read_port(frame))
         return "NONE"

@@ -108,6 +108,14 @@ def decode_downlink(keys: SessionKeys, min_frame_counter: int, data: bytes) -> D
     return Downlink(frame, frame_type == _CONFIRMED_DOWN, bool(control & _PENDING_BIT))
 
 
+def read_port(data: bytes) -> int:
+    """Return the FPort of a downlink, which is not encrypted; 0 if it has none."""
+    if len(data) < _DATA_HEADER.size or data[0] == _JOIN_ACCEPT:
+        return 0
+    options_bytes = _DATA_HEADER.unpack_from(data)[2] & MAX_OPTIONS_BYTES
+    return int.from_bytes(data[_DATA_HEADER.size + options_bytes : -_MIC_BYTES][:1])
+
+
 def _apply_keystream(keys: SessionKeys, direction: int, frame: DataFrame) -> bytes:
     """Encrypt or decrypt the payload of `frame`."""
     blocks = b"".join(

@@ -3,6 +3,7 @@
 from random import Random
 
 from cuesta.lorawan.regions import REGIONS
+from cuesta.protocol.fence import convert_to_degrees
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.animal import Animal, RotatingAnimal
 from cuesta.simulator.world.edit_plan import PlannedEdit
@@ -39,6 +40,18 @@ class CellContext:
         if loop := self._loops_by_animal_id.get(collar.animal_id):
             return RotatingAnimal(loop, range_m, projection, stream)
         return Animal(collar.position, range_m, projection, stream)
+
+    def list_gateway_locations(self) -> list[dict[str, float]]:
+        """List them by gateway index, in the form that both network servers report."""
+        points = [
+            convert_to_degrees(self.layout.projection.to_point(gateway.position))
+            for ranch in self.layout.ranches
+            for gateway in ranch.gateways
+        ]
+        return [
+            {"longitude": (longitude + 180) % 360 - 180, "latitude": latitude}
+            for longitude, latitude in points
+        ]
 
     def create_stream(self, *labels: str) -> Random:
         return create_stream(self.scenario.seed, self.layout.ranches[0].ranch_id, *labels)

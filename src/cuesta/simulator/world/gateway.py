@@ -3,9 +3,10 @@
 from heapq import heapreplace
 from math import inf
 
+from cuesta.checker.events import Frame
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import REGIONS
-from cuesta.simulator.scenario import RadioSettings
+from cuesta.simulator.scenario import NetworkServerSettings, RadioSettings
 from cuesta.simulator.world.layout import GatewayLayout
 from cuesta.simulator.world.results import GatewayResult
 
@@ -14,17 +15,21 @@ TRANSMIT_GUARD_S = 0.0325  # The packet forwarder's minimum gap between two tran
 
 
 class Gateway:
-    def __init__(self, index: int, layout: GatewayLayout, radio: RadioSettings) -> None:
+    def __init__(
+        self, index: int, layout: GatewayLayout, radio: RadioSettings, server: NetworkServerSettings
+    ) -> None:
         self.index = index
         self.layout = layout
+        self.role = server.gateway_roles[index % len(server.gateway_roles)]
         self.is_online = True
         self.transmitting_until_s = -inf
-        self.budget = TransmitBudget(
-            REGIONS[radio.region], radio.duty_cycle_model, radio.max_downlinks_per_minute
-        )
+        # The Things Stack schedules a Basics Station by off times.
+        model = "off_time" if server.basics_station else radio.duty_cycle_model
+        self.budget = TransmitBudget(REGIONS[radio.region], model, radio.max_downlinks_per_minute)
         self.result = GatewayResult(layout.gateway_id, layout.ranch_id)
         self.release_demodulators()
         self._reservations: list[tuple[float, float]] = []
+        self._station_blocked_until_s: dict[int, float] = {}  # By off time factor.
 
     def acquire_demodulator(self, start_s: float, end_s: float) -> bool:
         if self._demodulator_release_times_s[0] > start_s:
@@ -43,15 +48,30 @@ class Gateway:
             for other_start_s, other_end_s in self._reservations
         )
 
-    def reserve_transmission(
-        self, time_s: float, start_s: float, airtime_s: float, frequency_hz: int
-    ) -> None:
-        """At `time_s`, schedule a transmission for `start_s`. One that exceeds the budget is counted."""
+    def is_station_blocked(self, start_s: float, frequency_hz: int) -> bool:
+        """Return whether Basics Station would drop a frame, because its sub-band is in an off time."""
+        factor = _get_station_off_time_factor(frequency_hz)
+        return start_s < self._station_blocked_until_s.get(factor, -inf)
+
+    def reserve_transmission(self, time_s: float, frame: Frame, airtime_s: float) -> None:
+        """At `time_s`, schedule `frame`. One that exceeds the budget is counted."""
+        start_s, frequency_hz = frame.start_s, frame.frequency_hz
         self._reservations = [entry for entry in self._reservations if entry[1] + TRANSMIT_GUARD_S > time_s]
         self._reservations.append((start_s, start_s + airtime_s))
         self.result.duty_cycle_violation_count += not self.budget.can_transmit(
             start_s, airtime_s, frequency_hz
         )
-        self.result.downlink_times_s.append(start_s)
+        self.result.frames.append(frame)
         self.result.airtime_s += airtime_s
         self.budget.record_transmission(start_s, airtime_s, frequency_hz)
+        factor = _get_station_off_time_factor(frequency_hz)
+        self._station_blocked_until_s[factor] = start_s + airtime_s * factor
+
+
+def _get_station_off_time_factor(frequency_hz: int) -> int:
+    """Basics Station (`src/s2e.c`) knows three classes in EU868, and puts 865 to 868 MHz in that of 0.1%."""
+    if frequency_hz > 870_000_000:
+        return 0
+    if 869_400_000 <= frequency_hz <= 869_650_000:
+        return 10
+    return 100 if 868_000_000 <= frequency_hz <= 868_600_000 or frequency_hz >= 869_700_000 else 1000

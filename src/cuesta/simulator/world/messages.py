@@ -68,6 +68,7 @@ class QueueItem(Struct, frozen=True, gc=False):
     payload: bytes
     priority: Priority = "HIGH"
     item_id: str = ""  # The server assigns an id if this is empty.
+    expires_at: float = 0.0  # On the server's clock; 0 for never.
 
 
 class QueueRequest(Struct, frozen=True):

@@ -3,7 +3,9 @@
 from collections.abc import Callable
 from typing import Any
 
+from cuesta.checker.events import Frame
 from cuesta.lorawan.airtime import compute_airtime_s
+from cuesta.protocol.fragment import PORT
 from cuesta.simulator.world.air import Air, DownlinkSignal, GatewayReception
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.end_device import DataRateSelector, EndDevice, Transmission, Window
@@ -29,13 +31,22 @@ class RadioNetwork:
         self._events = context.events
         self._handle_uplink = handle_uplink
         layouts = [gateway for ranch in context.layout.ranches for gateway in ranch.gateways]
-        gateways = [Gateway(index, layout, context.scenario.radio) for index, layout in enumerate(layouts)]
+        gateways = [
+            Gateway(index, layout, context.scenario.radio, context.scenario.network_server)
+            for index, layout in enumerate(layouts)
+        ]
         self.gateways = {gateway.layout.gateway_id: gateway for gateway in gateways}
         self._air = Air(gateways, CollisionModel())
         self._devices = self._create_devices(gateways, create_mac)
 
     def transmit_downlink(
-        self, gateway: Gateway, transmission: Transmission, window: Window, frame: Any, phy_payload_bytes: int
+        self,
+        gateway: Gateway,
+        transmission: Transmission,
+        window: Window,
+        frame: Any,
+        phy_payload_bytes: int,
+        port: int,
     ) -> None:
         """Schedule `frame` for the sender of `transmission`, which listens only in its own receive windows.
 
@@ -44,7 +55,8 @@ class RadioNetwork:
         frequency_hz, data_rate = window.channel
         region = self._context.region
         airtime_s = compute_airtime_s(phy_payload_bytes, data_rate, crc_enabled=False)
-        gateway.reserve_transmission(self._events.time_s, window.start_s, airtime_s, frequency_hz)
+        log_entry = Frame(window.start_s, frequency_hz, *data_rate, phy_payload_bytes, port == PORT)
+        gateway.reserve_transmission(self._events.time_s, log_entry, airtime_s)
         self._context.rollout.record_downlink(transmission.dev_eui)
         is_listening = any(
             own.channel == window.channel and abs(own.start_s - window.start_s) <= WINDOW_TOLERANCE_S

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from cuesta.checker.events import Frame
 from cuesta.simulator.world.edit_plan import PlannedEdit
 
 LossCause = Literal[
@@ -40,9 +41,13 @@ class EditResult(Struct, frozen=True):
 class GatewayResult(Struct):
     gateway_id: str
     ranch_id: str
-    downlink_times_s: list[float] = field(default_factory=list)
+    frames: list[Frame] = field(default_factory=list)
     airtime_s: float = 0.0
     duty_cycle_violation_count: int = 0
+
+    @property
+    def downlink_times_s(self) -> list[float]:
+        return [frame.start_s for frame in self.frames]
 
 
 class TrafficCounts(Struct):

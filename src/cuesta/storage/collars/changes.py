@@ -7,6 +7,7 @@ or contacts: the owner learns those from uplinks. Polling `list_revisions` repai
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache
+from sys import intern
 
 from asyncpg import Record
 
@@ -23,7 +24,7 @@ _Versions = tuple[int, ...]
 
 _SELECT_COLLARS = """
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, live_versions,
-        held_versions, containment, uplink_order
+        held_versions, containment, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
 """
 
@@ -114,6 +115,7 @@ async def _build_records(
             held_fences=get_held_fences(held),
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",
+            gateway_id=row["gateway_id"] and intern(row["gateway_id"]),
         )
         async for batch in iterate_batches(selected)
         for row, pending, held in batch

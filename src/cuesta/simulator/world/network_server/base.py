@@ -98,7 +98,7 @@ class NetworkServer(ABC):
     def _report_oversized_item(self, session: Session, item: QueueItem) -> None: ...
 
     def _activate_session(self, session: Session, session_number: int) -> None:
-        session.number = session_number
+        session.number, session.rejects_mac_command = session_number, False
         session.downlink_counter = session.mac_command_bytes = 0
 
     def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
@@ -115,10 +115,15 @@ class NetworkServer(ABC):
             return
         if frame.session_number != session.number:
             self._activate_session(session, frame.session_number)
-        if frame.mac_command_bytes:
+        if session.rejects_mac_command:
+            session.mac_command_bytes = MAC_REQUEST_BYTES
+        elif frame.mac_command_bytes:
             session.mac_command_bytes = 0
         elif draw_event(self._stream, self._settings.mac_command_probability):
             session.mac_command_bytes = MAC_REQUEST_BYTES
+            session.rejects_mac_command = draw_event(
+                self._stream, self._settings.rejected_mac_command_fraction
+            )
         for group in (
             [receptions] if self._settings.deduplicate else [[reception] for reception in receptions]
         ):
@@ -173,14 +178,28 @@ class NetworkServer(ABC):
             return False
         return gateway.is_online and not gateway.has_conflict(window.start_s, airtime_s)
 
+    def _is_dropped_by_gateway(self, gateway: Gateway, window: Window) -> bool:
+        """Basics Station acknowledges only the frames that it transmits."""
+        return self._settings.basics_station and gateway.is_station_blocked(
+            window.start_s, window.channel.frequency_hz
+        )
+
     def _transmit_frame(
         self, uplink: ReceivedUplink, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept
     ) -> bool:
         """Pass `frame` to the gateway. Return False on a negative transmit acknowledgement."""
         if draw_event(self._stream, self._settings.tx_failure_probability):
             return False
-        self.radio.transmit_downlink(gateway, uplink.transmission, window, frame, frame.phy_payload_bytes)
-        if isinstance(frame, DataFrame) and (payload := frame.payload):
+        payload = frame.payload if isinstance(frame, DataFrame) else None
+        self.radio.transmit_downlink(
+            gateway,
+            uplink.transmission,
+            window,
+            frame,
+            frame.phy_payload_bytes,
+            payload.port if payload else 0,
+        )
+        if payload:
             dev_eui, gateway_id = uplink.transmission.dev_eui, gateway.layout.gateway_id
             self._events.emit(
                 DownlinkTransmitted(

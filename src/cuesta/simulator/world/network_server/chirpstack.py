@@ -27,11 +27,12 @@ class ChirpStackServer(NetworkServer):
 
     def __init__(self, context: CellContext) -> None:
         super().__init__(context, ChirpStackEncoder(context))
+        self._epoch = context.epoch
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
         self._send_event(session, self._encoder.encode_join(session))
         gateway = self._select_gateway(uplink)
-        for window in uplink.transmission.get_receive_windows(self._region):
+        for window in self._list_windows(uplink):
             if self._attempt_window(uplink, gateway, window, accept):
                 return
 
@@ -43,7 +44,8 @@ class ChirpStackServer(NetworkServer):
         """Only an uplink makes the server read the queue."""
 
     def _answer_uplink(self, session: Session, uplink: ReceivedUplink) -> None:
-        windows = uplink.transmission.get_receive_windows(self._region)
+        windows = self._list_windows(uplink)
+        self._discard_expired_items(session)
         item = self._select_item(session, self._get_payload_limit(windows[0]))
         if item is None and not session.mac_command_bytes:
             return
@@ -52,9 +54,21 @@ class ChirpStackServer(NetworkServer):
             if item and len(item.payload) + session.mac_command_bytes > self._get_payload_limit(window):
                 item = None  # RX2 then carries a frame without the payload.
             if self._attempt_window(uplink, gateway, window, session.build_frame(item)):
-                self._acknowledge_transmission(session, item, gateway, window, uplink)
+                # The gateway bridge acknowledges the first window, whichever Basics Station has used.
+                reported_window = windows[0] if self._settings.basics_station else window
+                self._acknowledge_transmission(session, item, gateway, reported_window, uplink)
                 return
-        self._send_event(session, self._encoder.encode_log(session, "DOWNLINK_GATEWAY", {}))
+        if not self._settings.basics_station:
+            self._send_event(session, self._encoder.encode_log(session, "DOWNLINK_GATEWAY", {}))
+
+    def _list_windows(self, uplink: ReceivedUplink) -> list[Window]:
+        windows = enumerate(uplink.transmission.get_receive_windows(self._region), start=1)
+        return [window for number, window in windows if self._settings.rx_window in (0, number)]
+
+    def _discard_expired_items(self, session: Session) -> None:
+        while session.queue and 0 < session.queue[0].expires_at < self._epoch + self._events.time_s:
+            context = {"queue_item_id": session.queue.pop(0).item_id}
+            self._send_event(session, self._encoder.encode_log(session, "EXPIRED", context))
 
     def _report_oversized_item(self, session: Session, item: QueueItem) -> None:
         context = {"queue_item_id": item.item_id, "item_size": str(len(item.payload))}
@@ -63,8 +77,10 @@ class ChirpStackServer(NetworkServer):
     def _attempt_window(
         self, uplink: ReceivedUplink, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept
     ) -> bool:
-        return self._can_transmit(gateway, window, frame) and self._transmit_frame(
-            uplink, gateway, window, frame
+        return (
+            not self._is_dropped_by_gateway(gateway, window)
+            and self._can_transmit(gateway, window, frame)
+            and self._transmit_frame(uplink, gateway, window, frame)
         )
 
     def _acknowledge_transmission(

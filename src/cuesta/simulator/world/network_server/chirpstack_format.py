@@ -37,7 +37,13 @@ def parse_enqueue_request(request: Any) -> QueueRequest:
     """Convert an `EnqueueDeviceQueueItemRequest`."""
     item = request.queue_item
     return QueueRequest(
-        item.dev_eui.upper(), [QueueItem(item.f_port, item.data, item_id=item.id)], request.flush_queue
+        item.dev_eui.upper(),
+        [
+            QueueItem(
+                item.f_port, item.data, item_id=item.id, expires_at=item.expires_at.ToMicroseconds() / 1e6
+            )
+        ],
+        request.flush_queue,
     )
 
 
@@ -49,6 +55,7 @@ class ChirpStackEncoder:
         self._is_protobuf = context.scenario.network_server.webhook_format == "protobuf"
         self._missing_ns_time_probability = context.scenario.network_server.missing_ns_time_probability
         self._stream = context.create_stream("identifiers")
+        self._locations = context.list_gateway_locations()
         self._application_ids = {ranch.ranch_id: draw_uuid(self._stream) for ranch in context.layout.ranches}
 
     def encode_uplink(
@@ -96,7 +103,7 @@ class ChirpStackEncoder:
     def encode_log(
         self,
         session: Session,
-        code: Literal["DOWNLINK_GATEWAY", "DOWNLINK_PAYLOAD_SIZE"],
+        code: Literal["DOWNLINK_GATEWAY", "DOWNLINK_PAYLOAD_SIZE", "EXPIRED"],
         context: dict[str, str],
     ) -> EncodedEvent:
         return self._encode_event("log", session, {"level": "ERROR", "code": code, "context": context})
@@ -112,6 +119,7 @@ class ChirpStackEncoder:
             "rssi": reception.rssi_dbm,
             "snr": reception.snr_db,
             "context": self._stream.randbytes(4),
+            "location": self._locations[reception.gateway.index],
             "crcStatus": "CRC_OK",
         }
         return {name: value for name, value in fields.items() if value}

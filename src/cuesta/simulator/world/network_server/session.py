@@ -27,6 +27,7 @@ class Session:
     join_count: int = 0
     downlink_counter: int = 0
     mac_command_bytes: int = 0  # A request is repeated in every downlink until the device answers it.
+    rejects_mac_command: bool = False  # The request is then repeated until the next join.
     queue: list[QueueItem] = field(default_factory=list)
     open_uplink: ReceivedUplink | None = None  # The latest uplink, until a downlink is attempted for it.
     task_event_id: int | None = None

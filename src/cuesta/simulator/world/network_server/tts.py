@@ -5,6 +5,7 @@ attempt closes both windows. It tries RX1 and then RX2 on each gateway, the best
 cannot be scheduled stays queued without an event; one that a gateway then refuses is lost.
 """
 
+from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.duty_cycle import PRIORITY_CEILINGS
 from cuesta.simulator.world.air import GatewayReception
 from cuesta.simulator.world.context import CellContext
@@ -19,6 +20,8 @@ from cuesta.simulator.world.randomness import draw_event
 
 TASK_DELAY_S = 0.2
 GATEWAY_LEAD_TIME_S = 0.1325  # A window that starts sooner than this cannot be scheduled.
+# As in `downlinkPathsFromMetadata`, which skips receive-only gateways.
+_PATH_ORDER = {"own": 0, "prefer_other": 1, "packet_broker": 2, "relay": 2}
 
 
 class TtsServer(NetworkServer):
@@ -31,7 +34,7 @@ class TtsServer(NetworkServer):
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
         if path := self._find_path(uplink, self._get_open_windows(uplink), accept, ceiling=1.0):
-            self._transmit_frame(uplink, *path, accept)
+            self._send_to_gateway(uplink, *path, accept)
             self._send_event(session, self._encoder.encode_join_accept(session, accept.session_number))
 
     def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
@@ -55,7 +58,7 @@ class TtsServer(NetworkServer):
         windows = [window for window in windows if size_bytes <= self._get_payload_limit(window)]
         if path := self._find_path(uplink, windows, frame, ceiling):
             session.downlink_counter += 1
-            is_transmitted = self._transmit_frame(uplink, *path, frame)
+            is_transmitted = self._send_to_gateway(uplink, *path, frame)
             if item:
                 self._finish_item(session, frame.frame_counter, is_transmitted)
 
@@ -64,9 +67,19 @@ class TtsServer(NetworkServer):
             session, self._encoder.encode_downlink_failed(session, item, "application_downlink_too_long")
         )
 
-    def _finish_item(self, session: Session, frame_counter: int, is_transmitted: bool) -> None:
+    def _send_to_gateway(
+        self, uplink: ReceivedUplink, gateway: Gateway, window: Window, frame: DataFrame | JoinAccept
+    ) -> bool | None:
+        """Return the gateway's acknowledgement, if any. The server's schedule counts a dropped frame too."""
+        if not self._is_dropped_by_gateway(gateway, window):
+            return self._transmit_frame(uplink, gateway, window, frame)
+        airtime_s = compute_airtime_s(frame.phy_payload_bytes, window.channel.data_rate, crc_enabled=False)
+        gateway.budget.record_transmission(window.start_s, airtime_s, window.channel.frequency_hz)
+        return None
+
+    def _finish_item(self, session: Session, frame_counter: int, is_transmitted: bool | None) -> None:
         item = session.queue.pop(0)
-        if draw_event(self._stream, self._settings.tx_ack_loss_probability):
+        if is_transmitted is None or draw_event(self._stream, self._settings.tx_ack_loss_probability):
             return
         if is_transmitted:
             self._send_event(session, self._encoder.encode_downlink_sent(session, item, frame_counter))
@@ -81,7 +94,9 @@ class TtsServer(NetworkServer):
     def _find_path(
         self, uplink: ReceivedUplink, windows: list[Window], frame: DataFrame | JoinAccept, ceiling: float
     ) -> tuple[Gateway, Window] | None:
-        for reception in sorted(uplink.receptions, key=_get_adjusted_rssi_dbm, reverse=True):
+        paths = [item for item in uplink.receptions if item.gateway.role in _PATH_ORDER]
+        paths.sort(key=lambda item: (_PATH_ORDER[item.gateway.role], -_get_adjusted_rssi_dbm(item)))
+        for reception in paths:
             for window in windows:
                 if self._can_transmit(reception.gateway, window, frame, ceiling):
                     return reception.gateway, window

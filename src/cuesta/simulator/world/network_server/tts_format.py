@@ -18,6 +18,10 @@ from cuesta.simulator.world.network_server.frames import DataFrame
 from cuesta.simulator.world.network_server.session import Session
 
 DEVICE_ID_PREFIX = "eui-"
+_PATH_CONSTRAINTS = {
+    "prefer_other": "DOWNLINK_PATH_CONSTRAINT_PREFER_OTHER",
+    "receive_only": "DOWNLINK_PATH_CONSTRAINT_NEVER",
+}
 
 
 class _Downlink(Struct, omit_defaults=True, gc=False):
@@ -40,6 +44,10 @@ class _RxMetadata(Struct, omit_defaults=True, gc=False):
     rssi: int = 0
     channel_rssi: int = 0
     snr: float | None = None
+    location: msgspec.Raw | None = None
+    downlink_path_constraint: str = ""
+    packet_broker: dict[str, str] | None = None
+    relay: dict[str, str] | None = None
 
 
 class _UplinkMessage(Struct, omit_defaults=True, gc=False):
@@ -74,6 +82,9 @@ class TtsEncoder:
         self._events = context.events
         self._epoch = context.epoch
         self._stream = context.create_stream("identifiers")
+        self._locations = [
+            msgspec.Raw(msgspec.json.encode(item)) for item in context.list_gateway_locations()
+        ]
         self._encoded_device_ids: dict[tuple[str, int], msgspec.Raw] = {}
 
     def encode_uplink(
@@ -85,7 +96,10 @@ class TtsEncoder:
         lora = {"bandwidth": bandwidth_hz, "spreading_factor": spreading_factor, "coding_rate": "4/5"}
         message = _UplinkMessage(
             session_key_id=_get_session_key_id(session, session.number),
-            rx_metadata=[_build_rx_metadata(reception, received_at, counter_us) for reception in receptions],
+            rx_metadata=[
+                _build_rx_metadata(reception, received_at, counter_us, self._locations)
+                for reception in receptions
+            ],
             settings={"data_rate": {"lora": lora}, "frequency": str(signal.frequency_hz)},
             received_at=received_at,
             consumed_airtime=f"{signal.end_s - signal.start_s:.6f}s",
@@ -148,9 +162,11 @@ def _get_session_key_id(session: Session, session_number: int) -> bytes:
     return bytes.fromhex(session.dev_eui) + session_number.to_bytes(8)
 
 
-def _build_rx_metadata(reception: GatewayReception, received_at: datetime, counter_us: int) -> _RxMetadata:
-    gateway = reception.gateway.layout
-    return _RxMetadata(
+def _build_rx_metadata(
+    reception: GatewayReception, received_at: datetime, counter_us: int, locations: list[msgspec.Raw]
+) -> _RxMetadata:
+    gateway, role = reception.gateway.layout, reception.gateway.role
+    metadata = _RxMetadata(
         gateway_ids={"gateway_id": gateway.gateway_id, "eui": gateway.eui},
         received_at=received_at,
         uplink_token=f"{gateway.gateway_id}{gateway.eui}{counter_us}".encode(),
@@ -158,7 +174,20 @@ def _build_rx_metadata(reception: GatewayReception, received_at: datetime, count
         rssi=reception.rssi_dbm,
         channel_rssi=reception.rssi_dbm,
         snr=reception.snr_db or None,
+        location=locations[reception.gateway.index],
+        downlink_path_constraint=_PATH_CONSTRAINTS.get(role, ""),
     )
+    if role == "packet_broker":
+        metadata.gateway_ids = {"gateway_id": "packetbroker"}
+        metadata.packet_broker = {
+            "forwarder_net_id": "000013",
+            "forwarder_tenant_id": "ttn",
+            "forwarder_gateway_id": gateway.gateway_id,
+            "forwarder_gateway_eui": gateway.eui,
+        }
+    elif role == "relay":
+        metadata.gateway_ids, metadata.relay = {"gateway_id": "relay"}, {"device_id": gateway.gateway_id}
+    return metadata
 
 
 def _build_downlink(item: QueueItem, frame_counter: int = 0) -> _Downlink:

@@ -1,0 +1,150 @@
+"""A node's accounts of gateway airtime, which it shares with the other nodes through the database.
+
+An account has this node's charges, the other nodes' as last read, and this node's lease. A charge counts
+until an hour after its frame has ended. Where the network does not enforce the duty cycle, a fragment is
+enqueued only after a lease has paid for every way in which it can be sent. The other nodes count a lease as
+spent, so a node that fails, or that cannot report, never makes them exceed the limit
+(journal/shared-airtime.md).
+"""
+
+from collections.abc import Iterable
+from math import ceil, inf
+
+from msgspec import Struct
+
+from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge
+from cuesta.lorawan.duty_cycle import HOUR_S
+from cuesta.lorawan.regions import SubBand
+
+# The part of each allowance that is never leased. Nodes share it while the database is unavailable.
+RESERVE_FRACTION = 0.045
+LEASE_FRACTION = 0.15  # Of the allowance. A failed node's lease is lost for an hour.
+LEASE_DURATION_S = 600.0
+MAX_ITEM_LIFETIME_S = 700.0  # Two idle intervals with their jitter.
+TRANSMIT_DELAY_S = 20.0  # From the last read of a queue to the end of the frame, with any RX1 delay.
+LEASE_CHARGE_DURATION_S = LEASE_DURATION_S + MAX_ITEM_LIFETIME_S + TRANSMIT_DELAY_S + HOUR_S
+_REPORT_INTERVAL_S = 60.0
+_EXPIRY_STEP_S = 20.0  # Rounding expiry times up to this bounds the size of an account.
+
+
+class Charges:
+    """A sum of airtimes that expire."""
+
+    __slots__ = ("_airtimes_s", "_next_expiry", "_total_s")
+
+    def __init__(self, charges: Iterable[Charge] = ()) -> None:
+        self._airtimes_s: dict[float, float] = {}  # By expiry time.
+        self._next_expiry = inf
+        self._total_s = 0.0
+        for charge in charges:
+            self.add_charge(*charge)
+
+    def add_charge(self, expires_at: float, airtime_s: float) -> None:
+        """A negative `airtime_s` reverts a charge with the same `expires_at`."""
+        expires_at = ceil(expires_at / _EXPIRY_STEP_S) * _EXPIRY_STEP_S
+        self._airtimes_s[expires_at] = self._airtimes_s.get(expires_at, 0.0) + airtime_s
+        self._total_s += airtime_s
+        if expires_at < self._next_expiry:
+            self._next_expiry = expires_at
+
+    def get_total_s(self, now: float) -> float:
+        if now >= self._next_expiry:
+            self._airtimes_s = dict(self.list_charges(now))
+            self._total_s = sum(self._airtimes_s.values())
+            self._next_expiry = min(self._airtimes_s, default=inf)
+        return self._total_s
+
+    def list_charges(self, now: float) -> list[Charge]:
+        return [charge for charge in self._airtimes_s.items() if charge[0] > now and charge[1] > 1e-9]
+
+
+class AirtimeAccount:
+    """One sub-band of one gateway. Without `is_leased`, the lease is unlimited."""
+
+    def __init__(self, gateway_id: str, sub_band: SubBand, is_enforced: bool, is_leased: bool) -> None:
+        self.gateway_id = gateway_id
+        self.sub_band = sub_band
+        self.allowance_s = sub_band.duty_cycle * HOUR_S
+        self.own = Charges()
+        self.others = Charges()
+        self.paid_from_reserve = Charges()
+        self.last_frame = (-inf, 0.0)  # Its start and airtime, which set an off time.
+        self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
+        self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
+        self._max_lease_s = LEASE_FRACTION * self.allowance_s * is_leased
+        self._reported_at = -inf
+
+    def get_used_s(self, now: float) -> float:
+        return self.own.get_total_s(now) + self.others.get_total_s(now)
+
+    def get_free_s(self, now: float) -> float:
+        return self._limit_s - self.get_used_s(now)
+
+    def get_lease_s(self, now: float) -> float:
+        return self.lease_s if now < self._lease_expires_at else 0.0
+
+    def needs_report(self, now: float, used_at: float) -> bool:
+        if used_at < self._reported_at - TRANSMIT_DELAY_S:
+            return False
+        is_lease_low = self.lease_s < self._max_lease_s / 2 and self.lease_s < self.get_free_s(now) / 2
+        return is_lease_low or now >= self._reported_at + _REPORT_INTERVAL_S
+
+    def build_report(self, now: float, is_in_use: bool) -> AirtimeReport:
+        """Request a lease if `is_in_use`, and otherwise give it up."""
+        if self._max_lease_s:
+            self.lease_s = self.get_lease_s(now) * is_in_use
+        return AirtimeReport(
+            self.gateway_id,
+            self.sub_band.min_frequency_hz,
+            now,
+            self._limit_s,
+            self.own.list_charges(now),
+            held_lease_s=min(self.lease_s, self._max_lease_s),
+            requested_lease_s=self._max_lease_s * is_in_use,
+            lease_charged_until=now + LEASE_CHARGE_DURATION_S,
+        )
+
+    def apply_grant(self, report: AirtimeReport, grant: AirtimeGrant) -> None:
+        """What the lease has paid since `report` was built stays deducted."""
+        self.others, self._reported_at = Charges(grant.other_charges), report.now
+        if self._max_lease_s:
+            self.lease_s += grant.lease_s - report.held_lease_s
+            self._lease_expires_at = report.now + LEASE_DURATION_S
+
+
+class AirtimeClaim(Struct, gc=False):
+    """The airtime that one queue item can take from each account."""
+
+    airtimes_s: dict[AirtimeAccount, float]
+    expires_at: float
+    is_paid: bool = False
+    is_released: bool = False
+
+    def pay_airtime(self, now: float, reserve_fraction: float = 0.0) -> bool:
+        """Charge all accounts or none, and return whether the item may be enqueued.
+
+        An account whose lease is too small pays from this node's `reserve_fraction` of its allowance.
+        """
+        if self.is_paid or self.is_released:
+            return not self.is_released
+        for account, airtime_s in self.airtimes_s.items():
+            if airtime_s > account.get_lease_s(now) and (
+                airtime_s + account.paid_from_reserve.get_total_s(now)
+                > reserve_fraction * account.allowance_s
+            ):
+                return False
+        for account, airtime_s in self.airtimes_s.items():
+            account.own.add_charge(self.expires_at, airtime_s)
+            if airtime_s > account.get_lease_s(now):
+                account.paid_from_reserve.add_charge(self.expires_at, airtime_s)
+            else:
+                account.lease_s -= airtime_s
+        self.is_paid = True
+        return True
+
+    def release_airtime(self) -> None:
+        """Call only if the item can no longer be sent. The next lease makes the airtime usable again."""
+        if self.is_paid and not self.is_released:
+            for account, airtime_s in self.airtimes_s.items():
+                account.own.add_charge(self.expires_at, -airtime_s)
+        self.is_released = True

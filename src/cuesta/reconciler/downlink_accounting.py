@@ -1,0 +1,133 @@
+"""Keeps a ranch's gateways, reservations and device queues in step with what the network server reports."""
+
+from collections.abc import Sequence
+
+from msgspec import structs
+
+from cuesta.lorawan.duty_cycle import HOUR_S
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, Reception
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
+from cuesta.reconciler.airtime_ledger import MAX_ITEM_LIFETIME_S, TRANSMIT_DELAY_S, AirtimeClaim
+from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.device_queues import DeviceQueues
+from cuesta.reconciler.downlink_routes import Route, Router
+from cuesta.reconciler.duty_cycle_guard import ITEM_LIFETIME_S, DutyCycleGuard
+from cuesta.reconciler.gateways import RanchGateways
+from cuesta.reconciler.reservations import Reservation, Reservations
+from cuesta.reconciler.scheduler import Opportunity
+from cuesta.reconciler.sent_events import SentEvents
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.uplink_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.reconciler.windows import find_window, list_windows
+
+_JOIN_ACCEPT_PAYLOAD_BYTES = 20  # The payload of a data frame with the same length.
+_MAX_EXPIRED_ITEM_COUNT = 2
+
+
+class DownlinkAccounting:
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
+        self.sent_events = SentEvents()
+        self.queues = DeviceQueues(self.sent_events)
+        self.router = Router(settings, gateways)
+        self.reservations = Reservations(settings, gateways, self.sent_events)
+        self._settings = settings
+        self._gateways = gateways
+        self._guard = (
+            DutyCycleGuard(settings, gateways, self.router) if settings.must_enforce_duty_cycle else None
+        )
+        self._joined_dev_euis: set[str] = set()
+        self._timestamp_age_s = 0.0  # Of the latest uplink.
+        self._is_uplink_delayed = False  # Its windows have closed, unless the server's clock has stepped.
+
+    def record_uplink(self, collar: CollarState) -> None:
+        """Record the new uplink that `collar` reflects."""
+        now = collar.uplink_at
+        age_s = now - collar.uplink_timestamp
+        self._is_uplink_delayed = age_s > max(self._timestamp_age_s, 0.0) + MAX_WEBHOOK_LATENCY_S
+        self._timestamp_age_s = age_s
+        self._gateways.record_receptions(collar.receptions, collar.last_seen_at)
+        self.reservations.expire_reservations(now)
+        if self._guard:
+            self._guard.record_uplink(collar)
+        if collar.record.dev_eui in self._joined_dev_euis:
+            # No event has the route of a join accept. The session's first uplink has a similar one.
+            self._joined_dev_euis.remove(collar.record.dev_eui)
+            self._charge_other_downlink(collar, DownlinkSent("", now), _JOIN_ACCEPT_PAYLOAD_BYTES)
+
+    def record_event(
+        self, collar: CollarState, event: DownlinkSent | DownlinkFailed | Join, now: float
+    ) -> None:
+        dev_eui, clock_offset_s = event.dev_eui, collar.uplink_at - collar.uplink_timestamp
+        if isinstance(event, Join):
+            self.queues.record_loss(dev_eui)
+            self._joined_dev_euis.add(dev_eui)
+        elif isinstance(event, DownlinkFailed):
+            if event.is_own(PORT):
+                self.queues.record_loss(dev_eui)
+            if event.reason == "DOWNLINK_GATEWAY":
+                self.reservations.record_gateway_refusal(dev_eui, event.failed_at + clock_offset_s)
+        elif (sent_at := event.sent_at + clock_offset_s) <= now + MAX_WEBHOOK_LATENCY_S:
+            self._record_sent(collar, structs.replace(event, sent_at=sent_at) if clock_offset_s else event)
+
+    def record_enqueue_failure(self, dev_eui: str, now: float) -> None:
+        self.queues.record_loss(dev_eui)
+        del self.queues.unsent_counts[dev_eui]
+        self.reservations.record_enqueue_failure(dev_eui, now)
+
+    def get_item_lifetime_s(self, dev_eui: str) -> float | None:
+        if self._guard is None:
+            return None
+        is_late = (
+            self.sent_events.are_enqueues_late
+            or self.queues.unsent_counts[dev_eui] >= _MAX_EXPIRED_ITEM_COUNT
+        )
+        can_expire = self._settings.network_server == "chirpstack"
+        return ITEM_LIFETIME_S if can_expire and not is_late else MAX_ITEM_LIFETIME_S
+
+    def reserve_capacity(
+        self, opportunity: Opportunity, payload_bytes: int, lifetime_s: float | None
+    ) -> bool:
+        """Return False if the fragment must not be enqueued, because it could exceed a duty cycle."""
+        collar, routes, now = opportunity.delivery.collar, opportunity.routes, opportunity.now
+        if self._guard and lifetime_s:
+            if not routes or self._is_uplink_delayed:
+                return False
+            claim = self._guard.claim_airtime(
+                collar, opportunity.candidates, opportunity.windows, payload_bytes, lifetime_s
+            )
+            if claim is None:
+                return False
+        elif routes:
+            airtimes_s = {
+                route.gateway.get_account(route.window.sub_band): route.airtime_s for route in routes
+            }
+            claim = AirtimeClaim(airtimes_s, now + TRANSMIT_DELAY_S + HOUR_S)
+        else:
+            return True
+        candidates: Sequence[Reception] = () if self._is_uplink_delayed else opportunity.candidates
+        is_carried_over = lifetime_s == MAX_ITEM_LIFETIME_S
+        self.reservations.add_reservation(
+            collar.record.dev_eui, Reservation(now, payload_bytes, routes, claim, candidates, is_carried_over)
+        )
+        return True
+
+    def _record_sent(self, collar: CollarState, event: DownlinkSent) -> None:
+        self.sent_events.are_enabled = True
+        if self._guard and event.downlink_counter is not None and event.sent_at >= collar.uplink_at:
+            self._guard.record_downlink_counter(collar, event.downlink_counter)
+        if event.is_own(PORT):
+            self.queues.record_sent(event.dev_eui, event.sent_at)
+            self.reservations.record_sent(event, collar.uplink_at)
+        else:
+            self._charge_other_downlink(collar, event, MAX_FRAGMENT_BYTES)  # ChirpStack omits its length.
+
+    def _charge_other_downlink(self, collar: CollarState, event: DownlinkSent, payload_bytes: int) -> None:
+        settings = self._settings
+        windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
+        window = find_window(settings, event) or next(iter(windows), None)
+        gateway_id = event.gateway_id or next((item.gateway_id for item in collar.receptions), None)
+        if window and gateway_id:
+            airtime_s = window.compute_airtime_s(payload_bytes)
+            self.reservations.charge_route(
+                Route(self._gateways.table[gateway_id], window, event.sent_at, airtime_s)
+            )

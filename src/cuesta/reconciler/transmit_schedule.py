@@ -1,0 +1,39 @@
+"""The frames that a gateway has recently sent, or that are reserved on it."""
+
+from bisect import bisect_left, bisect_right, insort
+from math import inf
+
+from cuesta.lorawan.duty_cycle import MINUTE_S
+
+_HISTORY_S = 300.0
+_MAX_AIRTIME_S = 3.0
+_TRANSMIT_GAP_S = 0.0325  # The packet forwarder's margin between two transmissions.
+
+Frame = tuple[float, float, int, int]  # Start, airtime, frequency and spreading factor.
+
+
+class TransmitSchedule:
+    def __init__(self) -> None:
+        self._frames: list[Frame] = []  # Sorted.
+
+    def add_frame(self, frame: Frame) -> None:
+        insort(self._frames, frame)
+        del self._frames[: bisect_left(self._frames, (frame[0] - _HISTORY_S,))]
+
+    def remove_frame(self, frame: Frame) -> None:
+        index = bisect_left(self._frames, frame)
+        if self._frames[index : index + 1] == [frame]:
+            del self._frames[index]
+
+    def count_frames(self, after: float) -> int:
+        return len(self._frames) - bisect_right(self._frames, (after, inf))
+
+    def list_overlaps(self, start: float, airtime_s: float) -> list[Frame]:
+        return [
+            frame
+            for frame in self._frames[bisect_left(self._frames, (start - _MAX_AIRTIME_S,)) :]
+            if -frame[1] - _TRANSMIT_GAP_S < frame[0] - start < airtime_s + _TRANSMIT_GAP_S
+        ]
+
+    def compute_frames_per_minute(self, now: float) -> float:
+        return self.count_frames(now - _HISTORY_S) * MINUTE_S / _HISTORY_S

@@ -1,0 +1,1 @@
+"""How a node shares what it knows about gateways with the other nodes."""

@@ -1,0 +1,85 @@
+"""Stores which gateways hear this node's ranches, and loads what other nodes have stored."""
+
+import asyncio
+from math import inf
+
+from cuesta.domain.clock import Clock
+from cuesta.reconciler.gateways import GatewayLink
+from cuesta.server.membership.cells import assign_cells
+from cuesta.server.ranches.registry import Ranches
+from cuesta.storage.connection.database import Database
+from cuesta.storage.gateways import links
+
+NEW_LINK_INTERVAL_S = 0.2
+POLL_INTERVAL_S = 2.0
+_CONTACT_RESOLUTION_S = 60.0
+# After an outage of the backend, every gateway looks silent until its collars have reported again.
+_MIN_OBSERVATION_S = 330.0
+
+
+class GatewayLinks:
+    def __init__(self, database: Database, ranches: Ranches, clock: Clock) -> None:
+        self._database = database
+        self._ranches = ranches
+        self._clock = clock
+        self._writes: dict[str, tuple[float, int]] = {}  # The time and link count of each ranch's latest.
+        self._owned_since: dict[str, float] = {}
+
+    async def write_contacts(self, min_interval_s: float = _CONTACT_RESOLUTION_S) -> None:
+        """Write a ranch's contacts at once if it has a new gateway, and otherwise after `min_interval_s`."""
+        contacts: list[links.GatewayContact] = []
+        writes, has_new_link = {}, False
+        for ranch_id, gateways in self._ranches.gateways.items():
+            now = self._clock.get_time(ranch_id)
+            written_at, link_count = self._writes.get(ranch_id, (0.0, 0))
+            if gateways.heard_count > link_count or now >= written_at + min_interval_s:
+                has_new_link |= gateways.heard_count > link_count
+                writes[ranch_id] = now, gateways.heard_count
+                contacts += [
+                    _build_contact(ranch_id, link)
+                    for link in gateways.values()
+                    if link.last_seen_at > max(written_at - _CONTACT_RESOLUTION_S, 0.0)
+                ]
+        if contacts:
+            await links.write_gateway_contacts(self._database, contacts)
+        self._writes |= writes
+        if has_new_link:
+            await self.load_cells()
+
+    async def write_new_links(self) -> None:
+        await self.write_contacts(min_interval_s=inf)
+
+    async def load_cells(self) -> None:
+        self._ranches.set_cells(assign_cells(await links.list_neighbours(self._database)))
+
+    async def poll_store(self) -> None:
+        times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
+        await self.write_contacts()
+        await asyncio.gather(self.load_cells(), self._load_gateways(list(times.keys() - self._owned_since)))
+        self._owned_since = {key: self._owned_since.get(key, now) for key, now in times.items()}
+        if observed := {
+            key: now for key, now in times.items() if now > self._owned_since[key] + _MIN_OBSERVATION_S
+        }:
+            await links.announce_silence(self._database, observed)
+
+    async def _load_gateways(self, ranch_ids: list[str]) -> None:
+        states = await links.list_gateway_states(self._database, ranch_ids) if ranch_ids else []
+        for ranch_id, gateway_id, last_seen_at, learned_limit in states:
+            gateway = self._ranches.gateways[ranch_id][gateway_id].gateway
+            gateway.last_seen_at = max(gateway.last_seen_at, last_seen_at)
+            if learned_limit:
+                gateway.limit_estimator.restore_limit(learned_limit)
+
+
+def _build_contact(ranch_id: str, link: GatewayLink) -> links.GatewayContact:
+    gateway, estimator = link.gateway, link.gateway.limit_estimator
+    longitude, latitude = gateway.location or (None, None)
+    return links.GatewayContact(
+        ranch_id,
+        gateway.gateway_id,
+        link.last_seen_at,
+        link.last_preferred_at,
+        longitude,
+        latitude,
+        (0 if estimator.limit == inf else int(estimator.limit)) if estimator.has_evidence else None,
+    )

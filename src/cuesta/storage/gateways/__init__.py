@@ -1,0 +1,1 @@
+"""Gateways, which ranches share: their records, and the accounts of their airtime."""

@@ -1,0 +1,78 @@
+"""Records the airtime that node processes spend, and grants their leases and their shares of the reserve."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from uuid import UUID
+
+from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge, grant_lease
+from cuesta.storage.connection.database import Database
+
+_LOCK_CLASS = int.from_bytes(b"air")
+
+_LOCK_GATEWAYS = f"""
+    SELECT pg_advisory_xact_lock({_LOCK_CLASS}, key)
+    FROM (SELECT DISTINCT hashtext(unnest($1::text[])) AS key ORDER BY 1) AS keys
+"""
+_SELECT_OTHER_CHARGES = """
+    WITH batch AS (
+        SELECT * FROM unnest($1::text[], $2::int4[], $3::float8[]) AS batch (gateway_id, sub_band_hz, now)
+    ), deleted AS (
+        DELETE FROM airtime_charges c USING batch b
+        WHERE (c.gateway_id, c.sub_band_hz) = (b.gateway_id, b.sub_band_hz) AND now >= ALL (expiry_times)
+    )
+    SELECT gateway_id, sub_band_hz, expiry_times, airtimes_s
+    FROM batch JOIN airtime_charges USING (gateway_id, sub_band_hz) WHERE process_id <> $4
+"""
+_REPLACE_CHARGES = """
+    INSERT INTO airtime_charges VALUES ($1, $2, $3, $4, $5) ON CONFLICT (gateway_id, sub_band_hz, process_id)
+    DO UPDATE SET expiry_times = excluded.expiry_times, airtimes_s = excluded.airtimes_s
+"""
+
+
+async def exchange_airtime(
+    database: Database, process_id: UUID, reports: Sequence[AirtimeReport]
+) -> list[AirtimeGrant]:
+    """Replace the process's charges with those of `reports` and its new leases."""
+    keys = [(report.gateway_id, report.sub_band_hz) for report in reports]
+    gateway_ids, sub_bands_hz = zip(*keys, strict=True)
+    other_charges: defaultdict[tuple[str, int], list[Charge]] = defaultdict(list)
+    async with database.write() as connection:
+        await connection.execute(_LOCK_GATEWAYS, gateway_ids)
+        for gateway_id, sub_band_hz, expiry_times, airtimes_s in await connection.fetch(
+            _SELECT_OTHER_CHARGES, gateway_ids, sub_bands_hz, [report.now for report in reports], process_id
+        ):
+            other_charges[gateway_id, sub_band_hz] += zip(expiry_times, airtimes_s, strict=True)
+        grants, rows = [], []
+        for key, report in zip(keys, reports, strict=True):
+            grants.append(grant := grant_lease(report, other_charges[key]))
+            charges = [*report.charges, (report.lease_charged_until, grant.lease_s)]
+            rows.append((*key, process_id, *zip(*charges, strict=True)))
+        await connection.executemany(_REPLACE_CHARGES, rows)
+    return grants
+
+
+async def renew_reserve(
+    database: Database, process_id: UUID, max_fraction: float, total_fraction: float, charge_duration_s: float
+) -> float:
+    """Return the process's share, which never falls. It is at most half of what the others leave."""
+    async with database.write() as connection:
+        await connection.execute("SELECT pg_advisory_xact_lock($1)", _LOCK_CLASS)
+        await connection.execute("DELETE FROM airtime_reserves WHERE charged_until < now()")
+        fraction: float = await connection.fetchval(
+            """
+            INSERT INTO airtime_reserves AS stored
+            SELECT $1, least($2, ($3 - coalesce(sum(fraction), 0)) / 2), now() + make_interval(secs => $4)
+            FROM airtime_reserves WHERE process_id <> $1
+            ON CONFLICT (process_id) DO UPDATE SET fraction = greatest(stored.fraction, excluded.fraction),
+                charged_until = excluded.charged_until
+            RETURNING fraction
+            """,
+            *(process_id, max_fraction, total_fraction, charge_duration_s),
+        )
+    return fraction
+
+
+async def release_reserve(database: Database, process_id: UUID) -> None:
+    """Call only after the process has reported all of its charges."""
+    async with database.write() as connection:
+        await connection.execute("DELETE FROM airtime_reserves WHERE process_id = $1", process_id)

@@ -1,0 +1,63 @@
+"""Gateways as the API shows them, and the name and location that the operator gives one."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from cuesta.storage.connection.database import Database
+from cuesta.storage.gateways.links import SILENCE_S
+
+
+@dataclass(frozen=True, slots=True)
+class GatewayRecord:
+    gateway_id: str
+    name: str | None
+    location: list[float] | None
+    last_seen_at: float | None
+
+
+@dataclass(frozen=True, slots=True)
+class LinkRecord(GatewayRecord):
+    ranch_id: str
+    is_silent: bool
+    ranch_count: int
+    pending_counts: dict[str, int]  # Of the collars that it last heard best, by herd id.
+
+
+_SELECT_LINKS = f"""
+    WITH herd_counts AS (
+        SELECT ranch_id, gateway_id, herd_id, count(*) FROM collars JOIN contacts USING (dev_eui)
+        WHERE ranch_id = ANY ($1) AND queued_at IS NOT NULL AND retired_at IS NULL GROUP BY 1, 2, 3
+    ), pending AS (
+        SELECT ranch_id, gateway_id, jsonb_object_agg(herd_id, count) AS counts FROM herd_counts GROUP BY 1, 2
+    )
+    SELECT gateway_id, name, coalesce(location, reported_location), g.last_seen_at, ranch_id,
+        g.last_seen_at < now - {SILENCE_S},
+        (SELECT count(*) FROM gateway_links WHERE gateway_id = g.gateway_id), coalesce(counts, '{{}}')
+    FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
+    JOIN gateway_links USING (ranch_id) JOIN gateways g USING (gateway_id)
+    LEFT JOIN pending USING (ranch_id, gateway_id) ORDER BY ranch_id, gateway_id
+"""
+
+
+async def list_links(database: Database, times: Mapping[str, float]) -> Sequence[LinkRecord]:
+    """List the gateways of the ranches whose present times are `times`."""
+    return [
+        LinkRecord(*row) for row in await database.fetch(_SELECT_LINKS, list(times), list(times.values()))
+    ]
+
+
+async def put_gateway(database: Database, gateway_id: str, changes: Mapping[str, Any]) -> GatewayRecord:
+    """Set those of `name` and `location` that `changes` has. The gateway need not have been heard yet."""
+    async with database.write() as connection:
+        [row] = await connection.fetch(
+            """
+            INSERT INTO gateways AS stored (gateway_id, name, location) VALUES ($1, $2, $3)
+            ON CONFLICT (gateway_id) DO UPDATE SET
+                name = CASE WHEN 'name' = ANY ($4) THEN excluded.name ELSE stored.name END,
+                location = CASE WHEN 'location' = ANY ($4) THEN excluded.location ELSE stored.location END
+            RETURNING gateway_id, name, coalesce(location, reported_location), last_seen_at
+            """,
+            *(gateway_id, changes.get("name"), changes.get("location"), list(changes)),
+        )
+    return GatewayRecord(*row)
