@@ -14,8 +14,10 @@ from cuesta.bench.plan import RanchPlan
 from cuesta.bench.tts_bodies import encode_downlink_sent, encode_uplink_copies
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import EU868
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Fence
+from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.simulator.world.projection import Position, Projection
 
@@ -56,6 +58,9 @@ class Device:
     queued_payload: bytes | None = None
     is_window_open: bool = False
     uplink_scheduled_at: float = 0.0  # On the generator's monotonic clock.
+    reported_version: int = (
+        0  # Of the latest uplink's receipt; at most `acknowledged_version` if it had none.
+    )
     acknowledged_version: int = 0  # The highest in an uplink that the backend answered with 2xx.
 
     @property
@@ -66,7 +71,11 @@ class Device:
         """Open a receive window, and return each gateway's webhook body."""
         herd = self.herd
         x, y = (center + HERD_RADIUS_M * (stream.random() - 0.5) for center in herd.center)
+        self.collar.advance_time(now)
         payload = self.collar.build_report(PROJECTION.to_point((x, y)), 100 - self.frame_counter % 50)
+        if self.collar.flash.active.version > self.acknowledged_version:
+            active = decode_report(payload).active
+            self.reported_version = active.receipt.version if active and active.receipt.tag else 0
         self.frame_counter += 1
         self.is_window_open = True
         return encode_uplink_copies(
@@ -127,7 +136,8 @@ class Fleet:
         herds = [self._create_herd(ranch, index) for index in range(herd_count)]
         for index in range(ranch_plan.collar_count):
             dev_eui, key = f"{ranch_plan.first_dev_eui + index:016X}", self._stream.randbytes(KEY_BYTES)
-            self.devices[dev_eui] = Device(Collar(dev_eui, key), key, herds[index % herd_count])
+            capabilities = REFERENCE_CAPABILITIES if index // herd_count % 2 else None
+            self.devices[dev_eui] = Device(Collar(dev_eui, key, capabilities), key, herds[index % herd_count])
             ranch.devices.append(self.devices[dev_eui])
         self.ranches.append(ranch)
         self.herds += herds

@@ -127,6 +127,7 @@ class Generator:
                 break
             self._fleet_time += plan.TRANSFER_INTERVAL_S
             for device in unacknowledged:
+                device.collar.reboot()  # Its next report is then a full one.
                 self._send_uplink(device, time.monotonic())
                 device.is_window_open = False
                 await asyncio.sleep(TICK_S)
@@ -155,8 +156,9 @@ class Generator:
         device.uplink_scheduled_at = scheduled_at
         if self._node_clock:
             self._node_clock.set_time(device.herd.ranch.ranch_id, self._fleet_time, is_running=False)
-        on_end = partial(self._record_copy, _Uplink(device, device.collar.flash.active.version))
-        for body in device.transmit_uplink(self._fleet_time, self._stream):
+        bodies = device.transmit_uplink(self._fleet_time, self._stream)
+        on_end = partial(self._record_copy, _Uplink(device, device.reported_version))
+        for body in bodies:
             self._pool.post(self._paths[device.herd.ranch], body, scheduled_at, on_end)
 
     def _send_downlink(self, device: Device, scheduled_at: float) -> None:
