@@ -126,6 +126,10 @@ class RanchReconciler:
         remaining_s = self._estimator.estimate_remaining_s(version, now)
         return None if remaining_s is None else now + remaining_s
 
+    def estimate_last_completion(self, now: float) -> float | None:
+        times = (self.estimate_completion(version, now) for version in self._dispatcher.backlog.by_version)
+        return max(filter(None, times), default=None)
+
     def get_gateway_loads(self, now: float) -> list[GatewayLoad]:
         return [link.build_load(now) for link in self._dispatcher.gateways.values()]
 

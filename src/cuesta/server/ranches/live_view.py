@@ -21,6 +21,7 @@ class RanchView(Struct, frozen=True):
     time: float
     completion_times: dict[int, float | None]  # By requested version.
     gateway_loads: list[GatewayLoad]  # Only if no version was requested.
+    completion_time: float | None = None  # Of all versions. Only if no version was requested.
 
 
 class NodeView(Struct, frozen=True):

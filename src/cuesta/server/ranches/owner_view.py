@@ -77,4 +77,5 @@ class OwnerView:
                 version: reconciler.estimate_completion(version, now) for version in query.versions
             },
             gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
+            completion_time=None if query.min_version else reconciler.estimate_last_completion(now),
         )
