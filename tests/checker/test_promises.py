@@ -72,6 +72,17 @@ def test_missing_assignment_violates_p1(history):
     assert_violation(history, "P1", "desired_version 0 after version 1")
 
 
+@pytest.mark.parametrize(
+    ("open_fence", "violation_count"), [(FENCE, 0), (build_polygon((0, 0), (3, 0), (3, 3)), 1)]
+)
+def test_handover_may_keep_only_the_enforced_fence_open(history, open_fence, violation_count):
+    history.save_edit("A", 1, FENCE)
+    history.confirm("A", 1, FENCE)
+    history.save_edit("A", 2, OTHER_FENCE)
+    history.add(events.Enforcement, "A", 2, OTHER_FENCE, (open_fence,))
+    assert len(list_messages(history, "P2")) == violation_count
+
+
 def test_reordered_corners_violate_p2(history):
     history.save_edit("A", 1, FENCE)
     history.confirm("A", 1, build_polygon((0, 0), (1, 1), (1, 0), (0, 1)))

@@ -103,6 +103,7 @@ class Enforcement(_RanchEvent, frozen=True):
     dev_eui: str
     version: int
     geometry: Geometry
+    open_geometries: tuple[Geometry, ...] = ()  # The earlier fences that a handover keeps open.
 
 
 class StorageLoss(_RanchEvent, frozen=True):

@@ -11,6 +11,7 @@ def check_safety(ranch: RanchHistory) -> Iterator[Violation]:
     for collar in ranch.collars.values():
         yield from _check_fences(ranch, collar, edit_versions)
         yield from _check_version_order(collar)
+        yield from _check_handovers(ranch, collar)
 
 
 def _check_fences(ranch: RanchHistory, collar: CollarHistory, edit_versions: set[int]) -> Iterator[Violation]:
@@ -43,6 +44,22 @@ def _list_reassignable_edits(collar: CollarHistory, version: int) -> list[SavedE
         if edit.saved and edit.saved.version < version:
             (scheduled if edit.is_scheduled else immediate).append(edit.saved)
     return sorted(immediate, key=lambda saved: saved.version)[-1:] + scheduled
+
+
+def _check_handovers(ranch: RanchHistory, collar: CollarHistory) -> Iterator[Violation]:
+    """A handover keeps open exactly the land that was permitted before. Less could cut off an animal."""
+    permitted: set[tuple[bytes, ...]] = set()
+    for change in collar.fence_changes:
+        if isinstance(change, StorageLoss):
+            permitted = set()
+            continue
+        expected = permitted | {ranch.get_fingerprint(change.geometry)}
+        permitted = set(map(ranch.get_fingerprint, (change.geometry, *change.open_geometries)))
+        if change.open_geometries and permitted != expected:
+            message = (
+                f"collar {collar.dev_eui} kept other fences open at version {change.version} than it had"
+            )
+            yield Violation("P2", message, [change])
 
 
 def _check_version_order(collar: CollarHistory) -> Iterator[Violation]:

@@ -49,8 +49,11 @@ class Recorder(SegmentWriter):
 
     def record_enforcement(self, ranch_id: str, enforced: FenceEnforced) -> None:
         geometry = _convert_to_geojson(enforced.fence)
+        open_geometries = tuple(map(_convert_to_geojson, enforced.open_fences))
         self.write_event(
-            events.Enforcement(time.monotonic(), ranch_id, enforced.dev_eui, enforced.version, geometry)
+            events.Enforcement(
+                time.monotonic(), ranch_id, enforced.dev_eui, enforced.version, geometry, open_geometries
+            )
         )
 
     def record_report(self, ranch_id: str, dev_eui: str, report: ReportedState) -> None:

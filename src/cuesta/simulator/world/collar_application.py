@@ -131,7 +131,10 @@ class CollarApplication:
         self._enforced = active
         if active.version:
             self._context.rollout.record_enforcement(self._dev_eui, active.version)
-            self._events.emit(FenceEnforced(self._events.time_s, self._dev_eui, active.version, active.fence))
+            open_fences = tuple(item.fence for item in self.firmware.flash.open_fences)
+            self._events.emit(
+                FenceEnforced(self._events.time_s, self._dev_eui, active.version, active.fence, open_fences)
+            )
 
     def _record_fragment(self, data: bytes) -> None:
         try:

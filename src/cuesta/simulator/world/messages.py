@@ -39,6 +39,7 @@ class FenceEnforced(Struct, frozen=True):
     dev_eui: str
     version: int
     fence: Fence
+    open_fences: tuple[Fence, ...] = ()
 
 
 class CollarFault(Struct, frozen=True, gc=False):
