@@ -29,3 +29,9 @@ async def test_scheduled_moves_activate_on_time(tmp_path):
     report = await run_scenario("scheduled_moves", tmp_path, replays_webhooks=True)
     assert_success(report)
     assert report.scheduled_moves.assignment_count > 0
+
+
+@pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
+async def test_rollout_survives_restamped_duplicates_and_wrong_clocks(tmp_path, dialect):
+    overrides = [f"network_server.dialect={dialect}"]
+    assert_success(await run_scenario("wrong_clocks", tmp_path, overrides, replays_webhooks=True))

@@ -26,6 +26,7 @@ REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "strip": 1, "return": 2}  # Earl
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Seconds = Annotated[float, Meta(ge=0, le=1e8)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e8)]
+ClockOffset = Annotated[float, Meta(ge=-1e7, le=1e7)]
 Interval = Annotated[float, Meta(ge=1, le=86_400)]
 Decibels = Annotated[float, Meta(ge=0, le=200)]
 DailyRate = Annotated[float, Meta(ge=0, le=1440)]
@@ -114,6 +115,8 @@ class CollarSettings(_Table, frozen=True):
     deaf_fraction: Fraction = 0.0
     replaced_fraction: Fraction = 0.0
     storage_loss_fraction: Fraction = 0.0
+    wrong_clock_fraction: Fraction = 0.0
+    wrong_clock_offset_s: ClockOffset = 3600.0
     reboots_per_day: DailyRate = 0.0
     rejoins_per_day: DailyRate = 0.0
     malformed_report_probability: Fraction = 0.0
@@ -144,6 +147,11 @@ class CollarSettings(_Table, frozen=True):
             )
 
 
+class ClockStep(_Table, frozen=True):
+    at_s: Seconds
+    step_s: ClockOffset
+
+
 class NetworkServerSettings(_Table, frozen=True):
     dialect: Literal["tts", "chirpstack"] = "tts"
     webhook_format: Literal["json", "protobuf"] = "json"
@@ -151,6 +159,8 @@ class NetworkServerSettings(_Table, frozen=True):
     retry_delays_s: tuple[Seconds, ...] = (1.0, 5.0, 30.0, 240.0)
     duplicate_probability: Fraction = 0.01
     reorder_probability: Fraction = 0.01
+    restamped_duplicate_probability: Fraction = 0.0
+    clock_steps: Annotated[tuple[ClockStep, ...], Meta(max_length=100)] = ()
     max_replay_delay_s: Seconds = 600.0
     webhook_timeout_s: PositiveSeconds = 5.0
     disable_after_failures: Annotated[int, Meta(ge=0)] = 0

@@ -1,18 +1,22 @@
-"""The smallest valid uplink webhook of each dialect, from a collar that has no fence and a perfect link."""
+"""An uplink webhook of each dialect, from a collar that has no fence and a perfect link."""
 
 from datetime import UTC, datetime
-from typing import Any
 
 import msgspec
 
-from cuesta.lorawan.regions import REGIONS
+from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.regions import REGIONS, Channel
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT
 from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.mac import ApplicationPayload
 from cuesta.simulator.world.messages import Webhook
-from cuesta.simulator.world.network_server.tts_format import DEVICE_ID_PREFIX
+from cuesta.simulator.world.network_server.frames import DataFrame
+from cuesta.simulator.world.network_server.tts_messages import Device, RxMetadata, encode_uplinks
 
-_SIGNAL = {"rssi": -80, "snr": 10}
+_RSSI_DBM = -80
+_SNR_DB = 10
+_AIRTIME_S = 0.056
 _BANDWIDTH_HZ = 125_000
 _SPREADING_FACTOR = 7
 
@@ -22,26 +26,14 @@ def build_probe_uplink(scenario: Scenario, ranch_id: str, dev_eui: str, frame_co
     payload = Collar(dev_eui, key=b"").build_report(position=None, battery_percent=100)
     frequency_hz = REGIONS[scenario.radio.region].uplink_frequencies_hz[0]
     now = datetime.now(UTC)
-    document: dict[str, Any]
     if scenario.network_server.dialect == "tts":
         query = ""
-        lora = {"bandwidth": _BANDWIDTH_HZ, "spreading_factor": _SPREADING_FACTOR}
-        document = {
-            "end_device_ids": {
-                "device_id": DEVICE_ID_PREFIX + dev_eui.lower(),
-                "application_ids": {"application_id": ranch_id},
-                "dev_eui": dev_eui,
-            },
-            "received_at": now,
-            "uplink_message": {
-                "f_port": PORT,
-                "f_cnt": frame_counter,
-                "frm_payload": payload,
-                "received_at": now,
-                "rx_metadata": [{"gateway_ids": {"gateway_id": dev_eui.lower()}, **_SIGNAL}],
-                "settings": {"data_rate": {"lora": lora}, "frequency": str(frequency_hz)},
-            },
-        }
+        frame = DataFrame(0, frame_counter, ApplicationPayload(PORT, payload))
+        channel = Channel(frequency_hz, DataRate(_SPREADING_FACTOR, _BANDWIDTH_HZ))
+        receptions = [RxMetadata({"gateway_id": dev_eui.lower()}, rssi=_RSSI_DBM, snr=_SNR_DB)]
+        [body] = encode_uplinks(
+            Device(ranch_id, dev_eui), frame, channel, now.timestamp(), _AIRTIME_S, [receptions]
+        )
     else:
         query = "event=up"
         lora = {"bandwidth": _BANDWIDTH_HZ, "spreadingFactor": _SPREADING_FACTOR}
@@ -51,10 +43,11 @@ def build_probe_uplink(scenario: Scenario, ranch_id: str, dev_eui: str, frame_co
             "fPort": PORT,
             "fCnt": frame_counter,
             "data": payload,
-            "rxInfo": [{"gatewayId": dev_eui.lower(), "nsTime": now, **_SIGNAL}],
+            "rxInfo": [{"gatewayId": dev_eui.lower(), "nsTime": now, "rssi": _RSSI_DBM, "snr": _SNR_DB}],
             "txInfo": {"frequency": frequency_hz, "modulation": {"lora": lora}},
         }
-    return Webhook(0.0, ranch_id, dev_eui, "uplink", query, "application/json", msgspec.json.encode(document))
+        body = msgspec.json.encode(document)
+    return Webhook(0.0, ranch_id, dev_eui, "uplink", query, "application/json", body)
 
 
 def build_probe_tx_ack(scenario: Scenario, ranch_id: str, dev_eui: str) -> Webhook:

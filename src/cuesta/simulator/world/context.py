@@ -53,5 +53,10 @@ class CellContext:
             for longitude, latitude in points
         ]
 
+    def get_server_time(self, time_s: float) -> float:
+        """Return the Unix time that the network server's clock shows at simulated time `time_s`."""
+        steps = self.scenario.network_server.clock_steps
+        return self.epoch + time_s + sum(step.step_s for step in steps if step.at_s <= time_s)
+
     def create_stream(self, *labels: str) -> Random:
         return create_stream(self.scenario.seed, self.layout.ranches[0].ranch_id, *labels)

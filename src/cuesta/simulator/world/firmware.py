@@ -12,9 +12,12 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
     settings, stream = scenario.collar, create_stream(scenario.seed, "firmware", layout.dev_eui)
     key = layout.key or derive_collar_key(fleet_key, layout.dev_eui)
     if stream.random() < settings.protocol_1_fraction:
-        return Collar(layout.dev_eui, key)
-    capabilities = Capabilities(*(getattr(settings, name) for name in Capabilities.__struct_fields__))
-    collar = Collar(layout.dev_eui, key, capabilities)
-    if stream.random() < settings.invalid_clock_fraction:
+        collar = Collar(layout.dev_eui, key)
+    else:
+        capabilities = Capabilities(*(getattr(settings, name) for name in Capabilities.__struct_fields__))
+        collar = Collar(layout.dev_eui, key, capabilities)
+    if stream.random() < settings.invalid_clock_fraction and collar.is_protocol_2:
         collar.clock_offset_s = None
+    elif stream.random() < settings.wrong_clock_fraction:
+        collar.clock_offset_s = settings.wrong_clock_offset_s
     return collar

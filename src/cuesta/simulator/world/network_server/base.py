@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from typing import ClassVar, Protocol
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.simulator.world.air import GatewayReception, UplinkSignal
@@ -129,11 +130,31 @@ class NetworkServer(ABC):
         ):
             event = self._encoder.encode_uplink(session, frame, transmission.signal, group)
             self._send_event(session, event, transmission.report)
+        if draw_event(self._stream, self._settings.restamped_duplicate_probability):
+            self._schedule_restamped_duplicate(session, frame, uplink)
         if draw_event(self._stream, self._settings.unknown_event_probability):
             self._send_event(session, self._encoder.encode_unknown_event(session))
         self.queue_service.draw_other_service_downlink(session)
         session.open_uplink = uplink
         self._open_receive_windows(session, uplink)
+
+    def _schedule_restamped_duplicate(
+        self, session: Session, frame: DataFrame, uplink: ReceivedUplink
+    ) -> None:
+        """A gateway with a slow backhaul delivers `frame` again, and the server gives it a new timestamp."""
+        delay_s, signal = (
+            self._stream.uniform(0, self._settings.max_replay_delay_s),
+            uplink.transmission.signal,
+        )
+        signal = replace(signal, start_s=signal.start_s + delay_s, end_s=signal.end_s + delay_s)
+        event = self._encoder.encode_uplink(session, frame, signal, uplink.receptions[-1:])
+        self._events.schedule(
+            self._events.time_s + delay_s, self._send_if_online, session, event, uplink.transmission.report
+        )
+
+    def _send_if_online(self, session: Session, event: EncodedEvent, report: ReportedState | None) -> None:
+        if self.queue_service.is_online:
+            self._send_event(session, event, report)
 
     def _process_join_request(self, session: Session, uplink: ReceivedUplink) -> None:
         flush_setting = self._settings.flush_queue_on_join

@@ -27,7 +27,7 @@ class ChirpStackServer(NetworkServer):
 
     def __init__(self, context: CellContext) -> None:
         super().__init__(context, ChirpStackEncoder(context))
-        self._epoch = context.epoch
+        self._get_server_time = context.get_server_time
 
     def _answer_join(self, session: Session, uplink: ReceivedUplink, accept: JoinAccept) -> None:
         self._send_event(session, self._encoder.encode_join(session))
@@ -66,7 +66,7 @@ class ChirpStackServer(NetworkServer):
         return [window for number, window in windows if self._settings.rx_window in (0, number)]
 
     def _discard_expired_items(self, session: Session) -> None:
-        while session.queue and 0 < session.queue[0].expires_at < self._epoch + self._events.time_s:
+        while session.queue and 0 < session.queue[0].expires_at < self._get_server_time(self._events.time_s):
             context = {"queue_item_id": session.queue.pop(0).item_id}
             self._send_event(session, self._encoder.encode_log(session, "EXPIRED", context))
 

@@ -50,7 +50,7 @@ def parse_enqueue_request(request: Any) -> QueueRequest:
 class ChirpStackEncoder:
     def __init__(self, context: CellContext) -> None:
         self._events = context.events
-        self._epoch = context.epoch
+        self._get_server_time = context.get_server_time
         self._region = context.region
         self._is_protobuf = context.scenario.network_server.webhook_format == "protobuf"
         self._missing_ns_time_probability = context.scenario.network_server.missing_ns_time_probability
@@ -142,7 +142,7 @@ class ChirpStackEncoder:
         return EncodedEvent(event_type, msgspec.json.encode(document), f"event={name}")
 
     def _format_time(self, time_s: float) -> str:
-        return datetime.fromtimestamp(self._epoch + time_s, UTC).isoformat()
+        return datetime.fromtimestamp(self._get_server_time(time_s), UTC).isoformat()
 
 
 def _build_modulation(data_rate: DataRate, **extra_fields: bool) -> dict[str, Any]:

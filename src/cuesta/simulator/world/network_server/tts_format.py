@@ -3,21 +3,28 @@
 As on the real server, a field with a zero value is omitted.
 """
 
-from datetime import UTC, datetime
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
 
 from cuesta.lorawan.duty_cycle import Priority
+from cuesta.lorawan.regions import Channel
 from cuesta.simulator.world.air import GatewayReception, UplinkSignal
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.messages import EventType, QueueItem, QueueRequest
 from cuesta.simulator.world.network_server.base import EncodedEvent
 from cuesta.simulator.world.network_server.frames import DataFrame
 from cuesta.simulator.world.network_server.session import Session
+from cuesta.simulator.world.network_server.tts_messages import (
+    DEVICE_ID_PREFIX,
+    Device,
+    RxMetadata,
+    build_session_key_id,
+    encode_message,
+    encode_uplinks,
+)
 
-DEVICE_ID_PREFIX = "eui-"
 _PATH_CONSTRAINTS = {
     "prefer_other": "DOWNLINK_PATH_CONSTRAINT_PREFER_OTHER",
     "receive_only": "DOWNLINK_PATH_CONSTRAINT_NEVER",
@@ -34,31 +41,6 @@ class _Downlink(Struct, omit_defaults=True, gc=False):
 
 class _QueueRequestBody(Struct):
     downlinks: tuple[_Downlink, ...] = ()
-
-
-class _RxMetadata(Struct, omit_defaults=True, gc=False):
-    gateway_ids: dict[str, str]
-    received_at: datetime
-    uplink_token: bytes
-    timestamp: int = 0
-    rssi: int = 0
-    channel_rssi: int = 0
-    snr: float | None = None
-    location: msgspec.Raw | None = None
-    downlink_path_constraint: str = ""
-    packet_broker: dict[str, str] | None = None
-    relay: dict[str, str] | None = None
-
-
-class _UplinkMessage(Struct, omit_defaults=True, gc=False):
-    session_key_id: bytes
-    rx_metadata: list[_RxMetadata]
-    settings: dict[str, Any]
-    received_at: datetime
-    consumed_airtime: str
-    f_cnt: int = 0
-    f_port: int = 0
-    frm_payload: bytes = b""
 
 
 _decode_queue_request = msgspec.json.Decoder(_QueueRequestBody).decode
@@ -80,37 +62,27 @@ def encode_queue(queue: tuple[QueueItem, ...]) -> bytes:
 class TtsEncoder:
     def __init__(self, context: CellContext) -> None:
         self._events = context.events
-        self._epoch = context.epoch
+        self._get_server_time = context.get_server_time
         self._stream = context.create_stream("identifiers")
         self._locations = [
             msgspec.Raw(msgspec.json.encode(item)) for item in context.list_gateway_locations()
         ]
-        self._encoded_device_ids: dict[tuple[str, int], msgspec.Raw] = {}
 
     def encode_uplink(
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
     ) -> EncodedEvent:
-        received_at = datetime.fromtimestamp(self._epoch + signal.end_s, UTC)
-        counter_us = round(signal.end_s * 1e6) % 2**32
-        spreading_factor, bandwidth_hz = signal.data_rate
-        lora = {"bandwidth": bandwidth_hz, "spreading_factor": spreading_factor, "coding_rate": "4/5"}
-        message = _UplinkMessage(
-            session_key_id=_get_session_key_id(session, session.number),
-            rx_metadata=[
-                _build_rx_metadata(reception, received_at, counter_us, self._locations)
-                for reception in receptions
-            ],
-            settings={"data_rate": {"lora": lora}, "frequency": str(signal.frequency_hz)},
-            received_at=received_at,
-            consumed_airtime=f"{signal.end_s - signal.start_s:.6f}s",
-            f_cnt=frame.frame_counter,
+        [body] = encode_uplinks(
+            _identify_device(session),
+            frame,
+            Channel(signal.frequency_hz, signal.data_rate),
+            self._get_server_time(signal.end_s),
+            signal.end_s - signal.start_s,
+            [[_build_rx_metadata(reception, self._locations) for reception in receptions]],
         )
-        if frame.payload:
-            message.f_port, message.frm_payload = frame.payload.port, frame.payload.data
-        return self._encode_message("uplink", session, "uplink_message", message)
+        return EncodedEvent("uplink", body)
 
     def encode_join_accept(self, session: Session, session_number: int) -> EncodedEvent:
-        message = {"session_key_id": _get_session_key_id(session, session_number)}
+        message = {"session_key_id": build_session_key_id(session.dev_eui, session_number)}
         return self._encode_message("join", session, "join_accept", message)
 
     def encode_downlink_sent(self, session: Session, item: QueueItem, frame_counter: int) -> EncodedEvent:
@@ -137,40 +109,18 @@ class TtsEncoder:
     def _encode_message(
         self, event_type: EventType, session: Session, field_name: str, message: object
     ) -> EncodedEvent:
-        document = {
-            "end_device_ids": self._get_device_ids(session),
-            "correlation_ids": [f"gs:uplink:{self._stream.getrandbits(100):026X}"],
-            "received_at": datetime.fromtimestamp(self._epoch + self._events.time_s, UTC),
-            field_name: message,
-        }
-        return EncodedEvent(event_type, msgspec.json.encode(document))
-
-    def _get_device_ids(self, session: Session) -> msgspec.Raw:
-        key = session.dev_eui, session.number
-        if key not in self._encoded_device_ids:
-            device_ids = {
-                "device_id": DEVICE_ID_PREFIX + session.dev_eui.lower(),
-                "application_ids": {"application_id": session.ranch_id},
-                "dev_eui": session.dev_eui,
-                "dev_addr": session.device_address,
-            }
-            self._encoded_device_ids[key] = msgspec.Raw(msgspec.json.encode(device_ids))
-        return self._encoded_device_ids[key]
+        time = self._get_server_time(self._events.time_s)
+        return EncodedEvent(event_type, encode_message(_identify_device(session), time, field_name, message))
 
 
-def _get_session_key_id(session: Session, session_number: int) -> bytes:
-    return bytes.fromhex(session.dev_eui) + session_number.to_bytes(8)
+def _identify_device(session: Session) -> Device:
+    return Device(session.ranch_id, session.dev_eui, session.device_address)
 
 
-def _build_rx_metadata(
-    reception: GatewayReception, received_at: datetime, counter_us: int, locations: list[msgspec.Raw]
-) -> _RxMetadata:
+def _build_rx_metadata(reception: GatewayReception, locations: list[msgspec.Raw]) -> RxMetadata:
     gateway, role = reception.gateway.layout, reception.gateway.role
-    metadata = _RxMetadata(
+    metadata = RxMetadata(
         gateway_ids={"gateway_id": gateway.gateway_id, "eui": gateway.eui},
-        received_at=received_at,
-        uplink_token=f"{gateway.gateway_id}{gateway.eui}{counter_us}".encode(),
-        timestamp=counter_us,
         rssi=reception.rssi_dbm,
         channel_rssi=reception.rssi_dbm,
         snr=reception.snr_db or None,
