@@ -50,3 +50,27 @@ and are retried after equal delays do. Such a series must therefore also last tw
 Comparing with the database only periodically would leave up to a second of wrong decisions after a step, so the
 database's time is extrapolated with the monotonic clock and compared on every read. A node on the primary's host
 agrees with a wrong database, so heartbeats carry each node's verdict, and a node that is outvoted stops too.
+
+## Measurements
+
+Both clocks, with `python -m benchmarks.system_runs clocks` on a 32-core virtual machine whose load average was up to
+62. Latency p50 / p99 / maximum in seconds; no run had a violation. The difference on seed 3 is within one report
+interval, and was not traced.
+
+| Seed | Accelerated | Real time, unmodified nodes |
+|---|---|---|
+| 1 | 85 / 219 / 320 | 82 / 219 / 320 |
+| 2 | 82 / 202 / 222 | 82 / 202 / 222 |
+| 3 | 82 / 214 / 216 | 82 / 202 / 214 |
+| 4 | 85 / 180 / 208 | 85 / 180 / 208 |
+| 5 | 81 / 205 / 206 | 82 / 205 / 206 |
+
+The p99 of `dawn` in minutes, with no other change to delivery:
+
+| Run | Release 0.1.0 | One clock |
+|---|---|---|
+| In process, seeds 101, 102, 103 | 51.2, 52.2, 48.4 | 51.2, 53.0, 48.1 |
+| Full cluster, seed 101 | 51.5, as published | 51.7, on the loaded machine |
+
+An idle uplink with three copies, and its contact, cost the reconciler 12.6 to 13.1 µs, up from 10.0 to 10.2 µs (three
+alternating runs on a quiet machine). The cost of the larger contact row was not measured.
