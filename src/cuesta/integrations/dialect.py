@@ -37,10 +37,10 @@ def load_adapter(dialect: Dialect) -> Adapter:
         from cuesta.integrations.tts.webhook import parse_webhook
 
         return Adapter(parse_webhook, TtsApi)
-    from cuesta.integrations.chirpstack.api import ChirpStackApi
+    from cuesta.integrations.chirpstack.queue_api import ChirpStackQueueApi
     from cuesta.integrations.chirpstack.webhook import parse_webhook
 
-    return Adapter(parse_webhook, ChirpStackApi)
+    return Adapter(parse_webhook, ChirpStackQueueApi)
 
 
 def validate_base_url(url: str) -> str:

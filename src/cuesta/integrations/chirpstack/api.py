@@ -1,6 +1,5 @@
-"""Transport for ChirpStack's gRPC API."""
+"""Transport for ChirpStack's gRPC API, for management. Queue updates have a cheaper one in `queue_api`."""
 
-from contextlib import suppress
 from typing import Any
 from urllib.parse import urlsplit
 from uuid import UUID
@@ -8,17 +7,15 @@ from uuid import UUID
 import grpc
 from chirpstack_api import api
 
-from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
     NotFoundError,
     RateLimitedError,
 )
-from cuesta.lorawan.events import QueueUpdate
 
 
-class _InternalError(NetworkServerError):
+class InternalError(NetworkServerError):
     """No outage: ChirpStack reports a duplicate item id in this way."""
 
 
@@ -28,10 +25,17 @@ _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
     grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,  # The server's report of an expired deadline.
     grpc.StatusCode.RESOURCE_EXHAUSTED: RateLimitedError,
-    grpc.StatusCode.INTERNAL: _InternalError,
+    grpc.StatusCode.INTERNAL: InternalError,
 }
-# gRPC's default reconnection backoff grows to 120 s, which would extend an outage by that much.
-_CHANNEL_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.max_reconnect_backoff_ms", 1000)]
+
+
+def convert_status(
+    url: str, request: object, code: grpc.StatusCode, details: str | None
+) -> NetworkServerError:
+    if code == grpc.StatusCode.UNAUTHENTICATED:  # ChirpStack then sends no details.
+        details = "the API key is invalid or lacks access"
+    error_type = _ERROR_TYPES.get(code, NetworkServerError)
+    return error_type(f"{type(request).__name__} to {url} returned {code.name}: {details}")
 
 
 def validate_uuid(name: str, value: str) -> str:
@@ -48,10 +52,10 @@ class ChirpStackApi:
         parts = urlsplit(url)
         if parts.scheme == "https":
             credentials = grpc.ssl_channel_credentials()
-            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, _CHANNEL_OPTIONS)
+            self.channel = grpc.aio.secure_channel(parts.netloc, credentials)
         else:
             target = parts.netloc if parts.port else f"{parts.netloc}:80"
-            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+            self.channel = grpc.aio.insecure_channel(target)
         self.devices = api.DeviceServiceStub(self.channel)
         self._url = url
         self._metadata = (("authorization", f"Bearer {key}"),)
@@ -62,35 +66,7 @@ class ChirpStackApi:
         try:
             return await method(request, metadata=self._metadata, timeout=self._timeout_s)
         except grpc.aio.AioRpcError as error:
-            code = error.code()
-            error_type = _ERROR_TYPES.get(code, NetworkServerError)
-            is_denied = code == grpc.StatusCode.UNAUTHENTICATED  # ChirpStack then sends no details.
-            details = "the API key is invalid or lacks access" if is_denied else error.details()
-            raise error_type(
-                f"{type(request).__name__} to {self._url} returned {code.name}: {details}"
-            ) from error
-
-    def get_application_id(self, queue_address: str) -> None:
-        """ChirpStack has no rate limits, though a proxy in front of it may."""
-
-    async def update_queue(self, update: QueueUpdate) -> None:
-        if update.payload is not None and not update.may_be_queued:
-            with suppress(_InternalError):  # Another node's item is still queued.
-                return await self._enqueue_item(update)
-        dev_eui = update.queue_address
-        with suppress(NotFoundError):
-            request = api.DeleteDeviceQueueItemRequest(dev_eui=dev_eui, id=get_item_id(dev_eui))
-            await self.send_request(self.devices.DeleteQueueItem, request)
-        return None if update.payload is None else await self._enqueue_item(update)
+            raise convert_status(self._url, request, error.code(), error.details()) from error
 
     async def aclose(self) -> None:
         await self.channel.close()
-
-    async def _enqueue_item(self, update: QueueUpdate) -> None:
-        dev_eui = update.queue_address
-        item = api.DeviceQueueItem(
-            id=get_item_id(dev_eui), dev_eui=dev_eui, f_port=update.port, data=update.payload
-        )
-        if update.expires_at is not None:
-            item.expires_at.FromMicroseconds(round(update.expires_at * 1e6))
-        await self.send_request(self.devices.Enqueue, api.EnqueueDeviceQueueItemRequest(queue_item=item))

@@ -1,0 +1,55 @@
+"""Keeps at most one item of the backend in each ChirpStack device queue."""
+
+from contextlib import suppress
+from typing import Any
+
+import grpc
+from chirpstack_api import api
+
+from cuesta.integrations.chirpstack.api import InternalError, convert_status
+from cuesta.integrations.chirpstack.queue_items import get_item_id
+from cuesta.integrations.errors import NetworkServerUnavailableError, NotFoundError
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.network.grpc_client import GrpcClient, GrpcError
+
+_STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
+
+
+class ChirpStackQueueApi:
+    def __init__(self, url: str, key: str, timeout_s: float) -> None:
+        self._url = url
+        self._client = GrpcClient(url, key, timeout_s)
+
+    def get_application_id(self, queue_address: str) -> None:
+        """ChirpStack has no rate limits, though a proxy in front of it may."""
+
+    async def update_queue(self, update: QueueUpdate) -> None:
+        if update.payload is not None and not update.may_be_queued:
+            with suppress(InternalError):  # Another node's item is still queued.
+                return await self._enqueue_item(update)
+        dev_eui = update.queue_address
+        with suppress(NotFoundError):
+            request = api.DeleteDeviceQueueItemRequest(dev_eui=dev_eui, id=get_item_id(dev_eui))
+            await self._send_request("/api.DeviceService/DeleteQueueItem", request)
+        return None if update.payload is None else await self._enqueue_item(update)
+
+    async def aclose(self) -> None:
+        self._client.close()
+
+    async def _enqueue_item(self, update: QueueUpdate) -> None:
+        request = api.EnqueueDeviceQueueItemRequest()
+        item = request.queue_item
+        item.id, item.dev_eui = get_item_id(update.queue_address), update.queue_address
+        item.f_port, item.data = update.port, update.payload
+        if update.expires_at is not None:
+            item.expires_at.seconds, item.expires_at.nanos = divmod(int(update.expires_at * 1e9), 10**9)
+        await self._send_request("/api.DeviceService/Enqueue", request)
+
+    async def _send_request(self, method_path: str, request: Any) -> None:
+        try:
+            await self._client.call(method_path, request.SerializeToString())
+        except GrpcError as error:
+            code = _STATUS_CODES.get(error.code, grpc.StatusCode.UNKNOWN)
+            raise convert_status(self._url, request, code, str(error)) from None
+        except OSError as error:
+            raise NetworkServerUnavailableError(f"{self._url}{method_path} failed: {error}") from error
