@@ -74,3 +74,9 @@ The p99 of `dawn` in minutes, with no other change to delivery:
 
 An idle uplink with three copies, and its contact, cost the reconciler 12.6 to 13.1 µs, up from 10.0 to 10.2 µs (three
 alternating runs on a quiet machine). The cost of the larger contact row was not measured.
+
+## The load generator against a running cluster
+
+Such nodes cannot share the fleet's clock. Running the fleet in real time was tried first, but a short run then
+confirmed no collar, because its gateways had used their six downlinks of that minute. The fleet keeps its scaled
+clock, which the nodes treat as a network server with wrong timestamps.

@@ -86,7 +86,7 @@ def test_tts_uplink_without_counter_port_or_payload():
 def test_tts_downlink_and_join_events():
     assert parse_tts(TTS["downlink_sent"]) == DownlinkSent(TTS_EUI, 1799377031.139613, port=10)
     assert parse_tts(TTS["downlink_failed"]) == DownlinkFailed(TTS_EUI, 1799377034.413749, "transmission")
-    assert parse_tts(TTS["join_accept"]) == Join(TTS_EUI, 1799377000.625788)
+    assert parse_tts(TTS["join_accept"]) == Join(TTS_EUI)
 
 
 def test_tts_ignores_unknown_message_types_and_devices_without_an_eui():
@@ -166,9 +166,7 @@ def test_chirpstack_uplink_without_payload_or_lora_modulation(parse_chirpstack):
 def test_chirpstack_downlink_and_join_events(parse_chirpstack):
     sent = DownlinkSent(CHIRPSTACK_EUI, 1799377509.185383, "0280aaf01ba616c2", 867_500_000, 9, 125_000, 0)
     assert parse_chirpstack("txack", CHIRPSTACK["txack"]) == sent
-    assert parse_chirpstack("join", CHIRPSTACK["join"]) == Join(
-        CHIRPSTACK_EUI, pytest.approx(1799377498.975, abs=0.001)
-    )
+    assert parse_chirpstack("join", CHIRPSTACK["join"]) == Join(CHIRPSTACK_EUI)
 
 
 @pytest.mark.parametrize("code", ["DOWNLINK_GATEWAY", "DOWNLINK_PAYLOAD_SIZE"])

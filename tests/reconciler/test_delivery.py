@@ -108,7 +108,7 @@ def test_item_lost_by_the_network_server_is_enqueued_again(has_rejoined, expecte
     ranch.exchange_frames(collar)
     ranch.request_payload(collar)
     if has_rejoined:
-        ranch.handle_event(Join(collar.dev_eui, ranch.now))
+        ranch.handle_event(Join(collar.dev_eui))
     assert [bool(ranch.request_payload(collar)) for _ in range(2)] == expected
 
 

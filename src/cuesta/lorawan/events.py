@@ -90,7 +90,6 @@ class Join(Struct, frozen=True, gc=False, tag=True):
     """The device has a new session. Its queue may have been flushed."""
 
     dev_eui: str
-    joined_at: float
 
 
 NetworkEvent = Uplink | DownlinkSent | DownlinkFailed | Join

@@ -146,10 +146,9 @@ class _LogEvent(_Message, frozen=True):
 
 class _JoinEvent(_Message, frozen=True):
     device_info: _DeviceInfo
-    time: fields.Timestamp  # Can be a gateway's clock: a join event has no other timestamp.
 
     def to_event(self) -> Join:
-        return Join(self.device_info.dev_eui.upper(), self.time.timestamp())
+        return Join(self.device_info.dev_eui.upper())
 
 
 def _read_common_fields(message: Any) -> dict[str, Any]:

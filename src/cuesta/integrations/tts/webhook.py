@@ -166,7 +166,7 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             dev_eui, _get_server_time(message.received_at), failure.error.name, port=failure.downlink.f_port
         )
     if message.join_accept is not None:
-        return Join(dev_eui, _get_server_time(message.received_at))
+        return Join(dev_eui)
     return None
 
 
