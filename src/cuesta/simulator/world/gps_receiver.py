@@ -3,6 +3,8 @@
 from math import inf
 from random import Random
 
+from shapely import Polygon, contains_xy, union_all
+
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Point
 from cuesta.protocol.handover import is_beyond_margin
@@ -11,6 +13,8 @@ from cuesta.simulator.world.animal import Animal
 from cuesta.simulator.world.context import CellContext
 
 HANDOVER_FIX_INTERVAL_S = 60.0  # Otherwise the simulator takes one fix per report.
+_SEAM_M = 1.0
+_EDGE_M = 0.5  # A fix on the perimeter counts as outside.
 
 
 class GpsReceiver:
@@ -21,6 +25,7 @@ class GpsReceiver:
         self._stream = stream
         self._error_m = context.scenario.collar.gps_error_m
         self._counts = context.rollout.handovers
+        self._fix = animal.point
         self._fix_time_s = 0.0
         self._containment = Containment.NO_FENCE
         self._is_handover_open = False
@@ -28,10 +33,11 @@ class GpsReceiver:
         self._margin_passed_s = inf
 
     def draw_fix(self) -> Point:
-        if not self._error_m:
-            return self._animal.point
-        (x, y), gauss = self._animal.position, self._stream.gauss
-        return self._context.layout.projection.to_point((gauss(x, self._error_m), gauss(y, self._error_m)))
+        self._fix = self._animal.point
+        if self._error_m:
+            x, y = (self._stream.gauss(value, self._error_m) for value in self._animal.position)
+            self._fix = self._context.layout.projection.to_point((x, y))
+        return self._fix
 
     def take_handover_fixes(self, until_s: float) -> None:
         """Catch up on the fixes before `until_s`. Call before anything that can change the collar's fence."""
@@ -63,5 +69,14 @@ class GpsReceiver:
             self._margin_passed_s = self._fix_time_s  # The earliest time at which it can have happened.
         is_stimulated = containment is Containment.ESCAPED and self._containment is Containment.CONTAINED
         if is_stimulated and self._back_fence.rings and animal.is_walking:
-            counts.walking_stimulus_count += 1
+            if self._is_fix_within_perimeter():
+                counts.passage_stimulus_count += 1
+            else:
+                counts.perimeter_stimulus_count += 1
         self._fix_time_s, self._containment = time_s, containment
+
+    def _is_fix_within_perimeter(self) -> bool:
+        to_position = self._context.layout.projection.to_position
+        fences = self._back_fence, self._collar.flash.active.fence
+        area = union_all([Polygon(map(to_position, fence.rings[0])) for fence in fences])
+        return bool(contains_xy(area.buffer(_SEAM_M).buffer(-_SEAM_M - _EDGE_M), *to_position(self._fix)))
