@@ -4,36 +4,61 @@ import random
 
 from playwright.sync_api import expect
 
-from tests.support.browser import click_button, follow_link
+from tests.support.api import allocate_dev_euis
+from tests.support.browser import PHONE, check_screen, click_button, follow_link, open_page
 from tests.support.console_ranch import ORIGIN, PADDOCKS
 from tests.support.paddock_files import make_geojson
-from tests.support.shapes import make_polygon, make_star
+from tests.support.shapes import make_polygon, make_rectangle, make_star
 
 
 def upload_file(page, name, content):
-    page.get_by_label("File").set_input_files({"name": name, "mimeType": "text/plain", "buffer": content})
+    page.locator("[type=file]").set_input_files({"name": name, "mimeType": "text/plain", "buffer": content})
 
 
-def test_simplified_import_is_saved_only_on_approval(ranch, page):
+def test_map_is_saved_with_the_chosen_kinds_and_only_on_approval(ranch, page):
     ranch.sign_in(page)
-    follow_link(page, "Paddocks")
-    follow_link(page, "Import file")
-    circle = make_polygon(make_star(random.Random(1), 90, 400, variation=0), origin=ORIGIN)
-    upload_file(page, "farm.geojson", make_geojson({"Pivot": circle}))
+    follow_link(page, "Paddocks", "Import file")
+    geometries = {
+        "Pivot": make_polygon(make_star(random.Random(1), 90, 400, variation=0), origin=ORIGIN),
+        "<b>Pond": make_polygon(make_rectangle(50, 50, 90, 90), origin=ORIGIN),
+        "Trough": {"type": "Point", "coordinates": list(ORIGIN)},
+    }
+    upload_file(page, "farm.geojson", make_geojson(geometries))
     click_button(page, "Preview")
-    expect(page.get_by_text("Simplified from 90 corners, losing")).to_be_visible()
-    click_button(page, "Save 1 paddock")
+    expect(page.get_by_text("Simplified from 90 corners")).to_be_visible()
+    expect(page.get_by_text("It lies inside Pivot")).to_be_visible()
+    page.get_by_label("Import <b>Pond").select_option(label="As an exclusion zone")
+    page.get_by_label("Import Trough").select_option(label="As a water point")
+    click_button(page, "Update preview")
+    expect(page.get_by_text("An exclusion zone of Pivot")).to_be_visible()
+    check_screen(page, "map-import")
+    click_button(page, "Save 2 shapes")
     assert len(ranch.list_items("paddocks")) == len(PADDOCKS)
-    page.get_by_label("Use the simplified boundaries").check()
-    click_button(page, "Save 1 paddock")
-    expect(page.get_by_role("link", name="Pivot")).to_be_visible()
+    page.get_by_label("Use the repaired boundaries").check()
+    click_button(page, "Save 2 shapes")
+    expect(page.get_by_role("link", name="Trough")).to_be_visible()
+    [pivot] = [paddock for paddock in ranch.list_items("paddocks") if paddock["name"] == "Pivot"]
+    assert len(pivot["geometry"]["coordinates"]) == 2
 
 
-def test_collar_import_reports_the_bad_line(ranch, page):
-    ranch.sign_in(page)
-    follow_link(page, "Animals")
-    follow_link(page, "Import collars")
-    for dev_eui, expected in [("7.0E+15", "Line 2: dev_eui"), ("70B3D57ED0000001", "Imported 1 collar")]:
-        upload_file(page, "collars.csv", f"DevEUI,Herd\n{dev_eui},calves".encode())
-        click_button(page, "Import collars")
-        expect(page.get_by_text(expected)).to_be_visible()
+def test_collar_list_with_a_chosen_column_and_a_bad_row_in_spanish(ranch, browser):
+    first, second = allocate_dev_euis(2)
+    content = f"Aparato;Lote;Peso\n{first};terneros;90\n7,0E+15;terneros;95\n{second};terneros;80".encode()
+    with open_page(browser, PHONE, "es-ES") as page:
+        page.goto(f"{ranch.console_url}#token={ranch.create_token()['token']}")
+        follow_link(page, "Animales")
+        page.locator("[href$=collar-import]").click()
+        upload_file(page, "collares.csv", content)
+        click_button(page, "Vista previa")
+        page.get_by_label("Columna de los DevEUI").select_option("Aparato")
+        click_button(page, "Vista previa")
+        expect(page.get_by_text("«7,0E+15» no es un DevEUI")).to_be_visible()
+        expect(page.get_by_text("Columnas ignoradas: Peso")).to_be_visible()
+        check_screen(page, "collar-import")
+        page.get_by_label("Línea 4").uncheck()
+        click_button(page, "Actualizar vista previa")
+        click_button(page, "Guardar 1 collar")
+        page.wait_for_url("**/animals")
+    assert [each["dev_eui"] for each in ranch.list_items("collars") if each["herd_id"] == "terneros"] == [
+        first
+    ]

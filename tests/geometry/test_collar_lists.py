@@ -45,6 +45,11 @@ def test_formats_give_the_same_collar(content):
     assert (collar.dev_eui, collar.herd_id, collar.animal_id, collar.key) == (DEV_EUI, "heifers", "42", None)
 
 
+def test_ear_tags_lose_odd_spaces_and_get_a_note_if_formatted_as_numbers():
+    rows = read_rows("herd;tag\na;ES\u00a01\na;1017.0\na;1,017".encode())
+    assert [(row.animal_id, len(row.notes)) for row in rows] == [("ES 1", 0), ("1017.0", 1), ("1,017", 1)]
+
+
 def test_concatenated_devices_are_all_read():
     assert len(read_rows(3 * json.dumps(DEVICE).encode())) == 3
 

@@ -68,6 +68,12 @@ def test_polygon_inside_a_paddock_is_offered_as_its_exclusion_zone():
     assert Polygon(north.geometry["coordinates"][1]).equals(shape(inner.geometry))
 
 
+def test_inner_boundary_is_found_across_the_antimeridian():
+    rings = [make_rectangle(-300, 0, 300, 300), make_rectangle(50, 50, 90, 90)]
+    _, pond = read_geometries(*(make_polygon(ring, origin=(180, -16)) for ring in rings))
+    assert pond.suggested_kind == "exclusion_zone"
+
+
 def test_exclusion_zone_outside_every_paddock_is_unusable():
     squares = (make_polygon(make_rectangle(west, 0, west + 100, 100)) for west in (0, 200))
     assert [item.status for item in read_geometries(*squares, kinds={2: "exclusion_zone"})] == [

@@ -158,6 +158,7 @@ INVALID_FILES = {
     "no header.csv": (b"172.6,-43.5\n", "no header row .* latitude and longitude, or wkt"),
     "swapped.csv": (make_corner_csv("name,lat,lon", "{},{},{}".format), "line 2: .* swapped"),
     "blank name.csv": (PLAIN_CSV.replace("Cañada".encode(), b"", 1), "line 6: the paddock name is missing"),
+    "mistyped name.csv": (PLAIN_CSV.replace(b"North", b"Nort", 1), "line 2 .*'Nort'.* zero area"),
     "unquoted.csv": (b"lon,lat\n172,6,-43,5\n", "line 2 has 4 values"),
     "two signs.csv": (b"lon,lat\n172.6,-43.5 S\n", "line 2: latitude '-43.5 S'"),
     "wrong hemisphere.csv": (b"lon,lat\n43.5 S,72.6 E\n", "line 2: longitude '43.5 S'"),

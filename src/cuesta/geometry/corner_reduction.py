@@ -12,13 +12,13 @@ Corners are complex numbers, whose arithmetic is several times faster than that 
 """
 
 import heapq
+import itertools
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
-from typing import Literal, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import shapely
-from shapely import LinearRing, Polygon
+from shapely import Polygon
 
 from cuesta.geometry.polygons import extract_rings
 from cuesta.protocol.fence import MIN_RING_CORNERS
@@ -26,14 +26,16 @@ from cuesta.protocol.fence import MIN_RING_CORNERS
 _Corners: TypeAlias = list[complex]
 _MOVE_SPAN = 5  # The most corners on which a move depends.
 
+_sequence_numbers = itertools.count()
 
-@dataclass(order=True, slots=True)
-class _Move:
+
+class _Move(NamedTuple):
     doubled_area: float
+    sequence_number: int  # Breaks ties, because complex numbers have no order.
     ring_index: int
     # The move keeps the first and last of `corners`, and puts `replacement` between them.
-    corners: _Corners = field(compare=False)
-    replacement: _Corners = field(compare=False)
+    corners: _Corners
+    replacement: _Corners
 
 
 def reduce_corners(
@@ -67,7 +69,8 @@ class _Reduction:
     def __init__(self, polygon: Polygon) -> None:
         self.polygon = polygon
         self.rings: list[_Corners] = [(ring @ [1, 1j]).tolist() for ring in extract_rings(polygon)]
-        self._outlines: list[LinearRing] = list(shapely.get_rings(polygon))
+        self._outlines: list[Any] = list(shapely.get_rings(polygon))
+        self._windings = [outline.is_ccw for outline in self._outlines]
 
     @property
     def corner_count(self) -> int:
@@ -84,9 +87,10 @@ class _Reduction:
             return False
         ring[1 : len(move.corners) - 1] = move.replacement
         outlines = self._outlines.copy()
-        outlines[move.ring_index] = LinearRing(np.array(ring).view(float).reshape(-1, 2))
-        polygon = Polygon(outlines[0], outlines[1:])
-        if outlines[move.ring_index].is_ccw != self._outlines[move.ring_index].is_ccw or not polygon.is_valid:
+        outlines[move.ring_index] = shapely.linearrings(np.array(ring, complex).view(float).reshape(-1, 2))
+        # These functions skip the argument conversions of the classes, which cost more than the validation.
+        polygon = shapely.polygons(outlines[0], outlines[1:] or None)
+        if outlines[move.ring_index].is_ccw != self._windings[move.ring_index] or not polygon.is_valid:
             return False
         self.polygon, self._outlines, self.rings[move.ring_index] = polygon, outlines, ring[:-1]
         return True
@@ -97,21 +101,31 @@ def _compute_cross_product(left: complex, right: complex) -> float:
 
 
 def _list_moves(ring_index: int, ring: _Corners, starts: Iterable[int]) -> Iterator[_Move]:
+    repeated = ring + 2 * ring[:_MOVE_SPAN]
     for start in starts:
-        a, b, c, d, e = [ring[index % len(ring)] for index in range(start, start + _MOVE_SPAN)]
+        start %= len(ring)
+        a, b, c, d, e = repeated[start : start + _MOVE_SPAN]
         ab, bc, cd, de = b - a, c - b, d - c, e - d
         turn_b, turn_c, turn_d = map(_compute_cross_product, (ab, bc, cd), (bc, cd, de))
         if turn_b >= 0:
-            yield _Move(turn_b, ring_index, [a, b, c], [])
+            yield _Move(turn_b, next(_sequence_numbers), ring_index, [a, b, c], [])
         if determinant := _compute_cross_product(ab, cd):
             # The intersection is B + along_ab * AB = C + along_cd * CD.
             along_ab, along_cd = turn_c / determinant, -turn_b / determinant
             if along_ab * turn_b < 0 and along_ab > -1 and along_cd < 1:
-                yield _Move(-along_ab * turn_b, ring_index, [a, b, c, d], [b + along_ab * ab])
+                yield _Move(
+                    -along_ab * turn_b, next(_sequence_numbers), ring_index, [a, b, c, d], [b + along_ab * ab]
+                )
         if max(turn_b, turn_c, turn_d) < 0 and (determinant := _compute_cross_product(ab, de)):
             # The cheapest tangent has C as its midpoint.
             past_b = _compute_cross_product(bc - cd, de) / determinant
             before_d = _compute_cross_product(bc - cd, ab) / determinant
             if past_b > 0 and before_d > 0:
                 ends = [b + past_b * ab, d - before_d * de]
-                yield _Move(-past_b * turn_b - before_d * turn_d, ring_index, [a, b, c, d, e], ends)
+                yield _Move(
+                    -past_b * turn_b - before_d * turn_d,
+                    next(_sequence_numbers),
+                    ring_index,
+                    [a, b, c, d, e],
+                    ends,
+                )

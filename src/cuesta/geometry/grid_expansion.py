@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 import shapely
 from shapely import Polygon
+from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.measurements import compute_cross_products
@@ -19,16 +20,21 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence
 # The first offset wins a tie, so a corner moves only for a gain.
 _OFFSETS = np.array([(x, y) for x in (0, -1, 1) for y in (0, -1, 1)], float)
 MAX_PASS_COUNT = 16
+OUTLINE_MARGIN_DEG = 1e-10
 # The first step, as a multiple of the mean gap between the fence and the boundary.
 INITIAL_STEP_RATIO = 2
-STEP_DECAY = 0.6
+STEP_DECAY = 0.5
 # A pass that gains less than this fraction of the boundary's area is the last one at its step size.
-MIN_GAIN_FRACTION = 0.001
+MIN_GAIN_FRACTION = 0.003
+# Further passes could regain no more than this fraction.
+ACCEPTABLE_LOSS_FRACTION = 0.01
 
 
 def expand_fence(fence: Fence, boundary: Polygon) -> Fence:
     """Return a fence at least as large as `fence`. `boundary`, in degrees, covers both."""
-    shapely.prepare(boundary)
+    # Testing edges against a line is twice as fast as against a polygon. The margin lets them touch.
+    outline = boundary.buffer(OUTLINE_MARGIN_DEG, join_style="mitre").boundary
+    shapely.prepare([boundary, outline])
     degrees = shapely.orient_polygons(build_fence_polygon(fence))
     shift = (360 * round((boundary.bounds[0] - degrees.bounds[0]) / 360), 0)
     rings = [((ring + shift) * GRID_UNITS_PER_DEGREE).round() for ring in extract_rings(degrees)]
@@ -39,10 +45,10 @@ def expand_fence(fence: Fence, boundary: Polygon) -> Fence:
     for _ in range(MAX_PASS_COUNT):
         previous_area = area
         for ring_index in range(len(rings)):
-            rings, area = _expand_ring(rings, area, ring_index, step, boundary)
+            rings, area = _expand_ring(rings, area, ring_index, step, boundary, outline)
         if area - previous_area < MIN_GAIN_FRACTION * boundary_area:
             step = int(step * STEP_DECAY)
-        if step == 0:
+        if step == 0 or area > (1 - ACCEPTABLE_LOSS_FRACTION) * boundary_area:
             break
     # Corners that are collinear on the grid need not be so in floating-point degrees.
     pruned = extract_rings(Polygon(rings[0], rings[1:]).simplify(0))
@@ -55,7 +61,12 @@ def _convert_to_degrees(rings: Sequence[Coordinates]) -> Polygon:
 
 
 def _expand_ring(
-    rings: list[Coordinates], area: float, ring_index: int, step: int, boundary: Polygon
+    rings: list[Coordinates],
+    area: float,
+    ring_index: int,
+    step: int,
+    boundary: Polygon,
+    outline: BaseGeometry,
 ) -> tuple[list[Coordinates], float]:
     def accept_ring(ring: Coordinates) -> bool:
         nonlocal rings, area
@@ -65,7 +76,7 @@ def _expand_ring(
         rings, area = candidate, candidate_area
         return True
 
-    best = _find_best_ring(rings[ring_index], step, boundary)
+    best = _find_best_ring(rings[ring_index], step, boundary, outline)
     moved_indices = np.flatnonzero((best != rings[ring_index]).any(axis=1))
     # The search ignores that edges may cross each other. Where they do, corners move one at a time.
     if len(moved_indices) and not accept_ring(best):
@@ -87,13 +98,13 @@ def _measure_valid_area(rings: Sequence[Coordinates], boundary: Polygon) -> floa
         return 0
 
 
-def _find_best_ring(ring: Coordinates, step: int, boundary: Polygon) -> Coordinates:
+def _find_best_ring(ring: Coordinates, step: int, boundary: Polygon, outline: BaseGeometry) -> Coordinates:
     candidates = ring[:, None] + step * _OFFSETS
     degrees = candidates / GRID_UNITS_PER_DEGREE
     is_inside = shapely.intersects_xy(boundary, degrees[..., 0], degrees[..., 1])
     corners, starts, ends = np.nonzero(is_inside[:, :, None] & np.roll(is_inside, -1, axis=0)[:, None])
     edges = np.stack([candidates[corners, starts], candidates[(corners + 1) % len(ring), ends]], axis=1)
-    is_covered = shapely.covers(boundary, shapely.linestrings(edges / GRID_UNITS_PER_DEGREE))
+    is_covered = ~shapely.intersects(outline, shapely.linestrings(edges / GRID_UNITS_PER_DEGREE))
     areas = compute_cross_products(edges[:, 0] - ring[0], edges[:, 1] - ring[0])
     edge_areas = np.full((len(ring), len(_OFFSETS), len(_OFFSETS)), -np.inf)
     edge_areas[corners, starts, ends] = np.where(is_covered, areas, -np.inf)

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 import shapely
-from shapely import Polygon
+from shapely import LinearRing, Polygon
 from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.polygons import list_polygons
@@ -15,7 +15,7 @@ MAX_LOOP_AREA_FRACTION = 0.02
 
 
 def fill_ring(ring: Coordinates) -> BaseGeometry:
-    """Return all the land that `ring` winds around, however often and in whichever direction."""
+    """Return the land that `ring` winds around, however often and in whichever direction."""
     if len(ring) < MIN_RING_CORNERS:
         return Polygon()
     return shapely.make_valid(Polygon(ring), method="structure", keep_collapsed=False)
@@ -23,7 +23,10 @@ def fill_ring(ring: Coordinates) -> BaseGeometry:
 
 def repair_rings(rings: Sequence[Coordinates]) -> BaseGeometry:
     """Return the valid area inside the first of `rings` and outside all the others."""
-    shell, *holes = map(fill_ring, rings)
+    shell = fill_ring(rings[0])
+    # make_valid can drop a lobe of a tangled ring, so a hole is every face that its edges enclose.
+    edges = [shapely.union_all([LinearRing(ring)]) for ring in rings[1:] if len(ring) >= MIN_RING_CORNERS]
+    holes = [face for lines in edges for face in list_polygons(shapely.polygonize([lines]))]
     if shell.is_empty:
         return shell
     # Mapping programs draw land that the outer ring encircles twice as a hole (the even-odd rule).

@@ -21,8 +21,6 @@ from cuesta.protocol.fence import MAX_CORNERS, MIN_RING_CORNERS, Fence
 SNAP_MARGIN_M = 0.8
 # Corner reduction takes quadratic time, so Douglas-Peucker first thins the input to this size.
 MAX_THINNED_POSITION_COUNT = 160
-# Thinning by at least this much saves most steps of the reduction, and expansion regains the area.
-MIN_THINNING_AREA_FRACTION = 0.005
 INITIAL_TOLERANCE_M = 0.05
 TOLERANCE_GROWTH = 1.5
 MAX_HOLE_COUNT = MAX_CORNERS // MIN_RING_CORNERS - 1
@@ -76,17 +74,15 @@ def _reduce_to_fence(polygon: Polygon, projection: LocalProjection) -> Fence | N
 
 def _thin_inward(polygon: Polygon) -> Polygon | None:
     """Thin a polygon in metres, then shrink it by as much as thinning and snapping can move an edge."""
-    tolerance_m = MIN_THINNING_AREA_FRACTION * polygon.area / polygon.length
-    thinned, deviation_m = thin_geometry(polygon, MAX_THINNED_POSITION_COUNT, tolerance_m)
+    thinned, deviation_m = thin_geometry(polygon, MAX_THINNED_POSITION_COUNT)
     # Shrinking further and growing back removes necks and tips so thin that snapping would close them.
     core = select_largest_polygon(thinned.buffer(-deviation_m - 2 * SNAP_MARGIN_M, join_style="mitre"))
     return select_largest_polygon(core.buffer(SNAP_MARGIN_M, join_style="bevel")) if core else None
 
 
-def thin_geometry(
-    geometry: BaseGeometry, max_position_count: int, tolerance_m: float = INITIAL_TOLERANCE_M
-) -> tuple[BaseGeometry, float]:
+def thin_geometry(geometry: BaseGeometry, max_position_count: int) -> tuple[BaseGeometry, float]:
     """Thin a line or polygon in metres. Return it with the distance by which its outline moved."""
+    tolerance_m = INITIAL_TOLERANCE_M
     while shapely.get_num_coordinates(thinned := geometry.simplify(tolerance_m)) > max_position_count:
         if tolerance_m > geometry.length:
             raise InputError("too_many_corners", f"it cannot be thinned to {max_position_count} positions")

@@ -138,7 +138,8 @@ def _unify_herd_ids(rows: Sequence[CollarRow], herds: Iterable[tuple[str, str]])
 
 def _describe_changes(row: CollarRow, collar: RegisteredCollar) -> None:
     changes = []
-    row.animal_id = row.animal_id or collar.animal_id
+    if not row.animal_id or _compute_tag_key(row) == _compute_tag_key(collar):
+        row.animal_id = collar.animal_id
     if collar.is_retired:
         changes.append(create_note("reactivated", "the retired collar becomes active again"))
     if row.herd_id != collar.herd_id:

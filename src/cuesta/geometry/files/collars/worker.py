@@ -4,6 +4,7 @@ LoRaWAN key columns such as `app_key` are ignored: a fence key is a different se
 """
 
 import itertools
+import re
 import unicodedata
 
 from cuesta.geometry.errors import InputError
@@ -11,7 +12,7 @@ from cuesta.geometry.files.collars.formats import read_sheets
 from cuesta.geometry.files.collars.identifiers import parse_dev_eui, parse_ear_tag, parse_key
 from cuesta.geometry.files.collars.items import CollarFile, CollarRow
 from cuesta.geometry.files.limits import MAX_COLLAR_ROW_COUNT, check_count
-from cuesta.geometry.files.notes import Note, convert_error
+from cuesta.geometry.files.notes import Note, convert_error, create_note
 from cuesta.geometry.files.sandbox import serve_request
 from cuesta.geometry.files.tables.columns import ColumnSelection
 from cuesta.geometry.files.tables.formulas import unescape_formula
@@ -49,6 +50,8 @@ LAYOUT = TableLayout(
     required_field_sets=[{"dev_eui"}, {"animal_id", "herd_id"}],
 )
 
+_FORMATTED_NUMBER = re.compile(r"\d+[.,]0+|\d{1,3}([., ]\d{3})+")
+
 
 def read_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFile:
     notes: list[Note] = []
@@ -61,7 +64,11 @@ def read_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFi
 
 
 def _parse_row(number: int, row: Row) -> CollarRow:
-    values = {field: unicodedata.normalize("NFC", text) for field, text in row.values.items() if text}
+    values = {
+        field: " ".join(unicodedata.normalize("NFC", text).split())
+        for field, text in row.values.items()
+        if text
+    }
     collar = CollarRow(number, row.sheet, row.line_number)
     collar.herd_id = unescape_formula(values.get("herd_id", "")) or None
     collar.ranch_id = values.get("ranch_id")
@@ -70,6 +77,9 @@ def _parse_row(number: int, row: Row) -> CollarRow:
             collar.dev_eui = parse_dev_eui(row.values["dev_eui"])
         if "animal_id" in values:
             collar.animal_id = parse_ear_tag(values["animal_id"]) or None
+            if _FORMATTED_NUMBER.fullmatch(values["animal_id"]):
+                message = "check the ear tag: a spreadsheet may have formatted it as a number"
+                collar.notes = (create_note("formatted_ear_tag", message),)
         if "key" in values:
             collar.key = bytes.fromhex(parse_key(values["key"]))
     except InputError as error:

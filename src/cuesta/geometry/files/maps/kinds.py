@@ -35,7 +35,9 @@ def assign_kinds(items: Sequence[MapItem], parts: Sequence[Part], options: MapOp
     for inner_index, outer_index in _find_inner_boundaries(items, parts).items():
         if inner_index in guessed_indices:
             inner, outer = parts[inner_index].feature, parts[outer_index].feature
-            _offer_exclusion_zone(items[inner_index], items[outer_index], inner.name not in ("", outer.name))
+            _offer_exclusion_zone(
+                items[inner_index], items[outer_index], bool(inner.name) and inner is not outer
+            )
 
 
 def _guess_kind(item: MapItem, part: Part) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 from shapely import LineString, Point, Polygon
+from shapely.affinity import translate
 
 from cuesta.geometry.antimeridian import join_cut_polygons
 from cuesta.geometry.coordinates import (
@@ -23,6 +24,8 @@ from cuesta.geometry.projection import Coordinates, LocalProjection
 from cuesta.geometry.repair import MAX_LOOP_AREA_FRACTION, fill_ring, list_main_pieces, repair_rings
 
 SINGLE_TYPES = ("Point", "LineString", "Polygon")
+# Parts west of this continue beyond 180 degrees, so that a farm on the antimeridian stays together.
+MIN_LONGITUDE_DEG = -179
 # A drawn line is a boundary if the gap between its ends is at most this fraction of its length.
 MAX_DRAWN_GAP_FRACTION = 0.05
 # A route that lists only the corners of a triangle or a long rectangle leaves a gap near half its length.
@@ -51,6 +54,9 @@ def split_feature(feature: Feature) -> list[Part]:
     polygons = [part.shape for part in parts if isinstance(part.shape, Polygon) and not part.original]
     if len(polygons) == len(parts) > len(joined := join_cut_polygons(polygons)):
         return [Part(feature, joined[0])]
+    for part in parts:
+        if part.shape is not None and part.shape.bounds[0] < MIN_LONGITUDE_DEG:
+            part.shape = translate(part.shape, xoff=360)
     return parts or [Part(feature)]
 
 

@@ -66,8 +66,6 @@ def _subtract_zones(
 ) -> BaseGeometry:
     area: BaseGeometry = polygon
     for zone, outline in zones:
-        turn_count = round((polygon.bounds[0] - outline.bounds[0]) / 360)
-        outline = shapely.affinity.translate(outline, 360 * turn_count) if turn_count else outline
         if polygon.intersects(outline) and not polygon.touches(outline):
             area -= outline
             zone.status = "merged"

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from unicodedata import normalize
 
 import shapely
@@ -46,7 +46,8 @@ def read_table_features(sheets: Sequence[Sheet], reading: Reading) -> Iterator[F
         if rows and "wkt" in rows[0].values:
             yield from map(_read_wkt_row, rows)
         else:
-            yield from map(_read_corner_rows, _group_corner_rows(rows))
+            groups = _group_corner_rows(rows)
+            yield from (_read_corner_rows(group, len(groups) == len(rows)) for group in groups)
 
 
 def _read_wkt_row(row: Row) -> Feature:
@@ -59,7 +60,7 @@ def _read_wkt_row(row: Row) -> Feature:
     return feature
 
 
-def _group_corner_rows(rows: Sequence[Row]) -> Iterable[list[Row]]:
+def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
     """Group rows by paddock name, which is in every row or, as with merged cells, only in the first."""
     names = [" ".join(normalize("NFKC", row.values.get("name", "")).casefold().split()) for row in rows]
     has_repeated_names = any(name and count > 1 for name, count in Counter(names).items())
@@ -70,10 +71,10 @@ def _group_corner_rows(rows: Sequence[Row]) -> Iterable[list[Row]]:
             raise InputError("malformed_file", f"{row.location}: the paddock name is missing")
         group_name = name or group_name
         groups.setdefault(group_name, []).append(row)
-    return groups.values()
+    return list(groups.values())
 
 
-def _read_corner_rows(rows: list[Row]) -> Feature:
+def _read_corner_rows(rows: list[Row], is_point_table: bool) -> Feature:
     first = rows[0]
     location = f"{first.location} to {rows[-1].line_number}" if len(rows) > 1 else first.location
     feature = Feature(location, first.values.get("name", ""), first.values.get("kind"))
@@ -81,7 +82,8 @@ def _read_corner_rows(rows: list[Row]) -> Feature:
         rows = sorted(rows, key=lambda row: float(row.values["order"]))
     with feature.capture_errors():
         corners = [_parse_corner(row) for row in rows]
-        if len(corners) == 1:
+        # Among boundaries, a row with a name of its own is more likely a corner whose name is mistyped.
+        if len(corners) == 1 and (is_point_table or feature.declared_kind in ("hazard", "water_point")):
             feature.geometry = {"type": "Point", "coordinates": corners[0]}
         else:
             feature.geometry = {"type": "Polygon", "coordinates": [[*corners, corners[0]]]}

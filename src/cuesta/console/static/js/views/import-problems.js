@@ -1,3 +1,42 @@
-// Text for the problem codes of file imports. Each entry is (parameters, problem) => text.
+// Text for the codes that refuse a file or make an entry unusable. Each is (parameters, problem) => text.
 
-export const IMPORT_PROBLEMS = {};
+import { translate } from "../i18n.js";
+
+export const IMPORT_PROBLEMS = {
+  empty_file: () => translate("The file is empty."),
+  too_large: () => translate("The file is too large or too detailed. Divide it."),
+  unknown_format: (parameters) => translate("This format is not supported: {name}", parameters),
+  // Whoever repairs the file needs the position of the damage, which only the server's text has.
+  malformed_file: (_, { message }) => translate("The file is damaged ({message}).", { message }),
+  wrong_encoding: () => translate("Save the file as UTF-8. In a spreadsheet, choose “CSV UTF-8”."),
+  missing_column: () => translate("A required column was not recognised."),
+  duplicate_column: (parameters) => translate("Two columns are named {name}.", parameters),
+
+  no_paddocks: () => translate("The file has no shapes in a supported format."),
+  incomplete_shapefile: (parameters) => translate("The shapefile lacks its {suffix} file.", parameters),
+  unknown_crs: () => translate("The coordinate system is unknown. Export the map as WGS 84."),
+  out_of_range: () => translate("Its positions are not longitudes and latitudes. Export the map as WGS 84."),
+  malformed_geometry: () => translate("Its positions cannot be read."),
+  self_intersection: () => translate("The line crosses itself."),
+  misplaced_hole: () => translate("Its exclusion zones leave no land."),
+  zero_area: () => translate("It encloses no land."),
+  cannot_simplify: () => translate("It is too narrow for a fence."),
+  too_wide: () => translate("It is far larger than a paddock."),
+  too_many_corners: () => translate("It has too many corners."),
+  zone_outside_paddocks: () => translate("It overlaps no paddock of this file."),
+
+  invalid_dev_eui: (parameters) =>
+    translate("“{value}” is not a DevEUI. In a spreadsheet, format the column as text.", parameters),
+  invalid_ear_tag: (parameters) =>
+    translate("A spreadsheet rounded the ear tag to {value}. Format the column as text.", parameters),
+  invalid_key: () => translate("The key does not have 32 hexadecimal digits."),
+  invalid_request: () => translate("A name is too long, or has a character such as / that is not allowed."),
+  missing_herd: () => translate("It has no herd."),
+  unknown_ranch: (parameters) => translate("{name} is not a ranch that you can change.", parameters),
+  other_ranch: () => translate("The collar belongs to another ranch."),
+  duplicate_collar: (parameters) => translate("The same collar is on line {line_number}.", parameters),
+  duplicate_ear_tag: (parameters) => translate("The same ear tag is on line {line_number}.", parameters),
+  ear_tag_taken: (parameters) =>
+    translate("Collar {dev_eui} has this ear tag. Replace that collar instead.", parameters),
+  unknown_ear_tag: () => translate("It has no DevEUI, and its ear tag identifies no collar."),
+};

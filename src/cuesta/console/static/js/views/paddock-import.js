@@ -1,85 +1,91 @@
-// Paddock import: a dry run shows what the file contains, and saving a simplified boundary needs approval.
+// The import of paddocks, hazards and water points.
 
-import {
-  createButton,
-  createHint,
-  createList,
-  createRow,
-  createSection,
-  createStack,
-  createViewHeader,
-} from "../components.js";
+import { createButton, createRow, createWarning } from "../components.js";
 import { createElement } from "../dom.js";
-import { formatArea, formatCount, formatPercent } from "../format.js";
-import { createChoice, createField, createForm, showStep } from "../forms.js";
+import { formatArea, formatNames, joinDetails } from "../format.js";
+import { createChoice, createSelect } from "../forms.js";
+import { translate } from "../i18n.js";
+import { createImportView, createItemList, setListed } from "./import-flow.js";
+import { describeNote, STATUS_LABELS } from "./import-notes.js";
+
+const KINDS = {
+  paddock: { parameter: "paddocks", style: "draft", label: translate("As a paddock") },
+  hazard: { parameter: "hazards", style: "hazard", label: translate("As a hazard") },
+  water_point: { parameter: "water_points", style: "water_point", label: translate("As a water point") },
+  exclusion_zone: {
+    parameter: "exclusion_zones",
+    style: "exclusion",
+    label: translate("As an exclusion zone"),
+  },
+  none: { parameter: "skip", style: "reference", label: translate("Leave out") },
+};
 
 export function createPaddockImportView(context) {
-  const form = createForm(
-    { submitLabel: "Preview", onSubmit: previewImport },
-    createHint("KML, KMZ, GeoJSON, a zipped shapefile, GPX or CSV. Nothing is saved until you confirm."),
-    createField("File", createElement("input", { type: "file", name: "file", required: true })),
-    createChoice({ type: "checkbox", name: "replace" }, "Replace paddocks imported under the same name"),
-  );
-  const step = createStack(form);
-
-  async function previewImport(formData) {
-    const file = formData.get("file");
-    const query = { filename: file.name, replace: formData.has("replace") };
-    const uploadFile = (options) =>
-      context.api.uploadFile(["imports", "paddocks"], file, { ...query, ...options });
-    const preview = await uploadFile({ dry_run: true });
-    if (step.isConnected) showStep(step, createImportReview(context, preview, uploadFile, showForm));
-  }
-
-  function showForm() {
-    context.map.showOverlay([]);
-    showStep(step, form);
-  }
-
-  return { element: createStack(createViewHeader("Import paddocks", context.buildLink("paddocks")), step) };
+  return createImportView(context, {
+    title: translate("Import a map"),
+    tab: "paddocks",
+    path: ["imports", "paddocks"],
+    hint: translate("KML, KMZ, GeoJSON, GeoPackage, a zipped shapefile, GPX, CSV or Excel."),
+    columnFields: [["name_column", "name", translate("Column with the names")]],
+    buildQuery: (formData) => ({ filename: formData.get("file").name }),
+    createReview: (preview, query) => createReview(context.map, preview, query),
+  });
 }
 
-function createImportReview({ store, map, navigate }, { features, notes }, uploadFile, onBack) {
-  const shapes = features.flatMap(({ geometry, simplification }) => [
-    { geometry: simplification?.original_geometry, style: "reference" },
-    { geometry, style: "draft" },
-  ]);
-  map.showOverlay(shapes);
-  map.fitGeometries(features.map((feature) => feature.geometry));
+function createReview(map, preview, query) {
+  const items = [...preview.features, ...preview.other_features];
+  map.showOverlay(
+    items.flatMap(({ geometry, kind, simplification }) => [
+      { geometry: simplification?.original_geometry, style: "reference" },
+      { geometry, style: KINDS[kind ?? "none"].style },
+    ]),
+  );
+  map.fitGeometries(items.map((item) => item.geometry));
+  const hasLargeLoss = ({ notes }) => notes.some(({ code }) => code === "large_loss");
+  const names = formatNames(items.filter(hasLargeLoss).map(({ name }) => name));
+  const count = preview.features.filter(({ status }) => status !== "unchanged").length;
+  return {
+    items,
+    saveLabel: translate("Save {count} shape|Save {count} shapes", { count }),
+    fields: [
+      Boolean(names) && createWarning(translate("Over 5% of the area is lost in: {names}", { names })),
+      createItemList(items, (item) => createFeatureRow(map, item, query)),
+    ],
+    approvals: [
+      items.some((item) => item.simplification) &&
+        createChoice(
+          { type: "checkbox", required: true },
+          translate("Use the repaired boundaries"),
+          translate("Each paddock stays inside its original, which is dashed on the map."),
+        ),
+      items.some((item) => item.status === "changed") &&
+        createChoice({ type: "checkbox", required: true }, translate("Replace the saved shapes")),
+    ],
+  };
+}
 
-  async function savePaddocks(formData) {
-    await uploadFile({ approve_simplification: formData.has("approve") });
-    await store.refresh();
-    navigate("paddocks");
+function createFeatureRow(map, item, query) {
+  function selectKind(event) {
+    for (const [kind, { parameter }] of Object.entries(KINDS)) {
+      setListed(query, parameter, item.number, kind === event.target.value);
+    }
   }
 
-  const rows = features.map((feature) =>
+  const lostHa = item.simplification?.lost_area_ha;
+  const summary = joinDetails(
+    STATUS_LABELS[item.status],
+    item.area_ha && formatArea(item.area_ha),
+    lostHa && translate("{area} lost", { area: formatArea(lostHa) }),
+  );
+  const options = [...item.available_kinds, "none"].map((kind) => [kind, KINDS[kind].label]);
+  const attributes = { "aria-label": translate("Import {name}", item), onchange: selectKind };
+  return [
     createRow({
-      title: feature.name,
-      details: [formatArea(feature.area_ha), describeSimplification(feature)],
-      trailing: createButton("Show", () => map.fitGeometries([feature.geometry])),
+      title: item.name,
+      details: [summary, ...item.notes.map(describeNote)],
+      trailing: item.geometry && createButton(translate("Show"), () => map.fitGeometries([item.geometry])),
     }),
-  );
-  return createForm(
-    {
-      submitLabel: `Save ${formatCount(features.length, "paddock")}`,
-      secondaryButton: createButton("Change", onBack),
-      onSubmit: savePaddocks,
-    },
-    createList(rows),
-    notes.length > 0 && createSection("Notes", notes.map(createHint)),
-    features.some((feature) => feature.simplification) &&
-      createChoice(
-        { type: "checkbox", name: "approve", required: true },
-        "Use the simplified boundaries",
-        "Each stays inside its original, which is dashed on the map.",
-      ),
-  );
-}
-
-function describeSimplification({ area_ha: areaHa, simplification }) {
-  if (!simplification) return null;
-  const { original_corner_count: cornerCount, lost_area_ha: lostHa } = simplification;
-  const loss = `${formatArea(lostHa)} (${formatPercent(lostHa / (areaHa + lostHa), 1)})`;
-  return `Simplified from ${formatCount(cornerCount, "corner")}, losing ${loss}`;
+    options.length > 1 &&
+      createElement("div.row.field", {}, createSelect(attributes, options, item.kind ?? "none")),
+  ];
 }

@@ -28,7 +28,7 @@ export function createPaddocksView(context) {
       createDownloadButton(
         translate("Export {format}", { format }),
         api,
-        ["exports", `paddocks.${suffix}`],
+        ["exports", `map.${suffix}`],
         `${store.state.ranch.id}.${suffix}`,
       ),
     );

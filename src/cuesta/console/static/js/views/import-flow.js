@@ -1,0 +1,156 @@
+// The steps of every import: choose a file, review its preview, and save exactly that preview.
+
+import {
+  createButton,
+  createHint,
+  createList,
+  createStack,
+  createViewHeader,
+  createWarning,
+} from "../components.js";
+import { createElement, setChildren } from "../dom.js";
+import { formatNumber, joinDetails } from "../format.js";
+import { createField, createForm, createInputField, createSelect, showStep } from "../forms.js";
+import { translate } from "../i18n.js";
+import { describeNote, STATUS_LABELS } from "./import-notes.js";
+
+const PAGE_SIZE = 100;
+
+/**
+ * `createReview(preview, query)` returns { items, fields, approvals, saveLabel }. Its fields change `query`.
+ * `columnFields` has [query parameter, field, label] for each field whose column the user can choose.
+ */
+export function createImportView(context, definition) {
+  const { title, tab, path, hint, columnFields, fileFields, buildQuery, createReview } = definition;
+  const fileInput = createInputField(translate("File"), {
+    type: "file",
+    name: "file",
+    onchange: () => {
+      chosenColumns = {};
+      setChildren(columnChoices);
+    },
+  });
+  const columnChoices = createStack();
+  const fileForm = createForm(
+    { submitLabel: translate("Preview"), onSubmit: readFile },
+    createHint(hint),
+    fileInput,
+    fileFields,
+    columnChoices,
+  );
+  const step = createStack(fileForm);
+  let chosenColumns = {};
+
+  async function readFile(formData) {
+    try {
+      await showPreview(formData.get("file"), { ...buildQuery(formData), ...chosenColumns });
+    } catch (error) {
+      if (error.code === "missing_column" && !columnChoices.hasChildNodes()) {
+        const columns = error.parameters.columns.map((name) => ({ name }));
+        setChildren(columnChoices, createColumnChoices(columnFields, columns, chosenColumns));
+      }
+      throw error;
+    }
+  }
+
+  async function showPreview(file, query, warning) {
+    const preview = await context.api.uploadFile(path, file, { ...query, dry_run: true });
+    if (!step.isConnected) return;
+    const nextQuery = { ...query };
+    const isOutdated = () => JSON.stringify(nextQuery) !== JSON.stringify(query);
+    const { items, fields, approvals, saveLabel } = createReview(preview, nextQuery);
+    const form = createForm(
+      {
+        submitLabel: saveLabel,
+        secondaryButton: createButton(translate("Other file"), showFileForm),
+        onSubmit: () => (isOutdated() ? showPreview(file, nextQuery) : saveFile(file, query, preview)),
+      },
+      warning && createWarning(warning),
+      createElement("strong", { role: "status" }, formatCounts(items)),
+      preview.file_notes.map((note) => createWarning(describeNote(note))),
+      fields,
+      createIgnoredColumnsHint(preview.columns),
+      createColumnChoices(columnFields, preview.columns, nextQuery),
+      approvals,
+    );
+    form.addEventListener("change", () => {
+      form.noValidate = isOutdated();
+      form.querySelector("[type=submit]").textContent = isOutdated()
+        ? translate("Update preview")
+        : saveLabel;
+    });
+    showStep(step, form);
+  }
+
+  async function saveFile(file, query, { digest }) {
+    try {
+      await context.api.uploadFile(path, file, {
+        ...query,
+        ...definition.saveQuery,
+        expected_changes: digest,
+      });
+    } catch (error) {
+      if (error.code !== "import_changed") throw error;
+      return showPreview(file, query, translate("The ranch changed meanwhile. Check this new preview."));
+    }
+    await context.store.refresh();
+    if (step.isConnected) context.navigate(tab);
+  }
+
+  function showFileForm() {
+    context.map.showOverlay([]);
+    showStep(step, fileForm);
+  }
+
+  return { element: createStack(createViewHeader(title, context.buildLink(tab)), step) };
+}
+
+function formatCounts(items) {
+  const countItems = (status) => items.filter((item) => item.status === status).length;
+  const entries = Object.entries(STATUS_LABELS).map(([status, label]) => [label, countItems(status)]);
+  return joinDetails(...entries.map(([label, count]) => count && `${label}: ${formatNumber(count)}`));
+}
+
+function createIgnoredColumnsHint(columns) {
+  const names = columns.filter(({ field }) => !field).map(({ name }) => name);
+  return names.length > 0 && createHint(translate("Ignored columns: {names}", { names: names.join(", ") }));
+}
+
+function createColumnChoices(columnFields, columns, query) {
+  if (!columns.length) return null;
+  const options = [["", translate("No column")], ...columns.map(({ name }) => [name, name])];
+  return columnFields.map(([parameter, field, label]) => {
+    const onchange = (event) => (query[parameter] = event.target.value);
+    const selectedName = columns.find((column) => column.field === field)?.name;
+    return createField(label, createSelect({ onchange }, options, selectedName));
+  });
+}
+
+/** A list that starts with the items that need the most attention, and grows on request. */
+export function createItemList(items, createItemRow) {
+  const statuses = Object.keys(STATUS_LABELS);
+  const sorted = items.toSorted(
+    (left, right) =>
+      statuses.indexOf(left.status) - statuses.indexOf(right.status) ||
+      right.notes.length - left.notes.length,
+  );
+  const list = createList([]);
+  const button = createButton(translate("Show more"), appendPage);
+
+  function appendPage() {
+    const page = sorted.slice(list.childElementCount, list.childElementCount + PAGE_SIZE);
+    list.append(...createList(page.map(createItemRow)).children);
+    if (list.childElementCount === sorted.length) button.remove();
+  }
+
+  const element = createStack(list, button);
+  appendPage();
+  return element;
+}
+
+/** Add `number` to, or remove it from, the comma-separated list in `query[parameter]`. */
+export function setListed(query, parameter, number, isListed) {
+  const numbers = new Set(query[parameter]?.split(",").map(Number));
+  numbers[isListed ? "add" : "delete"](number);
+  query[parameter] = [...numbers].join(",") || undefined;
+}

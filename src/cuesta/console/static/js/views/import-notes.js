@@ -1,0 +1,59 @@
+// Text for the statuses and notes of a preview.
+
+import { formatPercent } from "../format.js";
+import { translate } from "../i18n.js";
+import { IMPORT_PROBLEMS } from "./import-problems.js";
+
+// In the order of a preview's list.
+export const STATUS_LABELS = {
+  unusable: translate("Unusable"),
+  changed: translate("Changed"),
+  repaired: translate("Repaired"),
+  merged: translate("Cut out"),
+  skipped: translate("Skipped"),
+  new: translate("New"),
+  unchanged: translate("Unchanged"),
+};
+
+const NOTES = {
+  left_out: () => translate("You left it out."),
+  ignored_member: (parameters) => translate("{name} was not read.", parameters),
+  ignored_sheet: (parameters) =>
+    translate("{name} was not read: it is hidden or has no known header.", parameters),
+  ignored_overlay: (parameters) => translate("The image or link “{name}” was not read.", parameters),
+  datum_accuracy: (parameters) =>
+    translate("Positions converted from {name} can be about {accuracy_m} m off.", parameters),
+
+  no_geometry: () => translate("It has no position."),
+  open_line: () => translate("An open line. If it is a road, import it as a hazard."),
+  point: () => translate("A point. If it is a trough, import it as a water point."),
+  sliver: () => translate("This part is too narrow for a fence."),
+  inner_boundary: (parameters) =>
+    translate(
+      "It lies inside {name}. To keep animals out of it, import it as an exclusion zone.",
+      parameters,
+    ),
+  exclusion_zone: (parameters) => translate("An exclusion zone of {name}.", parameters),
+  closed_line: (parameters) => translate("Closed with a straight edge of {gap_m} m.", parameters),
+  repaired: () => translate("Its boundary had crossing edges or parts that are too thin."),
+  reduced_corners: (parameters) => translate("Simplified from {count} corners.", parameters),
+  thinned: (parameters) => translate("Simplified, which moves it by up to {deviation_m} m.", parameters),
+  large_loss: ({ fraction }) =>
+    translate("It loses {percent} of its area. Consider dividing it.", { percent: formatPercent(fraction) }),
+  renamed: () => translate("Renamed, because its name is repeated or too long."),
+  name_kept: (parameters) => translate("The file calls it {name}. It keeps its name.", parameters),
+  replaces: () => translate("It replaces the saved shape of this name."),
+
+  retired: () => translate("This collar is retired, and stays so."),
+  reactivated: () => translate("This retired collar becomes active again."),
+  herd_spelling: (parameters) => translate("The file spells the herd “{name}”.", parameters),
+  herd_changed: (parameters) => translate("It leaves the herd {name}.", parameters),
+  ear_tag_changed: (parameters) =>
+    parameters.name ? translate("Its ear tag was {name}.", parameters) : translate("It had no ear tag."),
+  formatted_ear_tag: () => translate("Check the ear tag: it looks like a formatted number."),
+  key_changed: () => translate("Its key changes."),
+};
+
+export function describeNote(note) {
+  return (NOTES[note.code] ?? IMPORT_PROBLEMS[note.code])?.(note.parameters, note) ?? note.message;
+}
