@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 
 import pytest
 from chirpstack_api import api
@@ -13,6 +14,8 @@ from cuesta.client.api import CuestaClient
 from cuesta.integrations.application import PAGE_SIZE
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.ranches import RanchRequest
+from cuesta.storage.connection.database import Database
+from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from tests.support.network_servers import API_KEY
 
 CUESTA_URL = "http://127.0.0.1:8000"  # Only stored by the stand-in servers.
@@ -27,7 +30,12 @@ async def run_command(dialect, server, command, *options, key=API_KEY):
         "CUESTA_NETWORK_SERVER_URL": server.url,
         "CUESTA_NETWORK_SERVER_KEY": key,
     }
-    arguments = [command, APPLICATION_IDS[dialect], "--json", *map(str, options)]
+    arguments = [
+        command,
+        *[APPLICATION_IDS[dialect]] * (command != "name-gateways"),
+        "--json",
+        *map(str, options),
+    ]
     result = await asyncio.to_thread(
         CliRunner().invoke, app, arguments, env=environment, catch_exceptions=False
     )
@@ -130,10 +138,13 @@ async def test_chirpstack_setup_keeps_the_integration_of_another_service(chirpst
 
 async def test_chirpstack_region_file_is_checked(chirpstack, tmp_path):
     path = tmp_path / "region_eu868.toml"
-    path.write_text('[[regions]]\nid = "eu868"\n[regions.network]\nrx1_delay = 5\nrx2_dr = 0\n')
+    path.write_text(
+        '[[regions]]\nid = "eu868"\n[regions.network]\nrx1_delay = 5\nrx2_dr = 0\nrx_window = 2\n'
+    )
     _, findings = await run_command("chirpstack", chirpstack, *SETUP, "--region-file", path)
     assert "rx2_dr = 3" in get_advice(findings)["RX2 data rate"]
     assert "rx1_delay = 1" in get_advice(findings)["RX1 delay"]
+    assert "CUESTA_RX_WINDOW=2" in get_advice(findings)["Receive window"]
     path.write_text("[api]\n")
     with pytest.raises(CommandError, match="missing required field `regions`"):
         await run_command("chirpstack", chirpstack, "check", "--region-file", path)
@@ -182,3 +193,16 @@ async def test_invalid_device_imports_nothing(tts, ranch, attributes):
     with pytest.raises(CommandError, match=r"DD00000000000002.*herd"):
         await run_command("tts", tts, "import", *options)
     assert [collar async for collar in client.list_collars()] == []
+
+
+@pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
+async def test_gateways_get_the_names_of_the_server(tts, chirpstack, cluster, ranch, dialect):
+    (client, options), server = ranch, tts if dialect == "tts" else chirpstack
+    contacts = [
+        GatewayContact(options[-1], f"{dialect}-{suffix}", time.time(), 0, None, None, None)
+        for suffix in ("foreign", "mast")
+    ]
+    async with Database(cluster.database.url) as database:
+        await write_gateway_contacts(database, contacts)
+    await run_command(dialect, server, "name-gateways", *options)
+    assert [load.name async for load in client.list_gateways()] == [None, "Hill mast"]

@@ -67,6 +67,8 @@ class FakeTts:
         if path == "/api/v3/as/webhooks/collars/cuesta":
             self.webhook = body["webhook"] if request.method == "PUT" else self.webhook
             return (200, self.webhook) if self.webhook else (404, {"message": "entity not found"})
+        if path == "/api/v3/gateways/tts-mast":
+            return 200, {"name": "Hill mast"}
         if path == "/api/v3/applications/collars/devices":
             limit, page = int(request.query_params["limit"]), int(request.query_params["page"])
             devices = self.devices[(page - 1) * limit : page * limit]
@@ -100,7 +102,10 @@ class FakeChirpStack:
         applications = api.ApplicationServiceServicer()
         applications.Get, applications.GetHttpIntegration = self._get_application, self._get_integration
         applications.CreateHttpIntegration = applications.UpdateHttpIntegration = self._set_integration
+        gateways = api.GatewayServiceServicer()
+        gateways.Get = self._get_gateway
         server = grpc.aio.server()
+        api.add_GatewayServiceServicer_to_server(gateways, server)
         api.add_DeviceServiceServicer_to_server(devices, server)
         api.add_DeviceProfileServiceServicer_to_server(profiles, server)
         api.add_ApplicationServiceServicer_to_server(applications, server)
@@ -135,6 +140,11 @@ class FakeChirpStack:
 
     async def _get_profile(self, request, context):
         return api.GetDeviceProfileResponse(device_profile=self.profile)
+
+    async def _get_gateway(self, request, context):
+        if request.gateway_id != "chirpstack-mast":
+            await context.abort(grpc.StatusCode.NOT_FOUND)
+        return api.GetGatewayResponse(gateway=api.Gateway(name="Hill mast"))
 
     async def _get_application(self, request, context):
         return api.GetApplicationResponse()

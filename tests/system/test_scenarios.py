@@ -35,3 +35,10 @@ async def test_scheduled_moves_activate_on_time(tmp_path):
 async def test_rollout_survives_restamped_duplicates_and_wrong_clocks(tmp_path, dialect):
     overrides = [f"network_server.dialect={dialect}"]
     assert_success(await run_scenario("wrong_clocks", tmp_path, overrides, replays_webhooks=True))
+
+
+async def test_shared_gateways_keep_their_duty_cycle_through_takeovers(tmp_path):
+    report = await run_scenario("shared_duty_cycle", tmp_path)
+    assert_success(report)
+    assert report.latency_s.max > 3600  # The allowance was exhausted.
+    assert report.duty_cycle_violation_count == 0

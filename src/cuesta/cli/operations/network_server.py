@@ -10,7 +10,7 @@ import typer
 from pydantic import ValidationError
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.output import JsonOption, print_json, print_table
+from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
 from cuesta.cli.common.server_options import (
     DialectOption,
     ServerKeyOption,
@@ -24,10 +24,12 @@ from cuesta.integrations.application import Device, ServerAccess, read_decoder_s
 from cuesta.integrations.chirpstack.region_file import check_region_file
 from cuesta.integrations.dialect import Dialect, validate_base_url
 from cuesta.integrations.findings import Finding
+from cuesta.integrations.gateway_names import fetch_gateway_names
 from cuesta.integrations.management import open_application
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.base import convert_validation_errors, summarize_errors
 from cuesta.schema.collars import CollarRegistration
+from cuesta.schema.gateways import GatewayRequest
 
 app = typer.Typer()
 
@@ -36,6 +38,9 @@ _ApplicationArgument = Annotated[
 ]
 _RegionFileOption = Annotated[
     Path | None, typer.Option(help="ChirpStack's region configuration, such as region_eu868.toml.")
+]
+_RxWindowOption = Annotated[
+    int, typer.Option(min=0, max=2, envvar="CUESTA_RX_WINDOW", help="The value that the backend nodes use.")
 ]
 _Rx2Option = Annotated[
     int,
@@ -59,6 +64,7 @@ def set_up_application(
         str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
     ] = None,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -69,7 +75,7 @@ def set_up_application(
         raise CommandError(f"--cuesta-url: {error}") from None
     if ranch:
         webhook_url += f"/{quote(ranch, safe='')}"
-    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor)
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
     access = parse_access(dialect, server_url, server_key)
     findings = asyncio.run(
         _check_settings(access, application_id, rx2_spreading_factor, (webhook_url, webhook_token))
@@ -84,11 +90,12 @@ def check_application(
     server_url: ServerUrlOption,
     server_key: ServerKeyOption,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
+    rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check the settings that decide rollout speed. Exit status 1 means that one should be changed."""
-    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor)
+    region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
     access = parse_access(dialect, server_url, server_key)
     findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor))
     _report_findings(findings + region_findings, as_json)
@@ -132,6 +139,26 @@ async def import_devices(
     )
 
 
+@app.command("name-gateways")
+@api_command
+async def name_gateways(
+    session: Session, dialect: DialectOption, server_url: ServerUrlOption, server_key: ServerKeyOption
+) -> None:
+    """Give each unnamed gateway the name that it has on the server. Requires the administrator."""
+    gateway_ids = {load.gateway_id async for load in session.client.list_gateways() if load.name is None}
+    with translate_server_errors():
+        results = await fetch_gateway_names(
+            parse_access(dialect, server_url, server_key), sorted(gateway_ids)
+        )
+    names = {}
+    for gateway_id, result in results.items():
+        if not isinstance(result, str):
+            print_warning(f"gateway {gateway_id}: {result}")
+        elif name := " ".join(result.split()):
+            names[gateway_id] = (await session.client.put_gateway(gateway_id, GatewayRequest(name=name))).name
+    session.print_result(names, f"Named {len(names)} of {len(gateway_ids)} unnamed gateways.")
+
+
 @app.command("decoder")
 def print_decoder() -> None:
     """Print the TS013 JavaScript decoder, which shows collar reports in the server's own console."""
@@ -154,13 +181,15 @@ async def _check_settings(
             return await application.check_settings(rx2_spreading_factor)
 
 
-def _check_region_file(dialect: Dialect, path: Path | None, rx2_spreading_factor: int) -> list[Finding]:
+def _check_region_file(
+    dialect: Dialect, path: Path | None, rx2_spreading_factor: int, rx_window: int
+) -> list[Finding]:
     if dialect == Dialect.TTS:
         if path:
             raise CommandError("--region-file applies only to ChirpStack")
         return []
     try:
-        return check_region_file(path, rx2_spreading_factor)
+        return check_region_file(path, rx2_spreading_factor, rx_window)
     except ValueError as error:
         raise CommandError(f"{path} is not a ChirpStack region configuration: {error}") from None
 

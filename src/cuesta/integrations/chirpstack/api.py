@@ -68,5 +68,9 @@ class ChirpStackApi:
         except grpc.aio.AioRpcError as error:
             raise convert_status(self._url, request, error.code(), error.details()) from error
 
+    async def fetch_gateway_name(self, gateway_id: str) -> str:
+        request = api.GetGatewayRequest(gateway_id=gateway_id)
+        return str((await self.send_request(api.GatewayServiceStub(self.channel).Get, request)).gateway.name)
+
     async def aclose(self) -> None:
         await self.channel.close()

@@ -8,9 +8,15 @@ import msgspec
 from cuesta.integrations.findings import RECOMMENDED_RX2_INDEX, Finding, check_rx2_data_rate
 
 _RX1_ADVICE = "Set rx1_delay = 1. Only a device profile's excess over it gives the backend time to enqueue."
+# The backend predicts each downlink's gateway and window from the defaults of these.
+_FIXED_SETTINGS = ("rx2_prefer_on_rx1_dr_lt", "rx2_prefer_on_link_budget", "gateway_prefer_min_margin")
 
 
 class _Network(msgspec.Struct):
+    rx_window: int = 0
+    rx2_prefer_on_rx1_dr_lt: int = 0
+    rx2_prefer_on_link_budget: bool = False
+    gateway_prefer_min_margin: float = 10.0
     rx1_delay: int = 1
     rx2_dr: Annotated[int, msgspec.Meta(ge=0, le=13)] = 0
 
@@ -24,7 +30,7 @@ class _Configuration(msgspec.Struct):
     regions: list[_Region]
 
 
-def check_region_file(path: Path | None, rx2_spreading_factor: int) -> list[Finding]:
+def check_region_file(path: Path | None, rx2_spreading_factor: int, rx_window: int) -> list[Finding]:
     """Raise ValueError if `path` is not a region configuration."""
     if path is None:
         return [Finding("RX2 data rate", "unknown", "hidden from API keys", "Pass --region-file.")]
@@ -35,4 +41,12 @@ def check_region_file(path: Path | None, rx2_spreading_factor: int) -> list[Find
         results.append(check_rx2_data_rate(network.rx2_dr, rx2_spreading_factor, scope, remedy))
         if network.rx1_delay > 1:
             results.append(Finding("RX1 delay", "change", f"{network.rx1_delay} s ({scope})", _RX1_ADVICE))
+        if network.rx_window != rx_window:
+            advice = f"Set CUESTA_RX_WINDOW={network.rx_window} on the nodes."
+            results.append(Finding("Receive window", "change", f"{network.rx_window} ({scope})", advice))
+        results += [
+            Finding(name, "change", f"{getattr(network, name)} ({scope})", "Remove it, to use the default.")
+            for name in _FIXED_SETTINGS
+            if getattr(network, name) != getattr(_Network(), name)
+        ]
     return results

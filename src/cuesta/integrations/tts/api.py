@@ -84,6 +84,10 @@ class TtsApi:
         except ValueError:
             raise NetworkServerError(f"{self._url} is not The Things Stack: {path} is not JSON") from None
 
+    async def fetch_gateway_name(self, gateway_id: str) -> str:
+        gateway = await self.fetch_json(f"gateways/{validate_identifier(gateway_id)}?field_mask=name")
+        return str(gateway.get("name", ""))
+
     def get_application_id(self, queue_address: str) -> str:
         """Since version 3.35.2, pushes and replacements are limited per application."""
         return queue_address.partition("/")[0]
