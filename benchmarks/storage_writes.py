@@ -15,7 +15,7 @@ from cuesta.protocol.records import ClaimResult
 from cuesta.storage.collars.changes import list_revisions
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.maintenance.schema import migrate
 from tests.support.storage import START, RanchDriver, build_claim, build_contact
 
@@ -64,7 +64,8 @@ async def run_benchmark(database, collar_count):
         await measure_rollout(ranch)
     for name in ["check new rollouts", *["check unchanged rollouts"] * 20]:
         with measure_time(name):
-            await check_rollouts(database, [ranch.id for ranch in ranches])
+            for ranch_id in await list_ranches_to_check(database, {ranch.id: START for ranch in ranches}):
+                await check_rollouts(database, ranch_id, START)
         with measure_time("list revisions"):
             await list_revisions(database)
         with measure_time("empty read with barrier"):

@@ -8,6 +8,7 @@ EventType = Literal[
     "gateway_silent",
     "collar_overdue",
     "move_at_risk",
+    "hazard_conflict",
     "animal_not_entered",
     "collar_silent",
     "battery_low",

@@ -1,6 +1,7 @@
 """Authentication and ranch isolation, over every operation of the OpenAPI document."""
 
 import itertools
+from urllib.parse import quote
 
 import pytest
 
@@ -45,6 +46,7 @@ async def other_ids(other_ranch):
     return {
         "ranch_id": other_ranch.id,
         "edit_id": edit.id,
+        "change_id": edit.changes.id,
         "dev_eui": dev_eui,
         "herd_id": HERD_ID,
         "feature_id": "f",
@@ -59,14 +61,18 @@ def build_requests(operation, template, ids, is_stream_read=False):
     dev_eui = ids["dev_eui"]
     queries, bodies = [""], [None]
     if template.endswith(("/proof", "/proof.html")):
-        queries = [f"?edit_id={ids['edit_id']}", f"?dev_eui={dev_eui}&date=2090-01-01"]
+        queries = [
+            f"?edit_id={ids['edit_id']}",
+            f"?dev_eui={dev_eui}",
+            f"?animal_id={quote(PRIVATE_NAME.upper())}",
+        ]
     elif template.endswith("/stream") and not is_stream_read:
         queries = ["?after=-1"]  # Refused after authorization. A stream lasts 30 s.
     elif template.endswith("/imports/paddocks"):
         queries, bodies = ["?filename=a.geojson&replace=true"], [make_geojson({"f": EAST_PADDOCK})]
     elif template.endswith("/imports/collars"):
         bodies = [f"dev_eui,herd_id\n{dev_eui},taken\n".encode()]
-    elif "requestBody" in operation:
+    elif operation.get("requestBody", {}).get("required"):
         paddock_move = {"herd_id": HERD_ID, "paddock_id": "f", "activate_at": "2090-01-01T00:00:00Z"}
         schema = operation["requestBody"]["content"]["application/json"]["schema"]
         bodies = {
@@ -80,6 +86,13 @@ def build_requests(operation, template, ids, is_stream_read=False):
             "RegistrationRequest": [{"collars": [{"dev_eui": dev_eui, "herd_id": "taken"}]}],
             "EditRequest": [{"dev_euis": [dev_eui], "geometry": EAST_PADDOCK}, paddock_move],
             "TransitMoveRequest": [paddock_move],
+            "PlanRequest": [{"moves": [{"id": ids["edit_id"], "activate_at": "2090-01-01T00:00:00Z"}]}],
+            "RejoinRequest": [{"dev_euis": [dev_eui]}],
+            "HerdCreation": [{"id": "taken", "dev_euis": [dev_eui]}],
+            "HerdJoin": [{"dev_euis": [dev_eui]}],
+            "HerdMerge": [{"herd_ids": ["taken"]}],
+            "HerdRename": [{"id": HERD_ID}],
+            "StripRequest": [{"count": 2, "bearing_deg": 0}],
         }[schema.get("title") or schema["$ref"].rpartition("/")[2]]
     return [(template.format(**ids) + query, body) for query, body in itertools.product(queries, bodies)]
 
@@ -120,7 +133,7 @@ async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
                 reply = await server.send_request(method, variant, body, token=token)
                 assert reply.status < 500
                 assert PRIVATE_NAME not in reply.text
-                for name in ("edit_id", "dev_eui", "token_id"):
+                for name in ("edit_id", "change_id", "dev_eui", "token_id"):
                     assert reply.status >= 400 or other_ids[name] not in variant + reply.text, (
                         method,
                         variant,

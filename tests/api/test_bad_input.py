@@ -26,7 +26,7 @@ INVALID_EDITS = [
     ({"herd_id": HERD_ID}, "exactly one of geometry"),
     ({"geometry": WEST_PADDOCK}, "exactly one of herd_id and dev_euis"),
     ({"geometry": WEST_PADDOCK, "dev_euis": []}, "at least 1"),
-    ({"geometry": WEST_PADDOCK, "dev_euis": ["0" * 16 + "\n"]}, "dev_euis.0: must be 16 hexadecimal digits"),
+    ({"geometry": WEST_PADDOCK, "dev_euis": ["0" * 16 + "\n"]}, "dev_euis.0: must not contain a control"),
     ({"geometry": WEST_PADDOCK, "dev_euis": ["0" * 16]}, "0" * 16),
     (EDIT | {"herd_id": "unknown"}, "'unknown'"),
     (EDIT | {"herd_id": "a\0b"}, "control characters"),
@@ -65,7 +65,7 @@ async def test_invalid_parameters_are_refused(ranch):
     for path in [
         "/herds/%00",
         "/edits/%00",
-        "/collars/xyz",
+        "/collars/%00",
         "/collars?search=%00",
         "/collars?cursor=%00",
         "/collars?limit=10001",

@@ -38,7 +38,7 @@ async def test_a_collar_that_changes_herd_gets_that_herds_fence_and_keeps_its_ea
     )
     edit = await ranch.move_herd()
     collar = await ranch.client.update_collar(dev_eui, CollarUpdate(herd_id=HERD_ID))
-    assert (await ranch.client.get_edit(edit.id)).versions == [edit.version, collar.desired_version]
+    assert (await ranch.client.get_edit(edit.id)).versions == [edit.version] == [collar.desired_version]
     assert collar.animal_id == "B1"
     assert (await ranch.client.update_collar(dev_eui, CollarUpdate(animal_id=None))).animal_id is None
 

@@ -13,7 +13,6 @@ import pytest
 from cuesta.cli.common.logins import get_logins_path
 from cuesta.cli.main import main
 from cuesta.schema.edits import SavedEdit
-from cuesta.storage.edits.rollouts import check_rollouts
 from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
 from tests.support.paddock_files import make_geojson, make_kml, make_placemark
 
@@ -62,11 +61,50 @@ def test_help_and_client_commands_import_no_server_library():
 
 
 async def test_init_saves_a_private_login_without_the_administrators_token(run_command, admin_options, ranch):
-    await run_command(f"init {ranch.id} --author Luis {admin_options}")
+    await run_command(f"init {ranch.id}-new --name 'La Loma' --author Luis {admin_options}")
     assert stat.S_IMODE(get_logins_path().stat().st_mode) == 0o600
     assert ADMIN_TOKEN not in get_logins_path().read_text()
     assert "La Loma" in await run_command("ranch update --time-zone Europe/Madrid")
+    await run_command("herds create heifers")
     assert (await run_command("move heifers --no-fence --json"))["author"] == "Luis"
+
+
+async def test_init_refuses_an_existing_ranch(run_command, admin_options, ranch):
+    assert "already exists" in await run_command(f"init {ranch.id} --name Other {admin_options}", 2)
+    assert (await ranch.client.get_ranch()).name == "La Loma"
+
+
+async def test_a_season_is_planned_regrouped_and_released(run_as_farmer, ranch, tmp_path):
+    await run_as_farmer("paddocks save West west.json")
+    await ranch.acknowledge_edit(await ranch.move_herd())
+    for command_line, expected_text in [
+        ("plan rotate heifers West --rounds 2 --from 2090-03-30T06:00", "West at 2090-03-31 06:00 NZDT"),
+        ("plan strips heifers West --count 3 --bearing 90 --from 2090-04-01T06:00", "West 3/3"),
+        ("herds", "ready      3/3"),
+        ("plan postpone heifers", "West 1/3 at 2090-04-02 06:00 NZST"),
+        ("plan show heifers", "3 pending"),
+        ("herds split cows nz-0 nz-1 --dry-run", "Nothing was saved"),
+        ("herds split cows nz-0 nz-1", "copies the fence and plan of heifers"),
+        ("move --collar 'nz -0' --to West --until 2090-01-01T06:00", "1 collars of cows"),
+        ("collars rejoin NZ-0", "West (4.01 ha) -> a fence"),
+        ("herds add cows NZ-2", "Saved"),
+        ("herds delete heifers", "Deleted"),
+        ("herds rename cows heifers", "Renamed"),
+        ("herds create bulls --copy-plan-from heifers", "copies"),
+        ("herds merge bulls heifers", "Saved"),
+        ("release", "3 collars of bulls: a fence (4.01 ha) -> no fence"),
+        ("release show", "Released: bulls. 0 confirmed, 3 pending"),
+        ("release undo", "West 3/3"),
+        ("changes list", "herd_deletion"),
+        ("proof export proof.json --animal nz-0 --from 2020-01-01T00:00", "Wrote"),
+        ("proof verify proof.json", "was regrouped"),
+    ]:
+        assert expected_text in await run_as_farmer(command_line)
+    plan = await run_as_farmer("plan show bulls --json")
+    (tmp_path / "plan.json").write_text(json.dumps(plan | {"moves": plan["moves"][:1]}))
+    digest = (await run_as_farmer("plan set bulls plan.json --dry-run --json"))["changes"]["digest"]
+    assert "no longer" in await run_as_farmer("plan set bulls plan.json --expected-changes 0", 2)
+    assert (await run_as_farmer(f"plan set bulls plan.json --expected-changes {digest}")).count("Drops") == 4
 
 
 async def test_wait_fails_until_every_collar_has_the_fence(run_as_farmer, ranch):
@@ -78,14 +116,14 @@ async def test_wait_fails_until_every_collar_has_the_fence(run_as_farmer, ranch)
     assert "silent" in await run_as_farmer(f"edits collars {edit.id}")
     await ranch.acknowledge_edit(edit)
     assert (await run_as_farmer(f"edits show {edit.id} --wait --json"))["progress"]["confirmed"] == 3
-    await check_rollouts(ranch.database, [ranch.id])
-    assert (await run_as_farmer("events --json"))["type"] == "edit_complete"
+    await ranch.check_rollouts()
+    assert (await run_as_farmer("events --after 1 --json"))["type"] == "herd_ready"
 
 
 async def test_waiting_for_an_undo_includes_collars_that_return_to_their_own_fence(run_as_farmer, ranch):
     collar_options = " ".join(f"--collar {dev_eui}" for dev_eui in ranch.dev_euis)
     await run_as_farmer(f"move {collar_options} --geometry west.json")
-    edit = await ranch.move_herd(EAST_PADDOCK)
+    edit = await ranch.move_herd(EAST_PADDOCK, individual_fences="replace")
     assert "3 of 3 collars" in await run_as_farmer(f"edits undo {edit.id} --timeout 0", 1)
 
 
@@ -98,9 +136,13 @@ async def test_a_move_is_previewed_scheduled_cancelled_and_undone(run_as_farmer)
     await run_as_farmer(command_line)
     assert "2090-01-10 06:00 NZDT" in await run_as_farmer("herds")
     destination, transit, first = await run_as_farmer("edits list --json")
-    assert "--scheduled-moves" in await run_as_farmer(f"edits undo {transit['id']}", 2)
-    await run_as_farmer(f"edits undo {transit['id']} --scheduled-moves keep")
     assert (await run_as_farmer(f"edits cancel {destination['id']} --json"))["geometry"] == first["geometry"]
+    assert "Adds the move of 3 collars of heifers to [bold]East" in await run_as_farmer(
+        "herds undo heifers --dry-run"
+    )
+    assert (await run_as_farmer("herds undo heifers --json"))["geometry"] == transit["geometry"]
+    assert "--scheduled-moves" in await run_as_farmer("move heifers --to West", 2)
+    assert "-> West" in await run_as_farmer(f"edits undo {transit['id']}")
 
 
 async def test_a_proof_verifies_with_the_saved_key_unless_altered(
@@ -152,13 +194,13 @@ async def test_bad_input_exits_with_2_and_names_the_cause(run_as_farmer):
         ("move heifers", "exactly one of --to"),
         ("move heifers --to Nowhere", "no paddock named 'Nowhere'"),
         ("move goats --no-fence", "no herd 'goats'"),
-        ("move --collar xyz --no-fence", "16 hexadecimal digits"),
+        ("move --collar xyz --no-fence", "no active collar xyz"),
         ("move heifers --no-fence --at 2090-01-01", "not a date and time"),
         ("move heifers --geometry farm.kml", "not valid JSON"),
         ("move heifers --no-fence --proof missing/proof.json", "missing"),
         ("collars import missing.csv", "missing.csv: No such file"),
         ("edits show ..", "not a valid id"),
-        ("tokens list", "administrator"),
+        ("tokens list", "requires the role owner"),
         ("herds --ranch elsewhere", "no saved login for ranch elsewhere"),
         ("herds --data-dir .", "no cluster is running"),
     ]:

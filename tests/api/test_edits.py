@@ -129,7 +129,7 @@ async def test_a_dry_run_has_the_warnings_of_the_edit_and_saves_nothing(ranch):
         "animals_outside": ranch.dev_euis[:1],
         "hazard_overlap": [],
         "no_water": [],
-        "replaces_individual_fences": ranch.dev_euis[2:],
+        "keeps_individual_fences": ranch.dev_euis[2:],
     }
     assert (await ranch.client.get_herd(HERD_ID)).version == 0
     assert (await ranch.move_herd()).warnings == preview.warnings
@@ -147,7 +147,7 @@ async def test_a_far_fence_needs_confirmation_only_where_positions_are_known(ran
 async def test_undo_restores_the_herds_and_the_individual_fences_under_new_versions(ranch):
     first = await ranch.move_herd()
     individual = await ranch.client.save_edit(EditRequest(dev_euis=ranch.dev_euis[:1], geometry=EAST_PADDOCK))
-    removal = await ranch.move_herd(None)
+    removal = await ranch.move_herd(None, individual_fences="replace")
     undo = await ranch.client.undo_edit(removal.id, idempotency_key="undo")
     assert (undo.kind, undo.geometry, undo.reverted_edit_id) == ("undo", first.geometry, removal.id)
     assert undo.version > removal.version

@@ -8,7 +8,7 @@ import random
 import pytest
 
 from cuesta.schema.collars import CollarUpdate
-from cuesta.schema.features import FeatureRequest
+from cuesta.schema.features import Feature, FeatureRequest
 from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, expect_refusal
 from tests.support.paddock_files import make_geojson, read_input
 from tests.support.shapes import make_polygon, make_rectangle, make_star
@@ -39,7 +39,7 @@ async def test_an_import_overwrites_a_different_paddock_only_on_request(ranch):
     content = make_geojson({"A": EAST_PADDOCK, "B": WEST_PADDOCK})
     with expect_refusal(409, "feature_exists"):
         await ranch.client.import_paddocks("farm.geojson", content)
-    assert await get_paddocks(ranch) == {"A": drawn}
+    assert await get_paddocks(ranch) == {"A": Feature(**dict(drawn))}
 
     result = await ranch.client.import_paddocks("farm.geojson", content, replace=True)
     assert result.notes == ["A: differs from the saved paddock of that name, which it replaces"]
@@ -68,7 +68,7 @@ async def test_a_renamed_paddock_survives_another_import(ranch):
         renamed = await ranch.client.put_feature("paddock", paddock.id, request)
         await ranch.client.import_paddocks("farm.geojson", content, replace=True)
         paddocks = await get_paddocks(ranch)
-        assert (paddocks.keys(), paddocks["Calving"]) == (expected_names, renamed)
+        assert (paddocks.keys(), paddocks["Calving"]) == (expected_names, Feature(**dict(renamed)))
 
 
 async def test_an_unusable_feature_is_left_out_only_on_approval(ranch):
@@ -91,7 +91,7 @@ async def test_a_preview_is_not_saved_over_a_later_change(ranch):
     drawn = await ranch.client.put_feature("paddock", "a", FeatureRequest(name="West", geometry=EAST_PADDOCK))
     with expect_refusal(409, "import_changed"):
         await ranch.client.import_paddocks("farm.geojson", content, expected_changes=preview.digest)
-    assert await get_paddocks(ranch) == {"West": drawn}
+    assert await get_paddocks(ranch) == {"West": Feature(**dict(drawn))}
 
 
 async def test_roads_and_troughs_are_offered_saved_and_exported(ranch):

@@ -2,7 +2,7 @@
 
 import copy
 import json
-from datetime import date, datetime
+from datetime import UTC, date, datetime
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -12,7 +12,6 @@ from cuesta.proof.verification import InvalidProofError, verify_receipts, verify
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.collars import CollarTransfer, CollarUpdate
 from cuesta.schema.proof import ProofSubject, Statement
-from cuesta.storage.ranches.ranch_records import set_ranch_times
 from tests.support.api import SIGNING_KEY
 
 PUBLIC_KEY = bytes.fromhex(derive_public_key(SIGNING_KEY))
@@ -23,6 +22,7 @@ async def content(ranch):
     """The proof of a scheduled move that two collars stored and one of them activated."""
     edit = await ranch.move_herd(activate_at="2090-01-01T06:00:00+13:00")
     await ranch.acknowledge_edit(edit, ranch.dev_euis[:2], ReceiptKind.STORED)
+    ranch.set_time(edit.activate_at)
     await ranch.acknowledge_edit(edit, ranch.dev_euis[:1])
     return await ranch.client.export_proof(ProofSubject(edit_id=edit.id))
 
@@ -50,7 +50,7 @@ def generate_alterations(value):
 async def test_a_proof_states_the_author_and_every_collars_receipts(ranch, content, collar_keys):
     statement = verify_signature(content, PUBLIC_KEY).statement
     (edit,) = statement.edits
-    assert (edit.author, edit.confirmed_count, edit.collar_count) == ("Ana", 1, 3)
+    assert (edit.author, edit.confirmed_count, edit.animal_count) == ("Ana", 1, 3)
     assert [len(assignment.receipts) for assignment in edit.assignments] == [2, 1, 0]
     assert edit.assignments[0].receipts[0].gateway_ids == ["hill", "barn"]
     assert verify_receipts(statement, collar_keys) == 3
@@ -92,7 +92,7 @@ async def test_a_collars_proof_covers_the_fences_of_one_local_day(ranch):
     versions = []
     for day, hour in [(1, 6), (2, 23), (3, 1), (3, 23), (4, 1)]:
         time = datetime(2090, 1, day, hour, tzinfo=ZoneInfo("Pacific/Auckland"))
-        await set_ranch_times(ranch.database, {ranch.id: time.timestamp()})
+        ranch.set_time(time)
         edit = await ranch.move_herd()
         await ranch.acknowledge_edit(edit)
         versions.append(edit.version)
@@ -104,9 +104,12 @@ async def test_a_collars_proof_covers_the_fences_of_one_local_day(ranch):
 
 async def test_a_transferred_collars_receipts_stay_with_the_former_ranch(ranch, other_ranch, content):
     dev_eui = ranch.dev_euis[0]
-    await ranch.admin.transfer_collar(dev_eui, CollarTransfer(ranch_id=other_ranch.id, herd_id="bought"))
+    await ranch.admin.transfer_collar(
+        dev_eui, CollarTransfer(ranch_id=other_ranch.id, herd_id="bought", confirm_fence_removal=True)
+    )
     edit_id = json.loads(content)["statement"]["subject"]["edit_id"].encode()
-    subject = ProofSubject(dev_eui=dev_eui, date=date(2090, 6, 1))
+    subject = ProofSubject(dev_eui=dev_eui, date=date(2090, 1, 1))
+    other_ranch.set_time(datetime(2090, 1, 2, tzinfo=UTC))
     assert edit_id not in await other_ranch.client.export_proof(subject)
     statement = verify_signature(await ranch.client.export_proof(subject), PUBLIC_KEY).statement
     assert len(statement.edits[0].assignments[0].receipts) == 2
@@ -114,8 +117,7 @@ async def test_a_transferred_collars_receipts_stay_with_the_former_ranch(ranch, 
 
 async def test_the_printable_page_shows_names_as_text(ranch, content):
     await ranch.client.update_collar(ranch.dev_euis[0], CollarUpdate(animal_id="<script>1</script>"))
-    edit_id = json.loads(content)["statement"]["subject"]["edit_id"]
-    page = (await ranch.send_request("GET", f"/proof.html?edit_id={edit_id}")).text
+    page = (await ranch.send_request("GET", "/proof.html?herd_id=heifers")).text
     assert "1 of 3 collars confirmed" in page
     assert "&lt;script&gt;1" in page
     assert "<script" not in page

@@ -7,7 +7,6 @@ import shapely.geometry
 
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.schema.edits import TransitMoveRequest
-from cuesta.storage.ranches.ranch_records import set_ranch_times
 from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, collect_items, expect_refusal
 
 TOMORROW = datetime.now(UTC).replace(microsecond=0) + timedelta(days=1)
@@ -32,7 +31,7 @@ async def test_a_stored_fence_is_not_synced_until_its_activation_is_acknowledged
         0,
     )
 
-    await set_ranch_times(ranch.database, {ranch.id: TOMORROW.timestamp() + 1})
+    ranch.set_time(TOMORROW)
     await ranch.acknowledge_edit(stored_move)
     herd = await ranch.client.get_herd(HERD_ID)
     assert (herd.synced_count, herd.current_edit.id, herd.scheduled_edits) == (3, stored_move.id, [])

@@ -9,8 +9,8 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.schema.edits import EditRequest
 from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.versions import VERSION_INTERVAL_S
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.plans.versions import VERSION_INTERVAL_S
 from tests.support.node_harness import start_harness
 from tests.support.shapes import make_polygon, make_rectangle
 

@@ -170,7 +170,7 @@ async def test_a_confirmed_edit_produces_its_event(collar):
     async def list_event_types():
         return [event.type async for event in collar.ranch.list_events()]
 
-    assert await wait_until("there is an event", list_event_types) == ["edit_complete"]
+    assert await wait_until("there is an event", list_event_types) == ["edit_complete", "herd_ready"]
 
 
 @pytest.mark.parametrize("response", [QueueResponse(429), QueueResponse(503, delay_s=3)])

@@ -15,7 +15,7 @@ def module_database_url(create_database):
 async def database_url(module_database_url):
     """Dropping the schema is faster than creating a database for each test."""
     async with connect_database(module_database_url) as connection:
-        await connection.execute("DROP SCHEMA IF EXISTS cuesta CASCADE")
+        await connection.execute("DROP SCHEMA IF EXISTS cuesta, cuesta_2 CASCADE")
     return module_database_url
 
 

@@ -20,6 +20,7 @@ from cuesta.storage.errors import (
 )
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import (
+    CONSENT,
     COW_1,
     FENCE_A,
     FENCE_B,
@@ -36,7 +37,7 @@ from tests.support.storage import (
 async def backup_path(database, ranch, tmp_path):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)
-    await update_collar(database, ranch.id, COW_1, animal_id="tab\t ñ \\N")
+    await ranch.run(update_collar, COW_1, CONSENT, animal_id="tab\t ñ \\N")
     await write_backup(database, tmp_path / "backup.zip")
     return tmp_path / "backup.zip"
 
@@ -56,9 +57,7 @@ async def test_restore_into_a_new_database_reproduces_the_data(
     await restore_backup(restored.database, backup_path, replace=False)
 
     assert await restored.get_collar(COW_1) == await ranch.get_collar(COW_1)
-    assert await list_edits(restored.database, ranch.id, limit=9) == await list_edits(
-        ranch.database, ranch.id, limit=9
-    )
+    assert await restored.read(list_edits, limit=9) == await ranch.read(list_edits, limit=9)
     assert stat.S_IMODE(backup_path.stat().st_mode) == 0o600
 
 
@@ -102,7 +101,7 @@ async def test_lost_version_stays_flagged_until_a_new_move_activates(database, r
     collar = await ranch.get_collar(COW_1)
     assert (collar.status, collar.flags) == ("stored", ["unknown_version"])
 
-    await ranch.acknowledge(COW_1)
+    await ranch.acknowledge(COW_1, received_at=move.activate_at)
     collar = await ranch.get_collar(COW_1)
     assert (collar.status, collar.flags) == ("synced", [])
 

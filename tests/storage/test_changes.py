@@ -23,7 +23,7 @@ async def test_incremental_load_returns_only_changed_collars(database, ranch):
     initial = await ranch.load_changes()
     assert (initial.is_complete, len(initial.collars)) == (True, 5)
     await ranch.save("bulls", FENCE_A, urgent=True)
-    await retire_collar(database, ranch.id, COW_1)
+    await ranch.run(retire_collar, COW_1)
 
     changes = await ranch.load_changes(initial.revision)
     first, second = changes.collars

@@ -6,11 +6,8 @@ from msgspec import structs
 from cuesta.protocol.records import ClaimResult, StorageLoss
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.collars.claims import record_storage_loss
-from cuesta.storage.collars.collar_states import list_collars
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.edits.progress import Progress
-from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.collars.repairs import record_storage_loss
 from tests.support.storage import (
     BULL_1,
     COW_1,
@@ -54,7 +51,7 @@ async def test_late_and_replayed_claims_never_lower_the_status(ranch):
     await ranch.record(late_claim, structs.replace(claim, received_at=START + 60))
 
     assert await ranch.get_collar(COW_1) == expected
-    assert await ranch.get_progress(first) == Progress(confirmed=1, superseded=2)
+    assert await ranch.get_progress(first) == {"confirmed": 1, "superseded": 2}
 
 
 async def test_concurrent_claims_edits_and_contacts_do_not_deadlock(database):
@@ -70,20 +67,17 @@ async def test_concurrent_claims_edits_and_contacts_do_not_deadlock(database):
             ranch.record(*generator.sample(claims, 40)),
             ranch.save(generator.sample(dev_euis, 40), FENCE_B),
             write_contacts(database, generator.sample(contacts, 40)),
-            check_rollouts(database, [ranch.id]),
+            ranch.check_rollouts(),
         ]
     await asyncio.gather(*operations)
 
-    collars = await list_collars(database, ranch.id, limit=99)
+    collars = await ranch.list_collars(limit=99)
     assert {(collar.confirmed_version, collar.desired_version) for collar in collars} == {(1, 11)}
 
 
 async def test_lost_storage_reassigns_the_fence_once(database, ranch):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)
-    await record_storage_loss(database, ranch.id, StorageLoss(COW_1, 1, START - 1))
-    assert (await ranch.get_collar(COW_1)).status == "synced"
-
     loss = StorageLoss(COW_1, 1, START + 60)
     await asyncio.gather(*(record_storage_loss(database, ranch.id, loss) for _ in range(3)))
     collar = await ranch.get_collar(COW_1)

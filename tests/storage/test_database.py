@@ -6,7 +6,6 @@ from urllib.parse import urlsplit
 import pytest
 
 from cuesta.storage.connection.nodes import list_nodes
-from cuesta.storage.edits.versions import write_ranch
 from cuesta.storage.errors import (
     InvalidInputError,
     SchemaError,
@@ -14,6 +13,7 @@ from cuesta.storage.errors import (
 )
 from cuesta.storage.maintenance.schema import migrate
 from cuesta.storage.ranches.ranch_records import put_ranch
+from cuesta.storage.ranches.transactions import write_ranch
 from tests.support.cluster import connect_database, execute_statement
 from tests.support.storage import FENCE_A, SPARE, RanchDriver
 
@@ -114,7 +114,7 @@ async def test_edits_that_wait_for_one_ranch_leave_connections_for_others(
     open_database, database_url, database, ranch
 ):
     south = await RanchDriver(database, "south").create(cows=[SPARE])
-    async with write_ranch(open_database(database_url), ranch.id):
+    async with write_ranch(open_database(database_url), ranch.id, ranch.now):
         waiting = asyncio.gather(*(ranch.save("cows", FENCE_A) for _ in range(12)))
         await asyncio.create_task(south.save("cows", FENCE_A))
     assert len(await waiting) == 12

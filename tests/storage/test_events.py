@@ -2,9 +2,8 @@ import asyncio
 
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import list_collars, list_positions
+from cuesta.storage.collars.collar_states import list_positions
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.edits.rollouts import check_rollouts
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.storage import (
     COW_1,
@@ -24,8 +23,8 @@ async def test_contacts_are_monotonic_and_keep_unreported_values(database, ranch
     await write_contacts(database, [build_contact(COW_1, START + 2, position=(9, 9))])
 
     collar = await ranch.get_collar(COW_1)
-    assert (collar.last_seen_at, collar.battery_percent) == (START + 3, 80)
-    assert await list_positions(database, ranch.id, herd_id="cows") == {COW_1: (1, 2)}
+    assert (collar.last_contact_at.timestamp(), collar.battery_percent) == (START + 3, 80)
+    assert await ranch.read(list_positions, herd_id="cows") == {COW_1: (1, 2)}
 
 
 async def test_deaf_collar_is_unreachable_but_a_silent_synced_one_stays_synced(database, ranch):
@@ -33,7 +32,7 @@ async def test_deaf_collar_is_unreachable_but_a_silent_synced_one_stays_synced(d
     await ranch.acknowledge(COW_2)
     deaf_contact = build_contact(COW_1, START, condition=Condition.NOT_RECEIVING)
     await write_contacts(database, [deaf_contact, build_contact(COW_2, START - HOUR)])
-    collars = await list_collars(database, ranch.id, is_unreachable=True, limit=9)
+    collars = await ranch.list_collars(only_unreachable=True, limit=9)
     assert [(each.status, each.flags) for each in collars] == [
         ("unreachable", ["not_receiving"]),
         ("synced", ["silent"]),
@@ -52,25 +51,29 @@ async def test_each_escape_is_one_event(database, ranch):
 
 async def test_overdue_and_complete_are_reported_once(database, ranch):
     async def list_events():
-        await asyncio.gather(*(check_rollouts(database, [ranch.id]) for _ in range(3)))
+        await asyncio.gather(*(ranch.check_rollouts() for _ in range(3)))
         return await ranch.list_events()
 
     edit = await ranch.save("cows", FENCE_A)
     assert await list_events() == []
     await ranch.acknowledge(COW_1, COW_3)
     assert await list_events() == []
-    await ranch.set_time(START + 2 * HOUR)
+    ranch.now = START + 2 * HOUR
     overdue = ("collar_overdue", COW_2, edit.edit_id)
     assert await list_events() == [overdue]
     await ranch.acknowledge(COW_2)
-    assert await list_events() == [overdue, ("edit_complete", None, edit.edit_id)]
+    assert await list_events() == [
+        overdue,
+        ("edit_complete", None, edit.edit_id),
+        ("herd_ready", None, edit.edit_id),
+    ]
 
 
 async def test_redrawn_edit_is_not_reported_as_complete(database, ranch):
     edit = await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)
     await ranch.save("cows", FENCE_B)
-    await check_rollouts(database, [ranch.id])
+    await ranch.check_rollouts()
     assert await ranch.list_events() == [("edit_superseded", None, edit.edit_id)]
 
 

@@ -4,12 +4,12 @@ from urllib.parse import urlsplit
 import pytest
 
 from cuesta.cluster.tasks import wait_until
-from cuesta.storage.edits.idempotency import Submission
 from cuesta.storage.errors import (
     OutcomeUnknownError,
     StoreUnavailableError,
 )
 from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.plans.submissions import Submission
 from tests.support.cluster import connect_database
 from tests.support.storage import (
     COW_1,
@@ -69,7 +69,7 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         await wait_until("the commit waits for a standby", lambda: connection.fetchval(CANCEL_COMMIT))
         with pytest.raises(OutcomeUnknownError, match="cancelled"):
             await saving
-        assert await connection.fetchval("SELECT count(*) FROM cuesta.edits") == 1
+        assert await connection.fetchval("SELECT count(*) FROM cuesta_2.edits") == 1
 
     results = await asyncio.gather(
         retrier.save("cows", FENCE_A, submission=submission),
@@ -115,6 +115,6 @@ async def test_paused_primary_neither_blocks_connections_nor_answers_when_resume
 
         # Patroni stays paused, which extends the 0.2 s before it would demote the server.
         resume_without_patroni(store.database.nodes[primary_index])
-        assert await connection.fetchval("SELECT max(confirmed_version) FROM cuesta.collars") == 0
+        assert await connection.fetchval("SELECT max(confirmed_version) FROM cuesta_2.collars") == 0
 
     assert (await retry_until_available(lambda: stale_reader.get_collar(COW_1))).status == "synced"

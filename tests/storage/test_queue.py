@@ -5,16 +5,16 @@ import pytest
 
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.storage.edits.reverts import cancel_edit
+from cuesta.storage.collars.groups import get_ranch_summary
 from cuesta.storage.errors import (
     QueueFullError,
 )
-from cuesta.storage.ranches.ranch_records import get_ranch_summary, put_ranch
+from cuesta.storage.plans.reverting import cancel_edit
+from cuesta.storage.ranches.ranch_records import put_ranch
 from tests.support.storage import (
     COW_1,
     COW_2,
     COWS,
-    FARMER,
     FENCE_A,
     FENCE_B,
     HOUR,
@@ -33,7 +33,7 @@ async def ranch(database):
 
 
 async def get_queue_length(ranch):
-    return (await get_ranch_summary(ranch.database, ranch.id)).queue_length
+    return (await get_ranch_summary(ranch.database, ranch.id, ranch)).queue_length
 
 
 async def test_edits_fill_the_limit_exactly_and_are_refused_whole(ranch):
@@ -72,7 +72,7 @@ async def test_redraw_cancellation_and_removal_are_always_admitted(database, ran
         await ranch.save("cows", FENCE_B, scheduled_moves="keep")
 
     await ranch.save("large", FENCE_B)
-    await cancel_edit(database, ranch.id, FARMER, move.edit_id)
+    await ranch.run(cancel_edit, move.edit_id)
     await ranch.save([COW_1], NO_FENCE)
     assert await get_queue_length(ranch) == 33
 
@@ -86,11 +86,11 @@ async def test_pending_individual_edit_does_not_make_a_herd_edit_a_redraw(ranch)
 async def test_collar_leaves_the_queue_after_24_hours_without_progress(ranch):
     await ranch.save("cows", FENCE_A)
     late_claim = await ranch.build_claim(COW_1, received_at=START + 23 * HOUR)
-    await ranch.set_time(START + 23 * HOUR)
+    ranch.now = START + 23 * HOUR
     await ranch.save("cows", FENCE_B)
     await ranch.record(late_claim)
     assert await get_queue_length(ranch) == 3
 
-    await ranch.set_time(START + 25 * HOUR)
+    ranch.now = START + 25 * HOUR
     assert await get_queue_length(ranch) == 1
     assert await ranch.list_pending(COW_2) == [(2, FENCE_B)]

@@ -1,32 +1,35 @@
 import pytest
 
 from cuesta.protocol.fence import NO_FENCE
-from cuesta.storage.collars.collar_states import find_ranch_ids, list_collars
+from cuesta.storage.collars.collar_states import find_ranch_ids
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.groups import list_ranch_summaries
 from cuesta.storage.collars.registration import (
     Registration,
     register_collars,
     replace_collar,
     retire_collar,
-    transfer_collar,
     update_collar,
 )
+from cuesta.storage.collars.transfers import transfer_collar
 from cuesta.storage.connection.batches import BATCH_SIZE
-from cuesta.storage.edits.herds import list_herds
 from cuesta.storage.edits.progress import list_collar_progress
-from cuesta.storage.edits.reverts import undo_edit
 from cuesta.storage.errors import (
     ConflictError,
     InvalidInputError,
 )
-from cuesta.storage.ranches.ranch_records import get_ranch, list_ranch_summaries, put_ranch
+from cuesta.storage.plans.herd_states import list_herds
+from cuesta.storage.plans.reverting import undo_edit
+from cuesta.storage.plans.submissions import Submission
+from cuesta.storage.ranches.ranch_records import get_ranch, put_ranch
+from cuesta.storage.ranches.transactions import lock_ranch
 from tests.support.storage import (
     BULL_1,
     BULLS,
+    CONSENT,
     COW_1,
     COW_2,
     COW_3,
-    FARMER,
     FENCE_A,
     FENCE_B,
     FENCE_C,
@@ -48,13 +51,13 @@ async def test_omitted_ranch_settings_are_kept(database):
 
 async def test_repeated_registration_keeps_key_ear_tag_and_status(database, ranch):
     await ranch.save("cows", FENCE_A)
-    assert await register_collars(database, ranch.id, [Registration(SPARE, "cows", b"k" * 16, "ES-17")]) == 1
+    await ranch.run(register_collars, [Registration(SPARE, "cows", b"k" * 16, "ES-17")], CONSENT)
     await ranch.acknowledge(SPARE)
 
     assert await ranch.register(cows=[SPARE, SPARE]) == 0
 
     collar = await ranch.get_collar(SPARE)
-    assert (collar.status, collar.desired_version, collar.animal_id) == ("synced", 2, "ES-17")
+    assert (collar.status, collar.desired_version, collar.animal_id) == ("synced", 1, "ES-17")
     assert (await ranch.load_record(SPARE)).key == b"k" * 16
 
 
@@ -65,10 +68,10 @@ async def test_refused_registration_registers_nothing(database, ranch):
     with pytest.raises(InvalidInputError, match=f"{SPARE} is listed twice"):
         await south.register(cows=[SPARE], bulls=[SPARE])
     assert await find_ranch_ids(database, [SPARE, COW_1]) == {COW_1: ranch.id}
-    assert await list_herds(database, south.id, limit=9) == []
+    assert await south.read(list_herds, limit=9) == []
 
 
-async def test_registration_of_several_batches_is_atomic_and_takes_one_version(database, ranch):
+async def test_registration_of_several_batches_is_atomic_and_shares_the_herds_version(database, ranch):
     dev_euis = [f"AA{index:014X}" for index in range(2 * BATCH_SIZE + 1)]
     await RanchDriver(database, "south").create(cows=["F" * 16])
     await ranch.save("cows", FENCE_A)
@@ -78,8 +81,8 @@ async def test_registration_of_several_batches_is_atomic_and_takes_one_version(d
 
     revision = (await ranch.load_changes()).revision
     assert await ranch.register(cows=dev_euis[::-1]) == len(dev_euis)
-    collars = await list_collars(database, ranch.id, after="A", limit=3 * BATCH_SIZE)
-    assert [(each.dev_eui, each.desired_version) for each in collars] == [(each, 2) for each in dev_euis]
+    collars = await ranch.list_collars(after="A", limit=3 * BATCH_SIZE)
+    assert [(each.dev_eui, each.desired_version) for each in collars] == [(each, 1) for each in dev_euis]
     assert sorted(each.dev_eui for each in (await ranch.load_changes(revision)).collars) == dev_euis
 
 
@@ -87,11 +90,11 @@ async def test_collar_gets_the_fence_and_moves_of_its_new_herd(database, ranch):
     await ranch.save("bulls", FENCE_A)
     await ranch.save("bulls", FENCE_B, activate_at=START + HOUR)
     await ranch.save("cows", FENCE_C)
-    await update_collar(database, ranch.id, COW_1, herd_id="bulls")
-    await update_collar(database, ranch.id, COW_2, herd_id="unfenced")
+    await ranch.run(update_collar, COW_1, CONSENT, herd_id="bulls")
+    await ranch.run(update_collar, COW_2, CONSENT, herd_id="new")
 
     assert await ranch.list_pending(COW_1) == [(4, FENCE_A), (5, FENCE_B)]
-    assert await ranch.list_pending(COW_2) == [(6, NO_FENCE)]
+    assert await ranch.list_pending(COW_2) == [(3, FENCE_C)]
 
 
 async def test_old_fence_is_removed_until_the_first_move_of_the_new_herd(database, ranch):
@@ -112,36 +115,38 @@ async def test_transfer_assigns_a_version_above_all_earlier_ones(database, ranch
     revision = (await ranch.load_changes()).revision
 
     for _ in range(2):
-        await transfer_collar(database, ranch.id, COW_1, south.id, "heifers")
+        async with database.write() as connection:
+            ranches = [await lock_ranch(connection, each.id, START) for each in (ranch, south)]
+            await transfer_collar(*ranches, Submission("administrator", "key"), COW_1, "heifers", CONSENT)
 
     assert await south.list_pending(COW_1) == [(4, FENCE_D)]
     assert (await south.get_collar(COW_1)).position is None
     assert (await ranch.load_changes(revision)).removed_dev_euis == [COW_1]
     await south.record(late_claim)
-    [row] = await list_collar_progress(database, ranch.id, edit.edit_id, limit=1)
+    [row] = await ranch.read(list_collar_progress, edit.edit_id, limit=1)
     assert (row.state, row.collar) == ("confirmed", None)
 
 
 async def test_retired_collar_leaves_the_queue_and_can_return(database, ranch):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_2)
-    await retire_collar(database, ranch.id, COW_1)
-    [summary] = await list_ranch_summaries(database, limit=9)
+    await ranch.run(retire_collar, COW_1)
+    [summary] = await list_ranch_summaries(database, ranch, limit=9)
     assert (summary.collar_count, summary.synced_count, summary.queue_length) == (4, 1, 1)
     assert (await ranch.save("cows", FENCE_B)).collar_count == 2
 
     await ranch.register(cows=[COW_1])
-    assert await ranch.list_pending(COW_1) == [(3, FENCE_B)]
+    assert await ranch.list_pending(COW_1) == [(2, FENCE_B)]
 
 
 async def test_replacement_takes_over_ear_tag_and_individual_fence(database, ranch):
-    await update_collar(database, ranch.id, COW_1, animal_id="ES-17")
+    await ranch.run(update_collar, COW_1, CONSENT, animal_id="ES-17")
     await ranch.save("cows", FENCE_A)
     await ranch.save([COW_1], FENCE_B)
     for _ in range(2):
-        await replace_collar(database, ranch.id, COW_1, SPARE)
+        await ranch.run(replace_collar, COW_1, SPARE)
 
-    [collar] = await list_collars(database, ranch.id, search="es-1", limit=9)
+    [collar] = await ranch.list_collars(search="es-1", limit=9)
     assert (collar.dev_eui, collar.herd_id) == (SPARE, "cows")
     assert await ranch.list_pending(SPARE) == [(3, FENCE_B)]
     assert (await ranch.get_collar(COW_1)).retired_at is not None
@@ -151,11 +156,11 @@ async def test_collar_list_is_filtered_and_paged(database, ranch):
     await ranch.save([COW_2], FENCE_A)
 
     async def list_dev_euis(**options):
-        return [collar.dev_eui for collar in await list_collars(database, ranch.id, limit=2, **options)]
+        return [collar.dev_eui for collar in await ranch.list_collars(limit=2, **options)]
 
     assert await list_dev_euis(after=COW_2) == [COW_3, BULL_1]
     assert await list_dev_euis(herd_id="bulls") == BULLS
-    assert await list_dev_euis(statuses=["pending"]) == [COW_2]
+    assert await list_dev_euis(only_unconfirmed=True) == [COW_2]
     assert await list_dev_euis(search="0a3") == [COW_3]
     assert await list_dev_euis(search="%") == []
 
@@ -172,6 +177,6 @@ async def test_unconfirmed_removal_survives_a_move_to_a_herd_with_only_a_schedul
 async def test_undo_returns_a_replacement_to_the_earlier_fence_of_its_animal(database, ranch):
     await ranch.save("cows", FENCE_A)
     edit = await ranch.save([COW_1], FENCE_B)
-    await replace_collar(database, ranch.id, COW_1, SPARE)
-    [undo] = await undo_edit(database, ranch.id, FARMER, edit.edit_id)
+    await ranch.run(replace_collar, COW_1, SPARE)
+    [undo] = (await ranch.run(undo_edit, edit.edit_id)).edits
     assert await ranch.list_pending(SPARE) == [(undo.version, FENCE_A)]

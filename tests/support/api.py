@@ -28,11 +28,11 @@ from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.api.app import create_app
 from cuesta.server.ranches.live_view import NodeView, RanchView
-from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
+from cuesta.storage.edits.rollouts import check_rollouts
 from cuesta.storage.maintenance.schema import migrate
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 
@@ -63,6 +63,14 @@ class ConstantLiveView:
         return [NodeView("node:1", True, 1, 3)]
 
 
+class OffsetClock:
+    def __init__(self):
+        self.offsets_s = {}  # By ranch id.
+
+    def get_time(self, ranch_id):
+        return time.time() + self.offsets_s.get(ranch_id, 0)
+
+
 @dataclass
 class Reply:
     status: int
@@ -79,6 +87,7 @@ class ApiServer:
     url: str
     database_url: str
     http_client: Client
+    clock: Any
 
     async def send_request(self, method, path, body=None, *, token=ADMIN_TOKEN, headers=None):
         """Send `body` unvalidated: bytes as they are, any other value as JSON."""
@@ -103,7 +112,7 @@ async def open_database(url):
 
 @contextlib.asynccontextmanager
 async def serve_api(database_url, clock=None):
-    database = Database(database_url)
+    database, clock = Database(database_url), clock or OffsetClock()
     # asyncio sets TCP_NODELAY only if the protocol is explicit.
     with socket.socket(proto=socket.IPPROTO_TCP) as listener:
         listener.bind(("127.0.0.1", 0))
@@ -120,12 +129,12 @@ async def serve_api(database_url, clock=None):
             fleet_key=FLEET_KEY,
             signing_key=SIGNING_KEY,
         )
-        app = create_app(database, settings, ConstantLiveView(), clock or SystemClock())
+        app = create_app(database, settings, ConstantLiveView(), clock)
         server = uvicorn.Server(uvicorn.Config(app, log_config=None, timeout_graceful_shutdown=1))
         task = asyncio.create_task(server.serve([listener]))
         try:
             async with ClientBuilder().build() as http_client:
-                yield ApiServer(f"http://{host}:{port}", database_url, http_client)
+                yield ApiServer(f"http://{host}:{port}", database_url, http_client, clock)
         finally:
             server.should_exit = True
             await task
@@ -164,6 +173,16 @@ class SampleRanch:
         path = f"/v1/ranches/{self.id}{path}"
         return await self.server.send_request(method, path, body, token=self.token, headers=headers)
 
+    @property
+    def now(self):
+        return self.server.clock.get_time(self.id)
+
+    def set_time(self, moment):
+        self.server.clock.offsets_s[self.id] = moment.timestamp() - time.time()
+
+    async def check_rollouts(self):
+        await check_rollouts(self.database, self.id, self.now)
+
     async def move_herd(self, geometry=WEST_PADDOCK, **fields):
         return await self.client.save_edit(EditRequest(herd_id=HERD_ID, geometry=geometry, **fields))
 
@@ -173,8 +192,7 @@ class SampleRanch:
         claims = []
         for dev_eui in dev_euis or self.dev_euis:
             tag = compute_receipt_tag(kind, derive_collar_key(FLEET_KEY, dev_eui), dev_eui, assignment)
-            received_at = edit.created_at.timestamp() + 1
-            claims.append(ReceiptClaim(dev_eui, kind, edit.version, tag, received_at, ("hill", "barn")))
+            claims.append(ReceiptClaim(dev_eui, kind, edit.version, tag, self.now, ("hill", "barn")))
         assert set(await record_claims(self.database, claims, FLEET_KEY)) == {ClaimResult.RECORDED}
 
     async def report_contact(self, dev_eui, offset_m=(100, 100), age_s=0, **fields):
@@ -190,7 +208,7 @@ class SampleRanch:
             "fragment_count": 0,
             "condition": None,
         }
-        await write_contacts(self.database, [Contact(dev_eui, time.time() - age_s, **values | fields)])
+        await write_contacts(self.database, [Contact(dev_eui, self.now - age_s, **values | fields)])
 
 
 @contextlib.asynccontextmanager

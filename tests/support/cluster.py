@@ -26,7 +26,7 @@ def run_cluster_in_thread(config):
 
 @contextlib.asynccontextmanager
 async def connect_database(url):
-    connection = await asyncpg.connect(url)
+    connection = await asyncpg.connect(url, server_settings={"search_path": "cuesta_2, cuesta, public"})
     try:
         yield connection
     finally:

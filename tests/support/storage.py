@@ -4,25 +4,29 @@ import asyncio
 
 from msgspec import structs
 
+from cuesta.domain.regrouping import Regrouping
+from cuesta.domain.state import EditDraft
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.records import Contact, ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
+from cuesta.server.api.collar_views import convert_collar
 from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.collars.claims import record_claims
-from cuesta.storage.collars.collar_states import get_collar
+from cuesta.storage.collars.collar_states import fetch_collar, list_collars
 from cuesta.storage.collars.registration import Registration, register_collars
-from cuesta.storage.edits.admission import Target
-from cuesta.storage.edits.edit_records import EditDraft
-from cuesta.storage.edits.idempotency import Submission
-from cuesta.storage.edits.progress import get_edit
-from cuesta.storage.edits.saving import save_edits
+from cuesta.storage.edits.progress import fetch_edit_status
+from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.ranches.ranch_records import put_ranch, set_ranch_times
+from cuesta.storage.plans.editing import Target, save_edit
+from cuesta.storage.plans.submissions import Submission, begin_submission, find_outcome
+from cuesta.storage.ranches.ranch_records import put_ranch
+from cuesta.storage.ranches.transactions import read_ranch
 
 FLEET_KEY = bytes(range(32))
 START = 1_600_000_000  # The initial ranch time.
 HOUR = 3600
 FARMER = Submission("farmer")
+CONSENT = Regrouping(confirm_fence_removal=True)
 
 
 def build_fence(size):
@@ -61,10 +65,10 @@ class RanchDriver:
     def __init__(self, database, ranch_id):
         self.database = database
         self.id = ranch_id
+        self.now = START
 
     async def create(self, **herds):
         await put_ranch(self.database, self.id, self.id.title())
-        await self.set_time(START)
         await self.register(**herds)
         return self
 
@@ -72,24 +76,39 @@ class RanchDriver:
         registrations = [
             Registration(dev_eui, herd) for herd, dev_euis in herds.items() for dev_eui in dev_euis
         ]
-        return await register_collars(self.database, self.id, registrations)
+        return (await self.run(register_collars, registrations, CONSENT)).change.summary.created_count
 
-    async def set_time(self, time):
-        await set_ranch_times(self.database, {self.id: time})
+    def get_time(self, ranch_id):
+        return self.now
+
+    async def run(self, operation, *arguments, submission=FARMER, **keywords):
+        async with begin_submission(self.database, self.id, self.now, submission) as ranch:
+            outcome = await find_outcome(ranch, submission)
+            return outcome or await operation(ranch, submission, *arguments, **keywords)
+
+    async def read(self, function, *arguments, **keywords):
+        async with read_ranch(self.database, self.id, self.now) as ranch:
+            return await function(ranch, *arguments, **keywords)
+
+    async def check_rollouts(self):
+        for ranch_id in await list_ranches_to_check(self.database, {self.id: self.now}):
+            await check_rollouts(self.database, ranch_id, self.now)
 
     async def save(self, target, fence, *, submission=FARMER, activate_at=None, urgent=False, **options):
         """Save an edit for `target`: a herd id or a list of DevEUIs."""
         options["herd_id" if isinstance(target, str) else "dev_euis"] = target
         kind = "removal" if fence == NO_FENCE else "fence"
         draft = EditDraft(kind=kind, fence=fence, activate_at=activate_at, urgent=urgent)
-        [edit] = await save_edits(self.database, self.id, submission, Target(**options), [draft])
-        return edit
+        return (await self.run(save_edit, Target(**options), draft, submission=submission)).edits[0]
 
     async def get_collar(self, dev_eui):
-        return await get_collar(self.database, self.id, dev_eui)
+        return convert_collar(await self.read(fetch_collar, dev_eui))
+
+    async def list_collars(self, limit=99, **options):
+        return list(map(convert_collar, await self.read(list_collars, limit=limit, **options)))
 
     async def get_progress(self, edit):
-        return (await get_edit(self.database, self.id, edit.edit_id)).progress
+        return dict((await self.read(fetch_edit_status, edit.edit_id)).progress.counts)
 
     async def load_changes(self, since_revision=0):
         return await load_ranch(self.database, self.id, FLEET_KEY, since_revision)

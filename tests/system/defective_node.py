@@ -9,22 +9,24 @@ from cuesta.cli.simulation.node import run_node
 from cuesta.protocol.fence import Fence
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.storage.collars import claims
-from cuesta.storage.edits import saving
+from cuesta.storage.plans import editing, saving
+from cuesta.storage.ranches.transactions import roll_back_if
 
 
 def acknowledge_edit_without_commit():
     """Version 2 of each ranch is returned to the farmer, but its transaction is rolled back."""
-    save_edits = saving.save_edits
+    save_edit = editing.save_edit
     affected_ranch_ids = set()
 
-    async def save_or_roll_back(database, ranch_id, submission, target, drafts):
-        uncommitted = await saving.preview_edits(database, ranch_id, target, drafts)
-        if uncommitted[0].version == 2 and ranch_id not in affected_ranch_ids:
-            affected_ranch_ids.add(ranch_id)
+    async def save_or_roll_back(ranch, *arguments):
+        async with roll_back_if(ranch.connection, True):
+            uncommitted = await save_edit(ranch, *arguments)
+        if uncommitted.edits[0].version == 2 and ranch.ranch_id not in affected_ranch_ids:
+            affected_ranch_ids.add(ranch.ranch_id)
             return uncommitted
-        return await save_edits(database, ranch_id, submission, target, drafts)
+        return await save_edit(ranch, *arguments)
 
-    saving.save_edits = save_or_roll_back
+    editing.save_edit = save_or_roll_back
 
 
 def modify_loaded_collars(modify_record):

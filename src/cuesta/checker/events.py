@@ -112,6 +112,12 @@ class StorageLoss(_RanchEvent, frozen=True):
     dev_eui: str
 
 
+class WrongClock(_RanchEvent, frozen=True):
+    """A collar whose clock is wrong has stored a move for the first time."""
+
+    dev_eui: str
+
+
 class Acknowledgement(_RanchEvent, frozen=True):
     """The network server is about to deliver a collar's acknowledgement of `version` for the first time."""
 
@@ -174,6 +180,7 @@ Event = (
     | EditListing
     | Enforcement
     | StorageLoss
+    | WrongClock
     | Acknowledgement
     | WebhookResponse
     | StatusRead

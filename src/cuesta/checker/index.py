@@ -35,10 +35,11 @@ class EditHistory:
 class CollarHistory:
     dev_eui: str
     edits: list[EditHistory]  # Those that targeted it or that it inherited from its herd.
-    # How many versions the backend may assign without an edit: after a registration or a storage loss, and
-    # to keep a scheduled move behind a later edit.
+    # How many versions the backend may assign without an edit: after a registration or a storage loss, once
+    # for a wrong clock, and to keep a scheduled move behind a later edit.
     reassignment_limit: int = 0
     is_excluded: bool = False
+    has_wrong_clock: bool = False
     registered_at: float = 0.0
     registration_confirmed_at: float = inf
     retired_at: float = inf
@@ -124,6 +125,9 @@ class RanchHistory:
             case events.StorageLoss():
                 collar.fence_changes.append(event)
                 collar.allow_reassignment()
+            case events.WrongClock() if not collar.has_wrong_clock:
+                collar.has_wrong_clock = True
+                collar.allow_reassignment()
             case events.Exclusion():
                 collar.is_excluded = True
             case events.RegistrationResponse():
@@ -145,6 +149,7 @@ class RanchHistory:
         self._herd_edits[request.herd_id].append(edit)
         for collar in map(self._get_collar, request.dev_euis):
             collar.reassignment_limit += collar.count_scheduled_edits()
+            collar.reassignment_limit += collar.has_wrong_clock and edit.is_scheduled
             collar.edits.append(edit)
 
     def _add_edit_response(self, response: events.EditResponse) -> None:

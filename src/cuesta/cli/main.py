@@ -22,6 +22,7 @@ class CommandEntry(NamedTuple):
     target: str  # "module:attribute", with the module relative to cuesta.cli.
     panel: str
     summary: str
+    default_subcommand: str | None = None  # Of a group that is given only options.
 
 
 RANCH = "Manage a ranch"
@@ -33,7 +34,10 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("init", "ranch.account:initialize_ranch", RANCH, "Create a ranch and log in to it."),
     CommandEntry("login", "ranch.account:log_in", RANCH, "Save a token for later commands."),
     CommandEntry("move", "ranch.move:move_animals", RANCH, "Move a herd to a new fence."),
-    CommandEntry("herds", "ranch.collars:list_herds", RANCH, "List herds and their fences."),
+    CommandEntry("plan", "ranch.plan:app", RANCH, "Show and change a herd's scheduled moves."),
+    CommandEntry("herds", "ranch.herds:app", RANCH, "List, split, merge, rename and delete herds.", "list"),
+    CommandEntry("release", "ranch.release:app", RANCH, "Remove every fence in an emergency.", "start"),
+    CommandEntry("changes", "ranch.changes:app", RANCH, "List and undo changes."),
     CommandEntry("edits", "ranch.edits:app", RANCH, "Follow, undo and cancel edits."),
     CommandEntry("collars", "ranch.collars:app", RANCH, "Import, find, change and retire collars."),
     CommandEntry("paddocks", "ranch.features:paddocks_app", RANCH, "Import, export and save paddocks."),
@@ -92,13 +96,21 @@ def main() -> None:
     try:
         command = typer.main.get_group(build_app(invoked_name))
         _hide_flag_types(command)
-        command(prog_name="cuesta")
+        command(_add_default_subcommand(sys.argv[1:]), prog_name="cuesta")
     except CommandError as error:
         _exit_with_error(str(error), error.exit_code)
     except OSError as error:
         if error.filename is None:
             raise
         _exit_with_error(f"{error.filename}: {error.strerror}", EXIT_BAD_INPUT)
+
+
+def _add_default_subcommand(arguments: list[str]) -> list[str]:
+    has_only_options = all(each.startswith("-") and each != "--help" for each in arguments[1:2])
+    for entry in COMMANDS:
+        if entry.default_subcommand and arguments[:1] == [entry.name] and has_only_options:
+            return [entry.name, entry.default_subcommand, *arguments[1:]]
+    return arguments
 
 
 def _hide_flag_types(command: TyperCommand | TyperGroup) -> None:

@@ -1,30 +1,22 @@
 """The API's operations on one ranch. A ``list_`` method iterates over all pages."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
+from dataclasses import replace
 from datetime import datetime
 
-from cuesta.client.resource import Resource
+from cuesta.client.operations import PlanOperations
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
+from cuesta.schema.changes import ChangeSet
 from cuesta.schema.collars import (
     Collar,
     CollarKey,
-    CollarRegistration,
-    CollarReplacement,
-    CollarTransfer,
-    CollarUpdate,
-    RegistrationRequest,
-    RegistrationResult,
 )
 from cuesta.schema.edits import (
     CollarProgress,
     Edit,
     EditPreview,
     EditRequest,
-    Reversal,
-    SavedEdit,
-    ScheduledMovePolicy,
-    TransitMove,
     TransitMovePreview,
     TransitMoveRequest,
 )
@@ -34,9 +26,10 @@ from cuesta.schema.features import (
     Feature,
     FeatureKind,
     FeatureRequest,
+    SavedFeature,
 )
 from cuesta.schema.gateways import GatewayLoad
-from cuesta.schema.herds import Herd
+from cuesta.schema.herds import CollarPlan, Herd, Plan, Release
 from cuesta.schema.imports import CollarImportOptions, CollarImportResult, ImportResult, MapImportOptions
 from cuesta.schema.people import CreatedToken, Invitation, RanchRole, Token, TokenRequest
 from cuesta.schema.proof import ProofSubject
@@ -46,13 +39,19 @@ from cuesta.schema.ranches import (
     RanchDetail,
     RanchRequest,
 )
+from cuesta.schema.strips import Strip, StripRequest, Strips
 
 POLL_INTERVAL_S = 1.0
 
 
-class RanchClient:
-    def __init__(self, root: Resource) -> None:
-        self._root = root
+class RanchClient(PlanOperations):
+    def select_dry_run(self) -> PlanOperations:
+        """Return the operations on plans as dry runs, which save nothing."""
+        return PlanOperations(replace(self._root, write_query={"dry_run": True}))
+
+    def expect_changes(self, digest: str | None) -> PlanOperations:
+        """Return the operations on plans, refused unless their change set has the ``digest`` of a dry run."""
+        return PlanOperations(replace(self._root, write_query={"expected_changes": digest}))
 
     async def put_ranch(self, request: RanchRequest) -> Ranch:
         return await self._root.write("PUT", request, Ranch)
@@ -88,17 +87,13 @@ class RanchClient:
 
     # Collars and herds
 
-    async def register_collars(self, collars: Iterable[CollarRegistration]) -> RegistrationResult:
-        request = RegistrationRequest(collars=list(collars))
-        return await (self._root / "collars").write("POST", request, RegistrationResult)
-
     async def import_collars(self, content: bytes, **options: object) -> CollarImportResult:
         """Preview or save a collar list. ``options`` are the fields of CollarImportOptions."""
         query = CollarImportOptions.model_validate(options).model_dump(exclude_defaults=True)
         return await (self._root / "imports" / "collars").upload(content, CollarImportResult, **query)
 
     async def get_collar(self, dev_eui: str) -> Collar:
-        return await (self._root / "collars" / dev_eui).get(Collar)
+        return await (await self._locate_collar(dev_eui)).get(Collar)
 
     def list_collars(
         self,
@@ -119,17 +114,8 @@ class RanchClient:
             limit=MAX_PAGE_SIZE,
         )
 
-    async def update_collar(self, dev_eui: str, update: CollarUpdate) -> Collar:
-        return await (self._root / "collars" / dev_eui).write("PATCH", update, Collar)
-
     async def retire_collar(self, dev_eui: str) -> None:
-        await (self._root / "collars" / dev_eui).delete()
-
-    async def replace_collar(self, dev_eui: str, replacement: CollarReplacement) -> Collar:
-        return await (self._root / "collars" / dev_eui / "replace").write("POST", replacement, Collar)
-
-    async def transfer_collar(self, dev_eui: str, transfer: CollarTransfer) -> Collar:
-        return await (self._root / "collars" / dev_eui / "transfer").write("POST", transfer, Collar)
+        await (await self._locate_collar(dev_eui)).delete()
 
     def list_collar_keys(self) -> AsyncIterator[CollarKey]:
         return (self._root / "collar-keys").iterate(Page[CollarKey], limit=MAX_PAGE_SIZE)
@@ -140,41 +126,29 @@ class RanchClient:
     async def get_herd(self, herd_id: str) -> Herd:
         return await (self._root / "herds" / herd_id).get(Herd)
 
-    def list_herds(self) -> AsyncIterator[Herd]:
-        return (self._root / "herds").iterate(Page[Herd])
+    def list_herds(self, *, move_limit: int | None = None) -> AsyncIterator[Herd]:
+        return (self._root / "herds").iterate(Page[Herd], move_limit=move_limit)
+
+    async def get_plan(self, herd_id: str) -> Plan:
+        return await (self._root / "herds" / herd_id / "plan").get(Plan)
+
+    async def get_collar_plan(self, dev_eui: str) -> CollarPlan:
+        return await (await self._locate_collar(dev_eui) / "plan").get(CollarPlan)
+
+    async def get_release(self) -> Release:
+        return await (self._root / "release").get(Release)
+
+    def list_changes(self, *, herd_id: str | None = None) -> AsyncIterator[ChangeSet]:
+        """Iterate over the saved operations, newest first."""
+        return (self._root / "changes").iterate(Page[ChangeSet], herd_id=herd_id)
 
     # Edits
-
-    async def save_edit(self, request: EditRequest, *, idempotency_key: str | None = None) -> SavedEdit:
-        """Save an edit exactly once. A random key is used unless ``idempotency_key`` is given."""
-        return await (self._root / "edits").write("POST", request, SavedEdit, idempotency_key)
 
     async def preview_edit(self, request: EditRequest) -> EditPreview:
         return await (self._root / "edits" / "dry-run").write("POST", request, EditPreview)
 
-    async def save_transit_move(
-        self, request: TransitMoveRequest, *, idempotency_key: str | None = None
-    ) -> TransitMove:
-        return await (self._root / "transit-moves").write("POST", request, TransitMove, idempotency_key)
-
     async def preview_transit_move(self, request: TransitMoveRequest) -> TransitMovePreview:
         return await (self._root / "transit-moves" / "dry-run").write("POST", request, TransitMovePreview)
-
-    async def undo_edit(
-        self,
-        edit_id: str,
-        *,
-        scheduled_moves: ScheduledMovePolicy | None = None,
-        idempotency_key: str | None = None,
-    ) -> Reversal:
-        """Save a new edit that restores the fence that ``edit_id`` replaced."""
-        resource = self._root / "edits" / edit_id / "undo"
-        return await resource.write("POST", None, Reversal, idempotency_key, scheduled_moves=scheduled_moves)
-
-    async def cancel_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> Reversal:
-        """Save a new edit that cancels the scheduled move ``edit_id``."""
-        resource = self._root / "edits" / edit_id / "cancel"
-        return await resource.write("POST", None, Reversal, idempotency_key)
 
     async def get_edit(self, edit_id: str) -> Edit:
         return await (self._root / "edits" / edit_id).get(Edit)
@@ -199,8 +173,11 @@ class RanchClient:
 
     # Paddocks, hazards and water points
 
-    async def put_feature(self, kind: FeatureKind, feature_id: str, request: FeatureRequest) -> Feature:
-        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write("PUT", request, Feature)
+    async def put_feature(self, kind: FeatureKind, feature_id: str, request: FeatureRequest) -> SavedFeature:
+        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write("PUT", request, SavedFeature)
+
+    async def cut_strips(self, paddock_id: str, request: StripRequest) -> list[Strip]:
+        return (await (self._root / "paddocks" / paddock_id / "strips").write("POST", request, Strips)).strips
 
     def list_features(self, kind: FeatureKind) -> AsyncIterator[Feature]:
         return (self._root / COLLECTION_PATHS[kind]).iterate(Page[Feature], limit=MAX_PAGE_SIZE)

@@ -1,7 +1,7 @@
 """A URL path of the API, with the encoding of requests to it and the decoding of their responses."""
 
 from collections.abc import AsyncIterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -15,12 +15,13 @@ ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 class Resource:
     transport: Transport
     path: str
+    write_query: Mapping[str, object] = field(default_factory=dict)  # Added to the query of every write.
 
     def __truediv__(self, segment: str) -> "Resource":
         # Even when escaped, these would address another resource.
         if segment in ("", ".", "..") or "/" in segment:
             raise InvalidArgumentError(f"{segment!r} is not a valid id")
-        return Resource(self.transport, f"{self.path}/{quote(segment, safe='')}")
+        return replace(self, path=f"{self.path}/{quote(segment, safe='')}")
 
     async def download(self, **query: object) -> bytes:
         return await self.transport.send_request(Request("GET", self.path, _encode_query(query)))
@@ -48,6 +49,7 @@ class Resource:
     ) -> ResponseT:
         # Unset fields are omitted because an explicit null geometry removes a fence.
         content = None if body is None else body.model_dump_json(exclude_unset=True).encode()
+        query |= self.write_query
         request = Request(method, self.path, _encode_query(query), content, idempotency_key=idempotency_key)
         return response_type.model_validate_json(await self.transport.send_request(request))
 

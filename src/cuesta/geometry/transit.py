@@ -1,11 +1,14 @@
 """Transit fences: one fence that covers a herd's paddock, its next paddock and a way between them."""
 
+from collections.abc import Sequence
+
 import shapely
 from shapely import Polygon
 from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.corner_reduction import reduce_corners
 from cuesta.geometry.errors import InputError
+from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.polygons import build_fence_polygon, select_largest_polygon, snap_polygon
 from cuesta.geometry.projection import LocalProjection
 from cuesta.geometry.simplification import SNAP_MARGIN_M
@@ -39,6 +42,24 @@ def build_transit_fence(origin: Fence, destination: Fence) -> Fence:
         f"no fence of {MAX_CORNERS} corners was found that joins both paddocks and keeps their "
         "exclusion zones; draw the transit fence instead",
     )
+
+
+def check_transit_hazards(transit: Fence, paddocks: Sequence[Fence], landmarks: Sequence[Landmark]) -> None:
+    """Refuse a transit fence that opens a part of a hazard which lies in none of `paddocks`."""
+    degrees = build_fence_polygon(transit)
+    projection = LocalProjection(degrees)
+    added_land = projection.project_geometry(degrees) - shapely.union_all(
+        [projection.project_geometry(build_fence_polygon(paddock)) for paddock in paddocks]
+    )
+    names = [
+        landmark.name
+        for landmark in landmarks
+        if landmark.kind == "hazard"
+        and added_land.intersects(projection.project_geometry(landmark.build_shape()))
+    ]
+    if names:
+        message = f"the transit fence would cross {', '.join(names)}; that requires confirm_hazard_crossing"
+        raise InputError("transit_crosses_hazard", message, names=names)
 
 
 def _list_holes(polygon: Polygon) -> list[Polygon]:

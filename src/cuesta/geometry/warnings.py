@@ -65,6 +65,13 @@ def find_warnings(
     return [warning for warning in warnings if warning is not None]
 
 
+def list_nearby_hazards(fence: Fence, landmarks: Sequence[Landmark]) -> list[str]:
+    """Return the names of the hazards for which `fence` gets the warning `hazard_overlap`."""
+    degrees = build_fence_polygon(fence)
+    projection = LocalProjection(degrees)
+    return [name for name, _ in _locate_hazards(projection.project_geometry(degrees), projection, landmarks)]
+
+
 def _check_herd_distance(
     polygon: Polygon, projection: LocalProjection, positions: Mapping[str, Position]
 ) -> FenceWarning | None:
@@ -102,18 +109,24 @@ def _check_containment(
     )
 
 
-def _check_hazards(
+def _locate_hazards(
     polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
-) -> FenceWarning | None:
+) -> list[tuple[str, Position]]:
     reach = polygon.buffer(HAZARD_MARGIN_M)
-    names, locations = [], []
+    found = []
     for hazard in (landmark for landmark in landmarks if landmark.kind == "hazard"):
         overlap = reach.intersection(projection.project_geometry(hazard.build_shape()))
         if not overlap.is_empty:
-            names.append(hazard.name)
-            locations.append(projection.unproject_point(overlap.representative_point()))
-    if not names:
+            found.append((hazard.name, projection.unproject_point(overlap.representative_point())))
+    return found
+
+
+def _check_hazards(
+    polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
+) -> FenceWarning | None:
+    if not (found := _locate_hazards(polygon, projection, landmarks)):
         return None
+    names, locations = [name for name, _ in found], [location for _, location in found]
     message = f"The fence overlaps or comes within {HAZARD_MARGIN_M:g} m of a hazard: {_join_items(names)}."
     return FenceWarning("hazard_overlap", message, locations, parameters={"names": names})
 

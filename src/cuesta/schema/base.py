@@ -52,6 +52,8 @@ RanchId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RA
 ResourceId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RESOURCE_ID_PATTERN)]
 Name = Annotated[str, StringConstraints(min_length=1, max_length=200, pattern=_NAME_PATTERN)]
 DevEui = Annotated[str, StringConstraints(pattern=_DEV_EUI_PATTERN, to_upper=True)]
+CollarName = Annotated[Name, Field(description="A DevEUI, or the ear tag of an active collar.")]
+CollarNames = Annotated[list[CollarName], Field(min_length=1, fail_fast=True)]
 HexKey = Annotated[str, StringConstraints(pattern=_KEY_PATTERN)]
 # Untyped, because the geometry package validates it and names the cause more precisely than a schema can.
 Geometry = Annotated[dict[str, Any], Field(description="A GeoJSON geometry in WGS 84, longitude first.")]

@@ -1,9 +1,9 @@
-"""Collars and herds."""
+"""Collars."""
 
 from datetime import datetime
 from typing import Literal
 
-from pydantic import Field
+from pydantic import Field, StrictBool
 
 from cuesta.schema.base import (
     MAX_COLLARS_PER_REQUEST,
@@ -15,6 +15,7 @@ from cuesta.schema.base import (
     ResourceId,
     ResponseModel,
 )
+from cuesta.schema.changes import ChangeResult, ChangeSet
 
 CollarStatus = Literal["unassigned", "pending", "stored", "unreachable", "synced"]
 ProbableCause = Literal[
@@ -26,10 +27,23 @@ ProbableCause = Literal[
     "not_receiving",
     "malformed_report",
     "storage_lost",
+    "wrong_clock",
     "awaiting_report",
     "awaiting_downlink",
     "awaiting_activation",
 ]
+
+
+class RemovalConsent(RequestModel):
+    confirm_fence_removal: StrictBool = Field(
+        default=False, description="Accept that a collar loses its fence by joining a herd that has none."
+    )
+
+
+class HerdChoice(RemovalConsent):
+    copy_plan_from: ResourceId | None = Field(
+        default=None, description="The herd whose timeline a new herd copies; by default, its collars' own."
+    )
 
 
 class CollarRegistration(RequestModel):
@@ -39,23 +53,24 @@ class CollarRegistration(RequestModel):
     animal_id: Name | None = Field(default=None, description="The animal's ear tag.")
 
 
-class RegistrationRequest(RequestModel):
+class RegistrationRequest(HerdChoice):
     collars: list[CollarRegistration] = Field(
         min_length=1, max_length=MAX_COLLARS_PER_REQUEST, fail_fast=True
     )
 
 
-class RegistrationResult(ResponseModel):
+class RegistrationResult(ChangeResult):
     collar_count: int
     created_count: int
 
 
-class CollarUpdate(RequestModel):
-    """An omitted field keeps its value. A collar that changes herd is assigned that herd's fence."""
+class CollarUpdate(HerdChoice):
+    """An omitted field keeps its value."""
 
     herd_id: ResourceId | None = None
     key: HexKey | None = Field(default=None, repr=False)
     animal_id: Name | None = None
+    wrong_clock: StrictBool | None = Field(default=None, description="False clears that flag.")
 
 
 class CollarReplacement(RequestModel):
@@ -63,7 +78,7 @@ class CollarReplacement(RequestModel):
     key: HexKey | None = Field(default=None, repr=False)
 
 
-class CollarTransfer(RequestModel):
+class CollarTransfer(RemovalConsent):
     ranch_id: RanchId
     herd_id: ResourceId
 
@@ -84,13 +99,18 @@ class CollarContact(ResponseModel):
     animal_id: str | None = None
     last_contact_at: datetime | None = None
     position: Position | None = None
+    position_at: datetime | None = None
     probable_cause: ProbableCause | None = Field(default=None, description="Why it has not confirmed.")
 
 
 class Collar(CollarContact):
     herd_id: str
     status: CollarStatus
-    desired_version: int
+    has_due_fence: bool = Field(description="Whether it has confirmed the fence that is due.")
+    needs_attention: bool = Field(description="Whether the animal has escaped or the collar has a fault.")
+    is_penned: bool = Field(description="Whether an individual fence is due, instead of its herd's.")
+    desired_version: int = Field(description="The version of the last move of its plan.")
+    due_version: int
     confirmed_version: int = Field(description="The highest version acknowledged as enforced; 0 for none.")
     stored_version: int = Field(description="The highest scheduled version acknowledged as stored.")
     contained: bool | None = Field(description="Whether the animal is inside the fence that it enforces.")
@@ -99,6 +119,14 @@ class Collar(CollarContact):
     battery_percent: int | None
     flags: list[str]
     retired_at: datetime | None
+
+
+class ChangedCollar(Collar, ChangeResult):
+    pass
+
+
+class TransferredCollar(ChangedCollar):
+    former_changes: ChangeSet = Field(description="What changes in the former ranch.")
 
 
 class CollarKey(ResponseModel):

@@ -9,18 +9,21 @@ from cuesta.schema.base import (
     EXAMPLE_POLYGON,
     REQUIRE_DATE_TIME_TEXT,
     REQUIRE_SUPPORTED_YEAR,
-    DevEui,
+    CollarNames,
     Geometry,
+    Name,
     RequestModel,
     ResourceId,
     ResponseModel,
 )
+from cuesta.schema.changes import ChangeResult, ChangeSet
 from cuesta.schema.collars import CollarContact
 
 Instant = Annotated[AwareDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
 LocalTime = Annotated[NaiveDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
+Version = Annotated[int, Field(strict=True, ge=0, lt=2**31)]
 
-EditKind = Literal["fence", "removal", "undo", "cancellation", "transit"]
+EditKind = Literal["fence", "removal", "undo", "cancellation", "transit", "rejoin", "release"]
 ScheduledMovePolicy = Literal["cancel", "keep"]
 AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
 
@@ -37,12 +40,13 @@ class EditRequest(RequestModel):
     model_config = ConfigDict(json_schema_extra={"examples": [_EXAMPLE_MOVE]})
 
     herd_id: ResourceId | None = None
-    dev_euis: Annotated[list[DevEui], Field(min_length=1, fail_fast=True)] | None = None
+    dev_euis: CollarNames | None = None
     geometry: Geometry | None = Field(
         default=None, description="A Polygon; an explicit null removes the fence."
     )
     paddock_id: ResourceId | None = None
-    expected_version: Annotated[int, Field(strict=True, ge=0, lt=2**31)] | None = None
+    paddock_name: Name | None = Field(default=None, description="A name for `geometry`.")
+    expected_version: Version | None = None
     urgent: StrictBool = False
     activate_at: Instant | None = None
     activate_at_local: LocalTime | None = Field(
@@ -50,6 +54,11 @@ class EditRequest(RequestModel):
     )
     scheduled_moves: ScheduledMovePolicy | None = Field(
         default=None, description="What happens to pending moves that would activate after this edit."
+    )
+    until: Instant | None = Field(default=None, description="When `dev_euis` follow their herd again.")
+    until_local: LocalTime | None = None
+    individual_fences: Literal["keep", "replace"] = Field(
+        default="keep", description="Whether the herd's penned animals stay penned."
     )
     confirm_far_fence: StrictBool = Field(
         default=False, description="Accept a fence far from the last known positions of the animals."
@@ -63,13 +72,29 @@ class EditRequest(RequestModel):
             raise ValueError("exactly one of geometry (null removes the fence) and paddock_id is required")
         if self.activate_at is not None and self.activate_at_local is not None:
             raise ValueError("activate_at and activate_at_local are mutually exclusive")
+        if self.until is not None and self.until_local is not None:
+            raise ValueError("until and until_local are mutually exclusive")
+        if self.herd_id is not None and (self.until or self.until_local):
+            raise ValueError("until requires dev_euis; schedule the herd's next move instead")
+        if self.individual_fences == "replace" and (
+            self.dev_euis or self.activate_at or self.activate_at_local
+        ):
+            raise ValueError('individual_fences "replace" requires herd_id and no activation time')
         return self
 
 
 class TransitMoveRequest(EditRequest):
-    """The destination of a herd. A fence that covers both paddocks applies from now until its activation."""
+    """The destination of a herd. A fence that covers both paddocks applies until its activation."""
 
     herd_id: ResourceId
+    transit_start_at: Instant | None = Field(
+        default=None,
+        description="By default now, or an hour before the destination if another move precedes.",
+    )
+    transit_start_at_local: LocalTime | None = None
+    confirm_hazard_crossing: StrictBool = Field(
+        default=False, description="Accept a transit fence that crosses a hazard between the paddocks."
+    )
 
     @model_validator(mode="after")
     def check_required_fields(self) -> Self:
@@ -79,7 +104,13 @@ class TransitMoveRequest(EditRequest):
             raise ValueError(
                 "a transit move requires activate_at or activate_at_local: when the transit ends"
             )
+        if self.transit_start_at is not None and self.transit_start_at_local is not None:
+            raise ValueError("transit_start_at and transit_start_at_local are mutually exclusive")
         return self
+
+
+class RejoinRequest(RequestModel):
+    dev_euis: CollarNames
 
 
 class EditWarning(ResponseModel):
@@ -98,6 +129,9 @@ class EditPreview(ResponseModel):
     activate_at: datetime | None
     collar_count: int
     warnings: list[EditWarning]
+    changes: ChangeSet | None = Field(
+        default=None, description="What saving it changed. Null where the edit is part of a larger response."
+    )
 
 
 class SavedEdit(EditPreview):
@@ -115,7 +149,7 @@ class SavedEdit(EditPreview):
 
 
 class Reversal(SavedEdit):
-    """An undo or a cancellation."""
+    """An undo, a cancellation or a rejoining: the fence that is now due, assigned again."""
 
     additional_edits: list[SavedEdit] = Field(description="For collars that return to a different fence.")
 
@@ -139,20 +173,20 @@ class Progress(ResponseModel):
 
 
 class Edit(SavedEdit):
-    versions: list[int] = Field(description="`version`, then those under which the edit was assigned again.")
+    versions: list[int] = Field(description="`version`, then the others under which collars have it now.")
     progress: Progress
     estimated_completion_at: datetime | None = Field(
         description="When the pending collars should hold the fence; null if none or unknown."
     )
-    estimated_remaining_s: float | None = Field(description="The same estimate, relative to the ranch clock.")
+    estimated_remaining_s: float | None = Field(description="The same estimate, in seconds from now.")
 
 
-class TransitMove(ResponseModel):
+class TransitMove(ChangeResult):
     transit: SavedEdit
     destination: SavedEdit
 
 
-class TransitMovePreview(ResponseModel):
+class TransitMovePreview(ChangeResult):
     transit: EditPreview
     destination: EditPreview
 

@@ -7,6 +7,7 @@ from typing import Literal
 from pydantic import Field
 
 from cuesta.schema.base import EXAMPLE_POLYGON, MAX_ID_LENGTH, Geometry, Name, RequestModel, ResponseModel
+from cuesta.schema.changes import HazardConflict
 
 FeatureKind = Literal["paddock", "hazard", "water_point"]
 ExportFormat = Literal["geojson", "kml"]
@@ -28,6 +29,7 @@ def derive_feature_id(name: str) -> str:
 class FeatureRequest(RequestModel):
     name: Name
     geometry: Geometry = Field(examples=[EXAMPLE_POLYGON])
+    expected_revision: Name | None = Field(default=None, description="The `revision` that was read.")
 
 
 class Feature(ResponseModel):
@@ -36,3 +38,8 @@ class Feature(ResponseModel):
     name: str
     geometry: Geometry
     area_ha: float | None = Field(description="Null unless the feature is a paddock.")
+    revision: str = Field(description="Changes with the name or the geometry.")
+
+
+class SavedFeature(Feature):
+    conflicting_moves: list[HazardConflict] = Field(description="Due and pending fences that a hazard meets.")

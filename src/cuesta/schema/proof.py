@@ -17,12 +17,17 @@ class ProofReceipt(ResponseModel):
 
 
 class ProofAssignment(ResponseModel):
-    """An edit's fence as assigned to one collar. A collar that joined the herd later has a higher version."""
+    """An edit's fence as assigned to one collar under one version. Format 1 lacks the optional fields."""
 
     dev_eui: str
     animal_id: str | None
+    herd_id: str | None = None
     version: int
     activate_at: dt.datetime | None
+    due_from: dt.datetime | None = None
+    due_until: dt.datetime | None = None
+    withdrawn_at: dt.datetime | None = None
+    replaced_at: dt.datetime | None = Field(default=None, description="When a later version was confirmed.")
     receipts: list[ProofReceipt]
 
     @property
@@ -43,29 +48,55 @@ class ProofEdit(ResponseModel):
     assignments: list[ProofAssignment]
 
     @property
-    def collar_count(self) -> int:
-        return len({assignment.dev_eui for assignment in self.assignments})
+    def is_cancelled(self) -> bool:
+        return bool(self.assignments) and all(each.withdrawn_at for each in self.assignments)
+
+    @property
+    def animal_count(self) -> int:
+        return len({each.animal_id or each.dev_eui for each in self.assignments})
 
     @property
     def confirmed_count(self) -> int:
-        return len({assignment.dev_eui for assignment in self.assignments if assignment.is_confirmed})
+        return len({each.animal_id or each.dev_eui for each in self.assignments if each.is_confirmed})
+
+
+class ProofPeriod(ResponseModel):
+    """A collar was in service on one animal and in one herd."""
+
+    dev_eui: str
+    animal_id: str | None
+    herd_id: str | None
+    started_at: dt.datetime
+    ended_at: dt.datetime | None
+    end_reason: Literal["regrouped", "retagged", "retired", "replaced", "transferred"] | None
 
 
 class ProofSubject(ResponseModel):
-    """An edit, or a collar and a date in the ranch's time zone."""
+    """An edit; or a collar, an animal or a herd, with a time, a date or a period."""
 
     edit_id: str | None = None
     dev_eui: str | None = None
+    animal_id: str | None = None
+    herd_id: str | None = None
     date: dt.date | None = None
+    at: dt.datetime | None = None
+    start: dt.datetime | None = None
+    end: dt.datetime | None = None
 
 
 class Statement(ResponseModel):
-    format: Literal["cuesta-proof-1"] = "cuesta-proof-1"
+    format: Literal["cuesta-proof-1", "cuesta-proof-2"] = "cuesta-proof-2"
     ranch_id: str
     ranch_name: str
     time_zone: str
     issued_at: dt.datetime
     subject: ProofSubject
+    start: dt.datetime | None = Field(default=None, description="Of the time covered; null if unbounded.")
+    end: dt.datetime | None = None
+    recorded_since: dt.datetime | None = Field(
+        default=None, description="Before this time, herds and ear tags are those of this time."
+    )
+    periods: list[ProofPeriod] = Field(default=[])
     edits: list[ProofEdit]
 
 

@@ -22,7 +22,7 @@ def _require_known_time_zone(name: str) -> str:
 class RanchRequest(RequestModel):
     """An omitted field keeps its value, or takes the default in a new ranch."""
 
-    name: Name
+    name: Name | None = Field(default=None, description="By default, the id.")
     queue_limit: Annotated[int, Field(strict=True, ge=1, le=10_000_000)] | None = None
     time_zone: Annotated[Name, AfterValidator(_require_known_time_zone)] | None = None
 

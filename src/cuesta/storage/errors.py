@@ -1,41 +1,9 @@
 """Exceptions of the storage package."""
 
-
-class RequestError(Exception):
-    """The request was refused, and changed nothing. `parameters` are JSON values for a client's own text."""
-
-    def __init__(self, message: str, **parameters: object) -> None:
-        super().__init__(message)
-        self.parameters = parameters
-
-
-class NotFoundError(RequestError):
-    """The ranch, herd, collar or edit does not exist."""
-
-
-class InvalidInputError(RequestError):
-    """A value is invalid, or refers to something that does not exist."""
-
-
-class ConflictError(RequestError):
-    """The request contradicts the stored state."""
-
-
-class StaleVersionError(ConflictError):
-    def __init__(self, expected_version: int, latest_version: int) -> None:
-        super().__init__(
-            f"expected_version is {expected_version}, but the latest edit has version {latest_version}"
-        )
-        self.latest_version = latest_version
-
-
-class ScheduledMoveError(ConflictError):
-    def __init__(self, edit_ids: list[str]) -> None:
-        super().__init__(
-            f"the edit would activate before these scheduled moves: {', '.join(edit_ids)}; "
-            'set scheduled_moves to "cancel" or "keep"'
-        )
-        self.edit_ids = edit_ids
+from cuesta.domain.errors import ConflictError as ConflictError
+from cuesta.domain.errors import InvalidInputError as InvalidInputError
+from cuesta.domain.errors import NotFoundError as NotFoundError
+from cuesta.domain.errors import RequestError as RequestError
 
 
 class IdempotencyKeyReusedError(InvalidInputError):

@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 from http import HTTPStatus
@@ -27,6 +28,9 @@ Columns = Mapping[str, Callable[[ItemT], object]]
 _PANEL = "Connection"
 _HINTS = {
     "far_from_herd": "Pass --confirm-far-fence if the fence is intended.",
+    "fence_removal": "Pass --confirm-fence-removal if that is intended.",
+    "plans_differ": "Pass --copy-plan-from with one of those herds.",
+    "transit_crosses_hazard": "Pass --confirm-hazard-crossing if the herd is to cross it.",
     "scheduled_move_conflict": "Pass --scheduled-moves cancel or --scheduled-moves keep.",
 }
 
@@ -64,6 +68,27 @@ class Session:
         print_table(
             list(columns), ([format_value(get(item), time_zone) for get in getters] for item in items)
         )
+
+
+async def take_items(iterator: AsyncIterator[ItemT], limit: int) -> AsyncIterator[ItemT]:
+    for _ in range(limit):
+        if (item := await anext(iterator, None)) is None:
+            return
+        yield item
+
+
+def parse_time(text: str) -> datetime:
+    # Without this check a bare date would mean midnight.
+    if ":" in text:
+        with suppress(ValueError):
+            return datetime.fromisoformat(text)
+    raise CommandError(f"{text!r} is not a date and time such as 2030-05-01T06:00")
+
+
+def build_time_field(name: str, text: str | None) -> dict[str, datetime]:
+    """Return the request field `name`, or its local form if `text` has no offset."""
+    time = None if text is None else parse_time(text)
+    return {name if time.tzinfo else f"{name}_local": time} if time else {}
 
 
 async def get_time_zone(ranch: RanchClient) -> ZoneInfo:

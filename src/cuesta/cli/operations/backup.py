@@ -12,12 +12,12 @@ from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import print_table, stderr
 from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.versions import VERSION_INTERVAL_S
 from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_tokens import SuspendedToken, list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
 from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.plans.versions import VERSION_INTERVAL_S
 
 ResultT = TypeVar("ResultT")
 

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.logins import get_logins_path, save_login
 from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Session, api_command
@@ -22,9 +23,12 @@ async def initialize_ranch(
     author: Annotated[str, typer.Option(help="The name of the new token, recorded in its edits.")] = "farmer",
 ) -> None:
     """Create a ranch and a token for it, and log in with that token. Requires the administrator."""
-    existing_names = {ranch.id: ranch.name async for ranch in session.client.list_ranches()}
+    if ranch_id in {ranch.id async for ranch in session.client.list_ranches()}:
+        raise CommandError(
+            f"ranch {ranch_id} already exists: choose another id, or get a token with `cuesta tokens create`"
+        )
     ranch = session.client.select_ranch(ranch_id)
-    request = RanchRequest(name=name or existing_names.get(ranch_id, ranch_id), time_zone=time_zone)
+    request = RanchRequest(name=name, time_zone=time_zone)
     result = await ranch.put_ranch(request)
     await _save_session(session, (await ranch.create_token(author)).token, ranch_id)
     session.print_result(result, f"Logged in to ranch {ranch_id} ({result.time_zone}) as {author}.")

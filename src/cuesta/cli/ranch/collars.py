@@ -1,4 +1,4 @@
-"""``cuesta collars`` and ``cuesta herds``."""
+"""``cuesta collars``."""
 
 from pathlib import Path
 from typing import Annotated
@@ -10,39 +10,28 @@ from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import print_json, print_table
 from cuesta.cli.common.session import Columns, Session, api_command, format_value, get_time_zone
 from cuesta.cli.imports.collars import import_collars
+from cuesta.cli.ranch.review import CollarsArgument, ConfirmRemovalOption, DryRunOption, Review, run_change
+from cuesta.cli.ranch.rollout import TimeoutOption, WaitOption, WaitOptions, run_edit
 from cuesta.schema.collars import Collar, CollarReplacement, CollarTransfer, CollarUpdate
-from cuesta.schema.herds import Herd
 
 app = typer.Typer()
 app.command("import")(import_collars)
 
+CollarArgument = Annotated[str, typer.Argument(metavar="COLLAR", help="A DevEUI or an ear tag.")]
 KeyOption = Annotated[str | None, typer.Option(help="The collar's key: 32 hexadecimal digits.")]
 
 _COLLAR_COLUMNS: Columns[Collar] = {
     "DevEUI": lambda collar: collar.dev_eui,
     "Ear tag": lambda collar: collar.animal_id,
     "Herd": lambda collar: collar.herd_id,
+    "Has fence": lambda collar: collar.has_due_fence if collar.due_version else None,
+    "Penned": lambda collar: collar.is_penned or None,
     "Status": lambda collar: collar.status,
     "Containment": lambda collar: collar.containment,
     "Last contact": lambda collar: collar.last_contact_at,
     "Position": lambda collar: collar.position,
     "Probable cause": lambda collar: collar.probable_cause,
 }
-_HERD_COLUMNS: Columns[Herd] = {
-    "Herd": lambda herd: herd.id,
-    "Synced": lambda herd: f"{herd.synced_count}/{herd.collar_count}",
-    "Version": lambda herd: herd.version,
-    "Paddock": lambda herd: herd.current_edit and herd.current_edit.paddock_name,
-    "Edit": lambda herd: herd.current_edit and herd.current_edit.id,
-    "Next move": lambda herd: herd.scheduled_edits[0].activate_at if herd.scheduled_edits else None,
-}
-
-
-@api_command
-async def list_herds(session: Session) -> None:
-    """List the herds with their current fence and their next scheduled move."""
-    ranch = await session.select_ranch()
-    await session.print_items(ranch.list_herds(), _HERD_COLUMNS, ranch)
 
 
 @app.command("list")
@@ -51,7 +40,9 @@ async def list_collars(
     session: Session,
     herd: Annotated[str | None, typer.Option(help="Only this herd.")] = None,
     search: Annotated[str | None, typer.Option(help="Part of an ear tag or a DevEUI.")] = None,
-    unconfirmed: Annotated[bool, typer.Option("--unconfirmed", help="Only unconfirmed collars.")] = False,
+    unconfirmed: Annotated[
+        bool, typer.Option("--unconfirmed", help="Only those without the due fence.")
+    ] = False,
     unreachable: Annotated[bool, typer.Option("--unreachable", help="Only silent or deaf collars.")] = False,
 ) -> None:
     """List collars with their status, last contact and position."""
@@ -64,7 +55,7 @@ async def list_collars(
 
 @app.command("show")
 @api_command
-async def show_collar(session: Session, dev_eui: str) -> None:
+async def show_collar(session: Session, dev_eui: CollarArgument) -> None:
     """Show every field of one collar."""
     ranch = await session.select_ranch()
     collar = await ranch.get_collar(dev_eui)
@@ -79,25 +70,43 @@ async def show_collar(session: Session, dev_eui: str) -> None:
 @api_command
 async def update_collar(
     session: Session,
-    dev_eui: str,
+    dev_eui: CollarArgument,
     herd: Annotated[
-        str | None, typer.Option(help="Move it to this herd, and assign that herd's fence.")
+        str | None, typer.Option(help="Move it to this herd. A new herd copies its plan.")
     ] = None,
     ear_tag: Annotated[str | None, typer.Option(help="An empty value clears it.")] = None,
     key: KeyOption = None,
+    clock_repaired: Annotated[bool, typer.Option("--clock-repaired", help="Clear wrong_clock.")] = False,
+    confirm: ConfirmRemovalOption = False,
+    dry_run: DryRunOption = False,
 ) -> None:
     """Change a collar's herd, ear tag or key."""
-    values = {"herd_id": herd, "animal_id": ear_tag, "key": key}
-    update = CollarUpdate(**{name: value or None for name, value in values.items() if value is not None})
-    collar = await (await session.select_ranch()).update_collar(dev_eui, update)
-    session.print_result(
-        collar, f"Collar {collar.dev_eui} is in herd {collar.herd_id} and is {collar.status}."
+    texts = {"herd_id": herd, "animal_id": ear_tag, "key": key}
+    values: dict[str, object] = {name: text or None for name, text in texts.items() if text is not None}
+    values |= {"confirm_fence_removal": confirm, "wrong_clock": False if clock_repaired else None}
+    update = CollarUpdate.model_validate(values)
+    summary = f"Updated collar {dev_eui}."
+    await run_change(session, lambda ranch: ranch.update_collar(dev_eui, update), Review(dry_run), summary)
+
+
+@app.command("rejoin")
+@api_command
+async def rejoin_herds(
+    session: Session,
+    collars: CollarsArgument,
+    dry_run: DryRunOption = False,
+    wait: WaitOption = False,
+    timeout_s: TimeoutOption = None,
+) -> None:
+    """Return penned animals to their herd's fence and plan. `cuesta move --collar` pens one."""
+    await run_edit(
+        session, lambda ranch: ranch.rejoin_herds(collars), Review(dry_run), WaitOptions(wait, timeout_s)
     )
 
 
 @app.command("retire")
 @api_command
-async def retire_collar(session: Session, dev_eui: str) -> None:
+async def retire_collar(session: Session, dev_eui: CollarArgument) -> None:
     """Stop delivering to a collar. Its receipts are kept."""
     await (await session.select_ranch()).retire_collar(dev_eui)
     session.print_result({"retired": dev_eui}, f"Retired collar {dev_eui}.")
@@ -105,20 +114,37 @@ async def retire_collar(session: Session, dev_eui: str) -> None:
 
 @app.command("replace")
 @api_command
-async def replace_collar(session: Session, dev_eui: str, new_dev_eui: str, key: KeyOption = None) -> None:
+async def replace_collar(
+    session: Session,
+    dev_eui: CollarArgument,
+    new_dev_eui: str,
+    key: KeyOption = None,
+    dry_run: DryRunOption = False,
+) -> None:
     """Retire a collar, and give its herd, ear tag and fences to a new one."""
     replacement = CollarReplacement(dev_eui=new_dev_eui, key=key)
-    collar = await (await session.select_ranch()).replace_collar(dev_eui, replacement)
-    session.print_result(collar, f"Collar {collar.dev_eui} replaces {dev_eui}.")
+    summary = f"Collar {replacement.dev_eui} replaces {dev_eui}."
+    await run_change(
+        session, lambda ranch: ranch.replace_collar(dev_eui, replacement), Review(dry_run), summary
+    )
 
 
 @app.command("transfer")
 @api_command
-async def transfer_collar(session: Session, dev_eui: str, new_ranch_id: str, new_herd_id: str) -> None:
+async def transfer_collar(
+    session: Session,
+    dev_eui: CollarArgument,
+    new_ranch_id: str,
+    new_herd_id: str,
+    confirm: ConfirmRemovalOption = False,
+    dry_run: DryRunOption = False,
+) -> None:
     """Move a collar to another ranch. Requires the administrator."""
-    transfer = CollarTransfer(ranch_id=new_ranch_id, herd_id=new_herd_id)
-    collar = await (await session.select_ranch()).transfer_collar(dev_eui, transfer)
-    session.print_result(collar, f"Collar {collar.dev_eui} belongs to ranch {new_ranch_id}.")
+    transfer = CollarTransfer(ranch_id=new_ranch_id, herd_id=new_herd_id, confirm_fence_removal=confirm)
+    summary = f"Collar {dev_eui} belongs to ranch {new_ranch_id}."
+    await run_change(
+        session, lambda ranch: ranch.transfer_collar(dev_eui, transfer), Review(dry_run), summary
+    )
 
 
 @app.command("export")

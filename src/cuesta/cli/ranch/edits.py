@@ -1,11 +1,11 @@
 """``cuesta edits``: history, progress, undo and cancellation."""
 
-from collections.abc import AsyncIterator
 from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.common.session import Columns, Session, api_command, take_items
+from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review
 from cuesta.cli.ranch.rollout import (
     ScheduledMovesOption,
     TimeoutOption,
@@ -13,6 +13,7 @@ from cuesta.cli.ranch.rollout import (
     WaitOptions,
     describe_progress,
     report_rollout,
+    run_edit,
 )
 from cuesta.schema.edits import CollarProgress, Edit
 
@@ -49,7 +50,7 @@ async def list_edits(
 ) -> None:
     """List the latest edits with their progress."""
     ranch = await session.select_ranch()
-    await session.print_items(_take_edits(ranch.list_edits(herd_id=herd), limit), _EDIT_COLUMNS, ranch)
+    await session.print_items(take_items(ranch.list_edits(herd_id=herd), limit), _EDIT_COLUMNS, ranch)
 
 
 @app.command("show")
@@ -76,27 +77,30 @@ async def undo_edit(
     session: Session,
     edit_id: str,
     scheduled_moves: ScheduledMovesOption = None,
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
 ) -> None:
-    """Restore the fence that an edit replaced, under a new version."""
-    ranch = await session.select_ranch()
-    edit = await ranch.undo_edit(edit_id, scheduled_moves=scheduled_moves)
-    await report_rollout(session, ranch, edit, WaitOptions(wait, timeout_s))
+    """Revert the change that saved an edit."""
+    await run_edit(
+        session,
+        lambda ranch: ranch.undo_edit(edit_id, scheduled_moves=scheduled_moves),
+        Review(dry_run, digest),
+        WaitOptions(wait, timeout_s),
+    )
 
 
 @app.command("cancel")
 @api_command
 async def cancel_edit(
-    session: Session, edit_id: str, wait: WaitOption = False, timeout_s: TimeoutOption = None
+    session: Session,
+    edit_id: str,
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
+    wait: WaitOption = False,
+    timeout_s: TimeoutOption = None,
 ) -> None:
     """Cancel a scheduled move. A collar that stores it still switches unless the cancellation arrives."""
-    ranch = await session.select_ranch()
-    await report_rollout(session, ranch, await ranch.cancel_edit(edit_id), WaitOptions(wait, timeout_s))
-
-
-async def _take_edits(edits: AsyncIterator[Edit], limit: int) -> AsyncIterator[Edit]:
-    for _ in range(limit):
-        if (edit := await anext(edits, None)) is None:
-            return
-        yield edit
+    review, options = Review(dry_run, digest), WaitOptions(wait, timeout_s)
+    await run_edit(session, lambda ranch: ranch.cancel_edit(edit_id), review, options)

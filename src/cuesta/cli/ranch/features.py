@@ -7,6 +7,7 @@ import typer
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import read_geometry, write_output
+from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.imports.maps import create_import_command
 from cuesta.client.ranch import RanchClient
@@ -60,6 +61,11 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
         existing = await find_feature(ranch, kind, name)
         feature = await ranch.put_feature(kind, existing.id if existing else derive_feature_id(name), request)
         session.print_result(feature, f"Saved {noun} {name}.")
+        for move in feature.conflicting_moves:
+            time = f"from {move.activate_at:%Y-%m-%d %H:%M %Z}" if move.activate_at else "now"
+            print_warning(
+                f"it meets {move.paddock_name or 'the fence'}, which herd {move.herd_id} has {time}"
+            )
 
     @app.command("delete", help=f"Delete a {noun}. No collar's fence changes.")
     @api_command

@@ -1,7 +1,5 @@
 """``cuesta move``: saves an edit."""
 
-from contextlib import suppress
-from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -10,8 +8,9 @@ import typer
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import read_geometry
 from cuesta.cli.common.output import print_json
-from cuesta.cli.common.session import Session, api_command
+from cuesta.cli.common.session import Session, api_command, build_time_field
 from cuesta.cli.ranch.features import get_feature_id
+from cuesta.cli.ranch.review import DigestOption, DryRunOption
 from cuesta.cli.ranch.rollout import (
     ProofOption,
     ScheduledMovesOption,
@@ -30,7 +29,7 @@ async def move_animals(
     session: Session,
     herd: Annotated[str | None, typer.Argument(help="The herd to move.")] = None,
     collars: Annotated[
-        list[str] | None, typer.Option("--collar", metavar="DEV_EUI", help="Instead of a herd. Repeatable.")
+        list[str] | None, typer.Option("--collar", metavar="DEV_EUI", help="Or an ear tag. Repeatable.")
     ] = None,
     paddock: Annotated[str | None, typer.Option("--to", metavar="PADDOCK", help="A saved paddock.")] = None,
     geometry: Annotated[Path | None, typer.Option(metavar="FILE", help="A GeoJSON Polygon.")] = None,
@@ -44,13 +43,24 @@ async def move_animals(
     transit: Annotated[
         bool, typer.Option("--transit", help="Until --at, apply a fence that covers both paddocks.")
     ] = False,
+    transit_from: Annotated[str | None, typer.Option(metavar="TIME", help="When that fence starts.")] = None,
+    until: Annotated[
+        str | None, typer.Option(metavar="TIME", help="When --collar follows its herd again.")
+    ] = None,
+    replace_individual_fences: Annotated[
+        bool, typer.Option("--replace-individual-fences", help="Move the herd's penned animals too.")
+    ] = False,
     urgent: Annotated[bool, typer.Option("--urgent", help="Deliver before other edits.")] = False,
     scheduled_moves: ScheduledMovesOption = None,
     expected_version: Annotated[int | None, typer.Option(help="Fail if the latest edit has another.")] = None,
     confirm_far_fence: Annotated[
         bool, typer.Option("--confirm-far-fence", help="Accept a fence far from the animals.")
     ] = False,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Show the warnings and save nothing.")] = False,
+    confirm_hazard_crossing: Annotated[
+        bool, typer.Option("--confirm-hazard-crossing", help="Accept a transit fence across a hazard.")
+    ] = False,
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
     proof_path: ProofOption = None,
@@ -60,6 +70,8 @@ async def move_animals(
         raise CommandError("exactly one of HERD and --collar is required")
     if [paddock is not None, geometry is not None, no_fence].count(True) != 1:
         raise CommandError("exactly one of --to, --geometry and --no-fence is required")
+    if transit_from is not None and not transit:
+        raise CommandError("--transit-from requires --transit")
     ranch = await session.select_ranch()
     request = (TransitMoveRequest if transit else EditRequest).model_validate(
         {
@@ -69,25 +81,18 @@ async def move_animals(
             "scheduled_moves": scheduled_moves,
             "expected_version": expected_version,
             "confirm_far_fence": confirm_far_fence,
-            **_parse_activation(at),
+            "individual_fences": "replace" if replace_individual_fences else "keep",
+            **({"confirm_hazard_crossing": confirm_hazard_crossing} if transit else {}),
+            **build_time_field("activate_at", at),
+            **build_time_field("transit_start_at", transit_from),
+            **build_time_field("until", until),
             **await _resolve_fence(ranch, paddock, geometry),
         }
     )
     if dry_run:
         await _preview_move(session, ranch, request)
     else:
-        await _save_move(session, ranch, request, WaitOptions(wait, timeout_s, proof_path))
-
-
-def _parse_activation(text: str | None) -> dict[str, datetime]:
-    if text is None:
-        return {}
-    # Without this check a bare date would mean midnight.
-    if ":" in text:
-        with suppress(ValueError):
-            activation = datetime.fromisoformat(text)
-            return {"activate_at" if activation.tzinfo else "activate_at_local": activation}
-    raise CommandError(f"--at {text!r} is not a date and time such as 2030-05-01T06:00")
+        await _save_move(session, ranch, request, digest, WaitOptions(wait, timeout_s, proof_path))
 
 
 async def _resolve_fence(ranch: RanchClient, paddock: str | None, geometry: Path | None) -> dict[str, object]:
@@ -100,7 +105,7 @@ async def _preview_move(session: Session, ranch: RanchClient, request: EditReque
     result: object
     if isinstance(request, TransitMoveRequest):
         result = move = await ranch.preview_transit_move(request)
-        previews = [move.transit, move.destination]
+        previews = [move.transit, move.destination.model_copy(update={"changes": move.changes})]
     else:
         result = preview = await ranch.preview_edit(request)
         previews = [preview]
@@ -112,14 +117,14 @@ async def _preview_move(session: Session, ranch: RanchClient, request: EditReque
 
 
 async def _save_move(
-    session: Session, ranch: RanchClient, request: EditRequest, options: WaitOptions
+    session: Session, ranch: RanchClient, request: EditRequest, digest: str | None, options: WaitOptions
 ) -> None:
     if isinstance(request, TransitMoveRequest):
-        move = await ranch.save_transit_move(request)
+        move = await ranch.expect_changes(digest).save_transit_move(request)
         if not session.as_json:
             await print_summary(ranch, move.destination)
         # The herd can start to move once it has the transit fence.
-        edit = move.transit
+        edit = move.transit.model_copy(update={"changes": move.changes})
     else:
-        edit = await ranch.save_edit(request)
+        edit = await ranch.expect_changes(digest).save_edit(request)
     await report_rollout(session, ranch, edit, options)

@@ -11,7 +11,7 @@ from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.files import read_json_object, write_output
 from cuesta.cli.common.logins import load_logins
 from cuesta.cli.common.output import JsonOption, print_json
-from cuesta.cli.common.session import Session, api_command
+from cuesta.cli.common.session import Session, api_command, parse_time
 from cuesta.proof.page import render_page
 from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
 from cuesta.protocol.tags import KEY_BYTES
@@ -29,12 +29,27 @@ async def export_proof(
     file: Annotated[Path, typer.Argument(help="The JSON file to write.")],
     edit: Annotated[str | None, typer.Option(metavar="ID", help="Prove this edit.")] = None,
     collar: Annotated[str | None, typer.Option(metavar="DEV_EUI", help="Prove this collar's fences.")] = None,
+    animal: Annotated[str | None, typer.Option(metavar="EAR_TAG", help="Prove this animal's fences.")] = None,
+    herd: Annotated[str | None, typer.Option(help="Prove the fences of this herd's animals.")] = None,
     date: Annotated[
-        datetime | None, typer.Option(formats=["%Y-%m-%d"], help="The day for --collar, in the ranch's zone.")
+        datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A day in the ranch's time zone.")
     ] = None,
+    at: Annotated[str | None, typer.Option(metavar="TIME", help="An instant; by default, now.")] = None,
+    start: Annotated[
+        str | None, typer.Option("--from", metavar="TIME", help="The start of a period.")
+    ] = None,
+    end: Annotated[str | None, typer.Option("--to", metavar="TIME", help="Its end; by default, now.")] = None,
 ) -> None:
-    """Write the signed proof of an edit, or of a collar on a date."""
-    subject = ProofSubject(edit_id=edit, dev_eui=collar, date=date.date() if date else None)
+    """Write the signed proof of an edit, or of a collar, an animal or a herd at a time or over a period."""
+    times = {name: parse_time(text) for name, text in {"at": at, "start": start, "end": end}.items() if text}
+    subject = ProofSubject(
+        edit_id=edit,
+        dev_eui=collar,
+        animal_id=animal,
+        herd_id=herd,
+        date=date.date() if date else None,
+        **times,
+    )
     write_output(file, await (await session.select_ranch()).export_proof(subject))
     session.print_result({"path": file}, f"Wrote {file}.")
 
@@ -88,8 +103,12 @@ def _print_statement(statement: Statement, tag_count: int | None) -> None:
     for edit in statement.edits:
         print(
             f"Version {edit.version}, saved by {edit.author} at {edit.created_at:%Y-%m-%d %H:%M %Z}: "
-            f"{edit.confirmed_count} of {edit.collar_count} collars confirmed."
+            f"{edit.confirmed_count} of {edit.animal_count} collars confirmed"
+            f"{' (cancelled)' if edit.is_cancelled else ''}."
         )
+    for period in statement.periods:
+        if period.ended_at is not None:
+            print(f"Collar {period.dev_eui} was {period.end_reason} at {period.ended_at:%Y-%m-%d %H:%M %Z}.")
     print(
         "Receipt tags not checked (no --collar-keys)."
         if tag_count is None

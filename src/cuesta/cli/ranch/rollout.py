@@ -1,6 +1,7 @@
 """Prints a saved edit and, for ``--wait``, follows its rollout."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,6 +13,8 @@ from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import create_progress, print_json, print_warning
 from cuesta.cli.common.session import Session, format_value, get_time_zone
+from cuesta.cli.ranch.review import Review, print_changes, run_change
+from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
 from cuesta.schema.edits import Edit, EditPreview, Reversal, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.proof import ProofSubject
@@ -57,6 +60,22 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
     print(f"{subject}: {fence} for {edit.collar_count} collars{activation}.", flush=True)
     for warning in edit.warnings:
         print_warning(warning.message)
+    if edit.changes is not None and not isinstance(edit, Edit):
+        await print_changes(ranch, edit.changes, is_dry_run=not isinstance(edit, SavedEdit))
+
+
+async def run_edit(
+    session: Session,
+    operate: Callable[[PlanOperations], Awaitable[SavedEdit]],
+    review: Review,
+    options: WaitOptions,
+) -> None:
+    """Like `run_change`, for an operation whose rollout can be followed."""
+    if review.is_dry_run:
+        await run_change(session, operate, review)
+    else:
+        ranch = await session.select_ranch()
+        await report_rollout(session, ranch, await operate(review.select_operations(ranch)), options)
 
 
 async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, options: WaitOptions) -> None:

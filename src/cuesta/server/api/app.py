@@ -13,15 +13,19 @@ from cuesta.domain.clock import Clock
 from cuesta.schema.base import Problem
 from cuesta.schema.features import COLLECTION_PATHS
 from cuesta.server.api import (
+    changes,
     collars,
     edits,
     events,
     exports,
     gateways,
+    herds,
     imports,
     progress,
     proofs,
     ranches,
+    registration,
+    strips,
     tokens,
 )
 from cuesta.server.api.context import ApiContext
@@ -62,8 +66,23 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     )
     app.state.context = ApiContext(database, settings, live_view, clock)
     add_problem_handlers(app)
-    modules = (ranches, tokens, collars, edits, progress, imports, exports, events, proofs, gateways)
-    routers = [*(module.router for module in modules), collars.bulk_router, tokens.invitation_router]
+    modules = (
+        ranches,
+        tokens,
+        collars,
+        registration,
+        herds,
+        edits,
+        changes,
+        strips,
+        progress,
+        imports,
+        exports,
+        events,
+        proofs,
+        gateways,
+    )
+    routers = [*(module.router for module in modules), registration.bulk_router, tokens.invitation_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(
             router,

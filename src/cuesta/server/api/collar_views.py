@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from cuesta.domain.status import get_status, list_flags
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment
 from cuesta.schema.collars import Collar, ProbableCause
@@ -17,24 +18,30 @@ _CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for mem
 
 def convert_collar(collar: collar_states.Collar) -> Collar:
     # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
-    is_current = (collar.reported_version or 0) >= collar.confirmed_version
+    is_current = (collar.reported_version or 0) >= collar.facts.confirmed_version
     is_escaped = collar.containment == Containment.ESCAPED  # An escape outlasts its fence.
     containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current or is_escaped else None
+    facts, flags = collar.facts, list_flags(collar.facts)
+    status = get_status(facts, collar.plan.versions)
     return Collar.model_validate(
         {
             "dev_eui": collar.dev_eui,
             "herd_id": collar.herd_id,
-            "status": collar.status,
-            "desired_version": collar.desired_version,
-            "confirmed_version": collar.confirmed_version,
-            "stored_version": collar.stored_version,
+            "status": status,
+            "has_due_fence": collar.has_due_fence,
+            "needs_attention": containment == "escaped" or any(flag != "never_heard" for flag in flags),
+            "is_penned": collar.plan.is_penned,
+            "desired_version": facts.desired_version,
+            "due_version": collar.due_version,
+            "confirmed_version": facts.confirmed_version,
+            "stored_version": facts.stored_version,
             "contained": None if containment in (None, "no_fence") else containment == "contained",
             "containment": containment,
             "gateway_id": collar.gateway_id,
             "battery_percent": collar.battery_percent,
-            "flags": collar.flags,
+            "flags": flags,
             "retired_at": collar.retired_at,
-            **_describe_contact(collar, is_waiting=collar.status not in ("unassigned", "synced")),
+            **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),
         }
     )
 
@@ -61,18 +68,19 @@ def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[st
         position = {"longitude": longitude, "latitude": latitude}
     return {
         "animal_id": collar.animal_id,
-        "last_contact_at": collar.last_seen_at,
+        "last_contact_at": collar.seen_at,
         "position": position,
+        "position_at": collar.position_at,
         "probable_cause": _diagnose_delay(collar) if is_waiting and collar.retired_at is None else None,
     }
 
 
 def _diagnose_delay(collar: collar_states.Collar) -> ProbableCause:
-    battery_percent = collar.battery_percent
-    if "silent" in collar.flags and battery_percent is not None and battery_percent <= _LOW_BATTERY_PERCENT:
+    battery_percent, flags = collar.battery_percent, list_flags(collar.facts)
+    if "silent" in flags and battery_percent is not None and battery_percent <= _LOW_BATTERY_PERCENT:
         return "low_battery"
-    if collar.flags:
-        return collar.flags[0]
-    if collar.status == "stored":
+    if flags:
+        return flags[0]
+    if get_status(collar.facts, collar.plan.versions) == "stored":
         return "awaiting_activation"
     return "awaiting_downlink" if collar.fragment_count else "awaiting_report"

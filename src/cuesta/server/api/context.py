@@ -1,5 +1,6 @@
 """What the node supplies to the API."""
 
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from typing import Annotated
 
@@ -10,7 +11,8 @@ from cuesta.server.api.event_polls import EventPolls
 from cuesta.server.overload import UploadSlots
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import TIMEOUT_S, Database
+from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,6 +23,11 @@ class ApiContext:
     clock: Clock
     upload_slots: UploadSlots = field(default_factory=UploadSlots)
     event_polls: EventPolls = field(default_factory=EventPolls)
+
+    def read_ranch(
+        self, ranch_id: str, timeout_s: float = TIMEOUT_S
+    ) -> AbstractAsyncContextManager[RanchSnapshot]:
+        return read_ranch(self.database, ranch_id, self.clock.get_time(ranch_id), timeout_s)
 
 
 # Dependencies are coroutines because FastAPI would run a plain function in a thread.

@@ -1,119 +1,176 @@
-"""Turns an edit request into drafts: resolves its paddock and time, validates the fence, adds warnings."""
+"""Turns requests into drafts: resolves paddocks and times, validates fences, adds warnings."""
 
 import asyncio
 import math
-from dataclasses import asdict, replace
+from collections.abc import Mapping, Sequence
+from dataclasses import asdict, dataclass, field, replace
 from datetime import datetime
+from typing import Any
 from zoneinfo import ZoneInfo
 
+from cuesta.domain.state import EditDraft
+from cuesta.domain.transits import choose_transit_start, get_transit_origin
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.landmarks import Landmark
-from cuesta.geometry.transit import build_transit_fence
+from cuesta.geometry.projection import Position
+from cuesta.geometry.transit import build_transit_fence, check_transit_hazards
 from cuesta.geometry.warnings import find_warnings
-from cuesta.protocol.fence import NO_FENCE, convert_to_degrees
+from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.schema.edits import EditRequest, TransitMoveRequest
+from cuesta.schema.herds import PlanMove, PlanRequest
+from cuesta.server.api.context import ApiContext
+from cuesta.server.api.local_times import localize_time
 from cuesta.server.api.problems import ProblemError
-from cuesta.storage.collars import collar_states
-from cuesta.storage.connection.database import Database
-from cuesta.storage.edits import herds
-from cuesta.storage.edits.admission import Target
-from cuesta.storage.edits.edit_records import EditDraft
-from cuesta.storage.errors import NotFoundError
-from cuesta.storage.ranches import features, ranch_records
+from cuesta.storage.collars.collar_states import list_positions
+from cuesta.storage.collars.ear_tags import resolve_collars
+from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
+from cuesta.storage.plans.editing import Target
+from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.ranches.features import FeatureRecord, fetch_edit_features
+from cuesta.storage.ranches.ranch_records import fetch_ranch
+from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # Allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd now.
 _MAX_ACTIVATION_LAG_S = 300
 
 
-async def prepare_drafts(
-    database: Database, ranch_id: str, request: EditRequest
-) -> tuple[Target, list[EditDraft]]:
-    """Return the target, and the drafts in activation order: two for a transit move, otherwise one."""
-    target = Target(
+@dataclass(frozen=True)
+class _Drafter:
+    """What drafts depend on. Its methods are run in a worker thread."""
+
+    now: float
+    time_zone: ZoneInfo
+    positions: Mapping[str, Position]
+    landmarks: Sequence[Landmark]
+    paddocks: Mapping[str, FeatureRecord]
+    accepts_far_fence: bool
+    _warning_cache: dict[Fence, list[dict[str, Any]]] = field(default_factory=dict)
+
+    def resolve_time(self, time: datetime | None) -> int | None:
+        if time is None:
+            return None
+        time = localize_time(time, self.time_zone)
+        if time.timestamp() < self.now - _MAX_ACTIVATION_LAG_S:
+            now = datetime.fromtimestamp(int(self.now), time.tzinfo)
+            detail = f"the activation time {time.isoformat()} has passed: it is now {now.isoformat()}"
+            raise ProblemError(422, "activation_in_past", detail)
+        return math.ceil(time.timestamp())
+
+    def build_draft(self, request: EditRequest | PlanMove, source: Edit | None = None) -> EditDraft:
+        geometry, paddock_name = request.geometry, request.paddock_name
+        if request.paddock_id is not None:
+            if (paddock := self.paddocks.get(request.paddock_id)) is None:
+                raise ProblemError(422, "invalid_request", f"paddock {request.paddock_id!r} does not exist")
+            geometry, paddock_name = paddock.geometry, paddock.name
+        fence = NO_FENCE if geometry is None else parse_fence(geometry)
+        if source is not None:
+            fence, paddock_name = source.fence, paddock_name or source.paddock_name
+        draft = EditDraft(
+            kind="fence" if fence.rings else "removal",
+            fence=fence,
+            submitted_geometry=geometry,
+            activate_at=self.resolve_time(request.activate_at or request.activate_at_local),
+            urgent=request.urgent,
+            paddock_name=paddock_name,
+        )
+        return self.add_warnings(draft)
+
+    def add_warnings(self, draft: EditDraft) -> EditDraft:
+        if draft.fence not in self._warning_cache:
+            found = find_warnings(draft.fence, self.positions, self.landmarks)
+            self._warning_cache[draft.fence] = [asdict(warning) for warning in found]
+        warnings = self._warning_cache[draft.fence]
+        for each in warnings:
+            if each["code"] == "far_from_herd" and not self.accepts_far_fence:
+                detail = f"{each['message']} Saving it requires confirm_far_fence."
+                raise ProblemError(422, "far_from_herd", detail, parameters=each["parameters"])
+        if (draft.activate_at or 0) > self.now:  # Where the animals are now says nothing about a later move.
+            warnings = [each for each in warnings if each["code"] != "animals_outside"]
+        return replace(draft, warnings=warnings)
+
+
+async def prepare_edit(context: ApiContext, ranch_id: str, request: EditRequest) -> tuple[Target, EditDraft]:
+    async with context.read_ranch(ranch_id) as ranch:
+        drafter = await _load_drafter(ranch, request, [request], request.herd_id, request.dev_euis)
+    ends_at = drafter.resolve_time(request.until or request.until_local)
+    return replace(_build_target(request), ends_at=ends_at), await asyncio.to_thread(
+        drafter.build_draft, request
+    )
+
+
+async def prepare_transit_move(
+    context: ApiContext, ranch_id: str, request: TransitMoveRequest
+) -> tuple[Target, list[EditDraft], str]:
+    """Return the target, the transit fence and the destination, and the digest of the fence before them."""
+    async with context.read_ranch(ranch_id) as ranch:
+        drafter = await _load_drafter(ranch, request, [request], request.herd_id)
+        moves = (
+            (await load_plans(ranch, [request.herd_id], with_collars=False)).get_herd(request.herd_id).moves
+        )
+        ends_at = drafter.resolve_time(request.activate_at or request.activate_at_local) or 0
+        starts_at = drafter.resolve_time(request.transit_start_at or request.transit_start_at_local)
+        starts_at = starts_at or choose_transit_start(moves, drafter.now, ends_at)
+        origin_move = get_transit_origin(moves, drafter.now, starts_at or 0)
+        origin = (await fetch_edit(ranch, origin_move.edit_id)).fence
+
+    def build_drafts() -> list[EditDraft]:
+        destination = drafter.build_draft(request)
+        fence = build_transit_fence(origin, destination.fence)
+        if not request.confirm_hazard_crossing:
+            check_transit_hazards(fence, [origin, destination.fence], drafter.landmarks)
+        transit = EditDraft(kind="transit", fence=fence, activate_at=starts_at, urgent=request.urgent)
+        return [drafter.add_warnings(transit), destination]
+
+    return _build_target(request), await asyncio.to_thread(build_drafts), origin_move.fence_digest
+
+
+async def prepare_plan(
+    context: ApiContext, ranch_id: str, herd_id: str, request: PlanRequest
+) -> list[EditDraft]:
+    async with context.read_ranch(ranch_id) as ranch:
+        drafter = await _load_drafter(ranch, request, request.moves, herd_id)
+        sources = await fetch_edits(ranch, [move.id for move in request.moves if move.id])
+
+    def build_draft(move: PlanMove) -> EditDraft:
+        if move.id is None or move.paddock_id is not None or "geometry" in move.model_fields_set:
+            return drafter.build_draft(move)
+        if move.id not in sources:
+            raise ProblemError(422, "invalid_request", f"ranch {ranch_id!r} has no edit {move.id!r}")
+        return drafter.build_draft(move, sources[move.id])
+
+    return await asyncio.to_thread(lambda: [build_draft(move) for move in request.moves])
+
+
+def _build_target(request: EditRequest) -> Target:
+    return Target(
         herd_id=request.herd_id,
         dev_euis=request.dev_euis,
         expected_version=request.expected_version,
         scheduled_moves=request.scheduled_moves,
-    )
-    drafts = [await _build_draft(database, ranch_id, request)]
-    if isinstance(request, TransitMoveRequest):
-        herd = await herds.get_herd(database, ranch_id, request.herd_id)
-        drafts.insert(0, await _build_transit_draft(herd, drafts[0]))
-        if target.expected_version is None:  # The transit fence is valid only for the fence just read.
-            target = replace(target, expected_version=herd.edit_version)
-    return target, await _add_warnings(database, ranch_id, request, drafts)
-
-
-async def _build_draft(database: Database, ranch_id: str, request: EditRequest) -> EditDraft:
-    geometry, paddock_name = request.geometry, None
-    if request.paddock_id is not None:
-        try:
-            paddock = await features.get_feature(database, ranch_id, "paddock", request.paddock_id)
-        except NotFoundError as error:
-            raise ProblemError(422, "invalid_request", str(error)) from None
-        geometry, paddock_name = paddock.geometry, paddock.name
-    return EditDraft(
-        kind="removal" if geometry is None else "fence",
-        fence=NO_FENCE if geometry is None else await asyncio.to_thread(parse_fence, geometry),
-        submitted_geometry=geometry,
-        activate_at=await _resolve_activation(database, ranch_id, request),
-        urgent=request.urgent,
-        paddock_name=paddock_name,
+        ends_pens=request.individual_fences == "replace",
     )
 
 
-async def _build_transit_draft(herd: herds.Herd, destination: EditDraft) -> EditDraft:
-    if herd.current_edit is None or not herd.current_edit.edit.fence.rings:
-        raise ProblemError(
-            409, "no_current_fence", f"herd {herd.herd_id!r} has no fence to start a transit from"
-        )
-    fence = await asyncio.to_thread(build_transit_fence, herd.current_edit.edit.fence, destination.fence)
-    return EditDraft(kind="transit", fence=fence, urgent=destination.urgent)
-
-
-async def _resolve_activation(database: Database, ranch_id: str, request: EditRequest) -> int | None:
-    if (activation := request.activate_at or request.activate_at_local) is None:
-        return None
-    ranch = await ranch_records.get_ranch(database, ranch_id)
-    if activation.tzinfo is None:
-        activation = _localize_time(activation, ZoneInfo(ranch.time_zone))
-    if activation.timestamp() < ranch.now - _MAX_ACTIVATION_LAG_S:
-        now = datetime.fromtimestamp(int(ranch.now), activation.tzinfo)
-        detail = f"the activation time {activation.isoformat()} has passed: it is now {now.isoformat()}"
-        raise ProblemError(422, "activation_in_past", detail)
-    return math.ceil(activation.timestamp())
-
-
-def _localize_time(local_time: datetime, time_zone: ZoneInfo) -> datetime:
-    first, second = (local_time.replace(tzinfo=time_zone, fold=fold) for fold in (0, 1))
-    if first.utcoffset() != second.utcoffset():
-        detail = (
-            f"{local_time.isoformat()} is skipped or repeated by a clock change in {time_zone.key}; "
-            "choose another time, or give activate_at with an offset"
-        )
-        raise ProblemError(422, "ambiguous_local_time", detail)
-    return first
-
-
-async def _add_warnings(
-    database: Database, ranch_id: str, request: EditRequest, drafts: list[EditDraft]
-) -> list[EditDraft]:
-    points, records = await asyncio.gather(
-        collar_states.list_positions(database, ranch_id, herd_id=request.herd_id, dev_euis=request.dev_euis),
-        features.list_features(database, ranch_id, ["hazard", "water_point"]),
+async def _load_drafter(
+    ranch: RanchSnapshot,
+    request: EditRequest | PlanRequest,
+    moves: Sequence[EditRequest | PlanMove],
+    herd_id: str | None,
+    collar_names: Sequence[str] | None = None,
+) -> _Drafter:
+    dev_euis = collar_names and await resolve_collars(ranch, collar_names)
+    points = await list_positions(ranch, herd_id=herd_id, dev_euis=dev_euis)
+    paddock_ids = [move.paddock_id for move in moves if move.paddock_id]
+    records = await fetch_edit_features(ranch.connection, ranch.ranch_id, paddock_ids)
+    return _Drafter(
+        now=ranch.plan_time,
+        time_zone=ZoneInfo((await fetch_ranch(ranch.connection, ranch.ranch_id)).time_zone),
+        positions={dev_eui: convert_to_degrees(point) for dev_eui, point in points.items()},
+        landmarks=[
+            Landmark(record.name, "hazard" if record.kind == "hazard" else "water", record.geometry)
+            for record in records
+            if record.kind != "paddock"
+        ],
+        paddocks={record.id: record for record in records if record.kind == "paddock"},
+        accepts_far_fence=request.confirm_far_fence,
     )
-    positions = {dev_eui: convert_to_degrees(point) for dev_eui, point in points.items()}
-    landmarks = [
-        Landmark(record.name, "hazard" if record.kind == "hazard" else "water", record.geometry)
-        for record in records
-    ]
-    checked_drafts = []
-    for draft in drafts:
-        warnings = await asyncio.to_thread(find_warnings, draft.fence, positions, landmarks)
-        for warning in warnings:
-            if warning.code == "far_from_herd" and not request.confirm_far_fence:
-                raise ProblemError(
-                    422, warning.code, f"{warning.message} Saving it requires confirm_far_fence."
-                )
-        checked_drafts.append(replace(draft, warnings=[asdict(warning) for warning in warnings]))
-    return checked_drafts

@@ -60,7 +60,8 @@ for _kind, _collection in COLLECTION_PATHS.items():
 
 @router.get("/exports/status.csv", response_class=Response, responses={200: {"content": {"text/csv": {}}}})
 async def export_status(context: Context, ranch_id: RanchId) -> Response:
-    records = await collar_states.list_collars(context.database, ranch_id, limit=_ALL_ROWS)
+    async with context.read_ranch(ranch_id) as ranch:
+        records = await collar_states.list_collars(ranch, limit=_ALL_ROWS)
     content = await asyncio.to_thread(export_csv, _STATUS_COLUMNS, map(_build_status_row, records))
     return _build_download(content, "text/csv", f"{ranch_id}-status.csv")
 

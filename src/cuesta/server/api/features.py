@@ -7,8 +7,9 @@ from fastapi import APIRouter
 from cuesta.geometry.geojson import format_fence, measure_area_ha, parse_fence
 from cuesta.geometry.landmarks import parse_landmark_geometry
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
-from cuesta.schema.features import COLLECTION_PATHS, Feature, FeatureKind, FeatureRequest
+from cuesta.schema.features import COLLECTION_PATHS, Feature, FeatureKind, FeatureRequest, SavedFeature
 from cuesta.server.api.context import Context
+from cuesta.server.api.hazards import find_hazard_conflicts
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import RANCH_PATH, RequestId, create_router
 from cuesta.storage.ranches import features
@@ -38,11 +39,14 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
         feature_id: ResourceId,
         request: FeatureRequest,
         request_id: RequestId,
-    ) -> Feature:
+    ) -> SavedFeature:
         """Create or replace the feature. No collar's fence changes."""
         record = await asyncio.to_thread(_build_record, kind, feature_id, request)
-        await features.save_feature(context.database, ranch_id, record, request_id)
-        return Feature.model_validate(record)
+        conflicts, events = await find_hazard_conflicts(context, ranch_id, [record])
+        await features.save_feature(
+            context.database, ranch_id, record, request_id, request.expected_revision, events
+        )
+        return SavedFeature(**dict(Feature.model_validate(record)), conflicting_moves=conflicts)
 
     @router.delete("/{feature_id}", name=f"delete_{kind}", status_code=204)
     async def delete_feature(

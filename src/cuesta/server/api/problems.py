@@ -29,8 +29,6 @@ _EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, er
 _STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
     errors.NotFoundError: (404, "not_found"),
     errors.ConflictError: (409, "conflict"),
-    errors.StaleVersionError: (409, "stale_version"),
-    errors.ScheduledMoveError: (409, "scheduled_move_conflict"),
     errors.InvalidInputError: (422, "invalid_request"),
     errors.IdempotencyKeyReusedError: (422, "idempotency_key_reused"),
     errors.BackpressureError: (429, "too_many_edits"),
@@ -119,7 +117,7 @@ def _convert_error(error: Exception) -> ProblemError:
 def _convert_refusal(error: errors.RequestError) -> ProblemError:
     status, code = next(_STORAGE_PROBLEMS[base] for base in type(error).__mro__ if base in _STORAGE_PROBLEMS)
     headers = {"Retry-After": str(error.retry_after_s)} if isinstance(error, errors.BackpressureError) else {}
-    return ProblemError(status, code, str(error), headers, parameters=error.parameters)
+    return ProblemError(status, error.code or code, str(error), headers, parameters=error.parameters)
 
 
 def convert_http_error(error: HttpError) -> ProblemError:

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime as dt
+import math
 from typing import Annotated
 from zoneinfo import ZoneInfo
 
@@ -10,64 +11,108 @@ from fastapi.responses import HTMLResponse
 
 from cuesta.proof.page import render_page
 from cuesta.proof.signing import derive_public_key, sign_statement
-from cuesta.schema.base import REQUIRE_SUPPORTED_YEAR, DevEui, RanchId, ResourceId
-from cuesta.schema.proof import Proof, ProofEdit, ProofSubject, PublicKeys, Statement
+from cuesta.schema.base import (
+    REQUIRE_DATE_TIME_TEXT,
+    REQUIRE_SUPPORTED_YEAR,
+    CollarName,
+    Name,
+    RanchId,
+    ResourceId,
+)
+from cuesta.schema.proof import Proof, ProofSubject, PublicKeys
 from cuesta.server.api.context import Context
+from cuesta.server.api.local_times import localize_time
 from cuesta.server.api.problems import ProblemError
+from cuesta.server.api.proof_views import build_statement
 from cuesta.server.api.route_class import RANCH_PATH, create_router
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.edits import proofs
 from cuesta.storage.maintenance.keys import list_public_keys
-from cuesta.storage.ranches import ranch_records
+from cuesta.storage.ranches.ranch_records import RanchRecord, fetch_ranch
 
 router = create_router("proofs", prefix="")
 
+Time = Annotated[
+    Annotated[dt.datetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR] | None,
+    Query(description="Without an offset, in the ranch's time zone."),
+]
 
-async def _build_proof(
-    context: Context,
-    ranch_id: RanchId,
+
+async def _parse_subject(
     edit_id: ResourceId | None = None,
-    dev_eui: DevEui | None = None,
+    dev_eui: CollarName | None = None,
+    animal_id: Name | None = None,
+    herd_id: ResourceId | None = None,
     date: Annotated[
         Annotated[dt.date, REQUIRE_SUPPORTED_YEAR] | None, Query(description="In the ranch's time zone.")
     ] = None,
+    at: Time = None,
+    start: Time = None,
+    end: Time = None,
+) -> ProofSubject:
+    if sum(map(bool, [edit_id, dev_eui, animal_id, herd_id])) != 1:
+        detail = "a proof requires exactly one of edit_id, dev_eui, animal_id and herd_id"
+        raise ProblemError(422, "invalid_request", detail)
+    if sum(map(bool, [edit_id, date, at, start])) > 1 or (end and not start):
+        detail = "edit_id, date, at and start are mutually exclusive, and end requires start"
+        raise ProblemError(422, "invalid_request", detail)
+    return ProofSubject(
+        edit_id=edit_id,
+        dev_eui=dev_eui,
+        animal_id=animal_id,
+        herd_id=herd_id,
+        date=date,
+        at=at,
+        start=start,
+        end=end,
+    )
+
+
+async def _build_proof(
+    context: Context, ranch_id: RanchId, subject: Annotated[ProofSubject, Depends(_parse_subject)]
 ) -> Proof:
-    subject = ProofSubject(edit_id=edit_id, dev_eui=dev_eui, date=date)
-    ranch = await ranch_records.get_ranch(context.database, ranch_id)
-    evidence = await _load_evidence(context.database, ranch_id, ZoneInfo(ranch.time_zone), subject)
-
-    def sign_evidence() -> Proof:
-        statement = Statement(
-            ranch_id=ranch_id,
-            ranch_name=ranch.name,
-            time_zone=ranch.time_zone,
-            issued_at=dt.datetime.fromtimestamp(ranch.now, dt.UTC),
-            subject=subject,
-            edits=[ProofEdit.model_validate(edit) for edit in evidence],
-        )
-        return sign_statement(statement, context.settings.signing_key)
-
-    return await asyncio.to_thread(sign_evidence)
-
-
-async def _load_evidence(
-    database: Database, ranch_id: str, time_zone: ZoneInfo, subject: ProofSubject
-) -> list[proofs.EditEvidence]:
-    match subject:
-        case ProofSubject(edit_id=str(edit_id), dev_eui=None, date=None):
-            return [await proofs.get_edit_evidence(database, ranch_id, edit_id)]
-        case ProofSubject(edit_id=None, dev_eui=str(dev_eui), date=dt.date() as date):
-            start = dt.datetime.combine(date, dt.time.min, time_zone)
-            end = start + dt.timedelta(days=1)
-            return await proofs.list_collar_evidence(
-                database, ranch_id, dev_eui, start.timestamp(), end.timestamp()
+    async with context.read_ranch(ranch_id, BULK_TIMEOUT_S) as ranch:
+        record, now = await fetch_ranch(ranch.connection, ranch_id), ranch.plan_time
+        if subject.edit_id is not None:
+            start, end = record.pruned_until, now
+            evidence = await proofs.fetch_edit_evidence(ranch, subject.edit_id)
+        else:
+            start, end = _resolve_times(record, subject, now)
+            periods = await proofs.find_periods(
+                ranch, dev_eui=subject.dev_eui, animal_id=subject.animal_id, herd_id=subject.herd_id
             )
-    raise ProblemError(422, "invalid_request", "a proof requires either edit_id, or both dev_eui and date")
+            evidence = await proofs.fetch_period_evidence(ranch, periods, start, end)
+            earlier_periods = [period for period in periods if period.ended_at <= start]
+            if earlier_periods and not evidence.periods and subject.herd_id is None:
+                evidence.periods.append(max(earlier_periods, key=lambda period: period.ended_at))
+    return await asyncio.to_thread(
+        lambda: sign_statement(
+            build_statement(record, subject, evidence, start, end, now), context.settings.signing_key
+        )
+    )
+
+
+def _resolve_times(ranch: RanchRecord, subject: ProofSubject, now: float) -> tuple[float, float]:
+    """Return the first and the last instant that the proof covers."""
+    time_zone = ZoneInfo(ranch.time_zone)
+    if subject.date is not None:
+        midnight = dt.datetime.combine(subject.date, dt.time.min, time_zone)
+        start, end = midnight.timestamp(), math.nextafter((midnight + dt.timedelta(days=1)).timestamp(), 0)
+    else:
+        times = subject.at or subject.start, subject.at or subject.end
+        start, end = (localize_time(time, time_zone).timestamp() if time else now for time in times)
+    if start > now:
+        raise ProblemError(422, "future_time", "a proof cannot start in the future")
+    if end < start:
+        raise ProblemError(422, "end_before_start", "end is before start")
+    if end < (ranch.pruned_until or 0):
+        raise ProblemError(422, "history_unavailable", "data retention has deleted the history of that time")
+    return max(start, ranch.pruned_until or 0), min(end, now)
 
 
 @router.get(f"{RANCH_PATH}/proof")
 async def get_proof(proof: Annotated[Proof, Depends(_build_proof)]) -> Proof:
-    """Return the signed proof of an edit, or of a collar on a date."""
+    """Return the signed proof of an edit, or of a collar, an animal or a herd at a time or over a period."""
     return proof
 
 

@@ -12,6 +12,7 @@ from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import RANCH_PATH, create_router
+from cuesta.storage.collars.groups import RanchSummary, get_ranch_summary, list_ranch_summaries
 from cuesta.storage.ranches import ranch_records
 
 router = create_router("ranches", prefix="")
@@ -33,14 +34,14 @@ async def put_ranch(
         context.database, ranch_id, request.name, request.queue_limit, request.time_zone
     ):
         response.status_code = 201
-    return _convert_ranch(await ranch_records.get_ranch_summary(context.database, ranch_id))
+    return _convert_ranch(await get_ranch_summary(context.database, ranch_id, context.clock))
 
 
 @router.get(RANCH_PATH)
 async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
-    summary = await ranch_records.get_ranch_summary(context.database, ranch_id)
+    summary = await get_ranch_summary(context.database, ranch_id, context.clock)
     view = await context.live_view.get_ranch(ranch_id)
-    details = {"time": view.time, "owner": view.owner} if view else {"time": summary.now, "owner": None}
+    details = {"time": context.clock.get_time(ranch_id), "owner": view and view.owner}
     return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
 
 
@@ -48,7 +49,7 @@ async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
 async def list_ranches(
     context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
 ) -> Page[Ranch]:
-    summaries = await ranch_records.list_ranch_summaries(context.database, after=cursor, limit=limit + 1)
+    summaries = await list_ranch_summaries(context.database, context.clock, after=cursor, limit=limit + 1)
     return build_page([_convert_ranch(summary) for summary in summaries], limit, lambda ranch: ranch.id)
 
 
@@ -57,5 +58,5 @@ async def list_nodes(context: Context) -> Page[Node]:
     return Page(items=[Node.model_validate(node) for node in context.live_view.get_nodes()], next_cursor=None)
 
 
-def _convert_ranch(summary: ranch_records.RanchSummary) -> Ranch:
+def _convert_ranch(summary: RanchSummary) -> Ranch:
     return Ranch(id=summary.ranch_id, **asdict(summary))

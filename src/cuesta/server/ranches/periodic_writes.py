@@ -1,4 +1,4 @@
-"""Periodic writes of data that may be late: contacts, ranch clocks and rollout events.
+"""Periodic writes of data that may be late: contacts and rollout events.
 
 A write that fails is repeated by the next call. A reconciler keeps only each collar's latest contact, so the
 backlog during an outage or an overload is bounded by the number of collars.
@@ -13,15 +13,13 @@ from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.rollouts import check_rollouts
+from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.ranches.ranch_records import set_ranch_times
 
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
 MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
-CLOCK_TOLERANCE_S = 1.0
 
 
 class PeriodicWrites:
@@ -46,19 +44,13 @@ class PeriodicWrites:
             await self._write_contact_batches(1)
             self._contacts_written_at = time.monotonic()
 
-    async def write_clocks(self) -> None:
-        with suppress(StoreUnavailableError):
-            times = {
-                ranch.ranch_id: now
-                for ranch in self._ranches.list_owned()
-                if abs((now := self._clock.get_time(ranch.ranch_id)) - time.time()) > CLOCK_TOLERANCE_S
-            }
-            if times:
-                await set_ranch_times(self._database, times)
-
     async def write_rollout_events(self) -> None:
         with suppress(StoreUnavailableError):
-            await check_rollouts(self._database, [ranch.ranch_id for ranch in self._ranches.list_owned()])
+            times = {
+                ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()
+            }
+            for ranch_id in await list_ranches_to_check(self._database, times):
+                await check_rollouts(self._database, ranch_id, self._clock.get_time(ranch_id))
 
     async def _write_contact_batches(self, min_batch_size: int) -> None:
         contacts = self._ranches.unwritten_contacts

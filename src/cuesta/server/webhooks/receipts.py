@@ -11,8 +11,9 @@ from cuesta.server.observability.metrics import Metrics
 from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.storage.collars.claims import record_claims, record_storage_loss
+from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.repairs import record_storage_loss
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 

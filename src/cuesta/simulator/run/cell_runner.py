@@ -109,6 +109,10 @@ class CellRunner(ConnectedCell):
         match output:
             case Webhook(report=report) if report is not None:
                 self._recorder.record_report(output.ranch_id, output.dev_eui, report)
+            case CollarFault(dev_eui=dev_eui, kind="wrong_clock"):
+                self._recorder.write_event(
+                    events.WrongClock(time.monotonic(), self.ranch_ids[dev_eui], dev_eui)
+                )
             case FenceEnforced():
                 self._recorder.record_enforcement(self.ranch_ids[output.dev_eui], output)
             case CollarFault(kind="storage_loss", dev_eui=dev_eui):

@@ -40,6 +40,7 @@ class CollarApplication:
         self._next_reboot_s = self._draw_fault_time(self._settings.reboots_per_day)
         self._next_rejoin_s = self._draw_fault_time(self._settings.rejoins_per_day)
         self._last_fragment_version = 0
+        self._has_used_wrong_clock = False
         self._reported_state: ReportedState | None = None
         self.animal = context.create_animal(layout, stream)
         self._gps = GpsReceiver(context, self.firmware, self.animal, stream)
@@ -106,6 +107,9 @@ class CollarApplication:
     def _start_activation_timer(self) -> None:
         self.cancel_activation_timer()
         moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
+        if moves and offset_s and not self._has_used_wrong_clock:
+            self._has_used_wrong_clock = True
+            self._events.emit(CollarFault(self._events.time_s, self._dev_eui, "wrong_clock"))
         if moves and offset_s is not None:
             due_at = (moves[0].activate_at or 0) - offset_s
             self._activation_event_id = self._events.schedule(

@@ -47,7 +47,7 @@ class CollarFault(Struct, frozen=True, gc=False):
 
     time_s: float
     dev_eui: str
-    kind: Literal["reboot", "rejoin", "storage_loss"]
+    kind: Literal["reboot", "rejoin", "storage_loss", "wrong_clock"]
 
 
 class DownlinkTransmitted(Struct, frozen=True, gc=False):

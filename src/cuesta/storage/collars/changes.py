@@ -1,9 +1,11 @@
 """Loads the state that a ranch's owner delivers from.
 
-A ranch's revision rises, under the ranch lock, with every assignment and registration, but not with receipts
-or contacts: the owner learns those from uplinks. Polling `list_revisions` repairs a missed notification.
+A ranch's revision rises, under the ranch lock, with every operation and every move that becomes due, but not
+with receipts or contacts: the owner learns those from uplinks. Polling `list_revisions` repairs a missed
+notification.
 """
 
+from bisect import bisect_right
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache
@@ -14,17 +16,19 @@ from asyncpg import Record
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import KNOWN_FENCE_COUNT, CollarRecord
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import resolve_key
+from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans, resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Database
-from cuesta.storage.edits.assignments import fetch_assignments
+from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+
+LOADED_MOVE_COUNT = 32  # More than a collar stores. Later moves are loaded as earlier ones become due.
 
 _Versions = tuple[int, ...]
 
 _SELECT_COLLARS = """
-    SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, live_versions,
-        held_versions, containment, uplink_order, gateway_id
+    SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
+        held_versions, has_wrong_clock, containment, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
 """
 
@@ -36,7 +40,6 @@ class RanchChanges:
     is_complete: bool
     collars: list[CollarRecord]
     removed_dev_euis: list[str]
-    now: float  # The stored ranch clock.
 
 
 async def list_revisions(database: Database) -> dict[str, int]:
@@ -51,10 +54,10 @@ async def load_ranch(
     async with database.read() as connection:
         ranch = await connection.fetchrow(
             """
-            SELECT revision, now, $2 <= counter_floor AS is_complete, ARRAY(
+            SELECT revision, $2 <= counter_floor AS is_complete, ARRAY(
                 SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
             ) AS departed
-            FROM ranches JOIN ranch_times USING (ranch_id), installation WHERE ranch_id = $1
+            FROM ranches, installation WHERE ranch_id = $1
             """,
             ranch_id,
             since_revision,
@@ -64,8 +67,9 @@ async def load_ranch(
         rows = await connection.fetch(
             _SELECT_COLLARS, ranch_id, 0 if ranch["is_complete"] else since_revision
         )
+        plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
         selected = [
-            (row, *_select_versions(row))
+            (row, *_select_versions(row, plans[row["cohort_id"]]))
             async for batch in iterate_batches(rows)
             for row in batch
             if row["retired_at"] is None
@@ -77,12 +81,14 @@ async def load_ranch(
     collars = await _build_records(selected, assignments, fleet_key)
     removed = {*ranch["departed"], *(row["dev_eui"] for row in rows if row["retired_at"] is not None)}
     removed.difference_update(each.dev_eui for each in collars)
-    return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed), ranch["now"])
+    return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed))
 
 
-def _select_versions(row: Record) -> tuple[_Versions, _Versions]:
+def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Versions]:
     """Return the versions that a collar has yet to confirm and, if there are any, those that it holds."""
-    pending = tuple(version for version in row["live_versions"] if version > row["confirmed_version"])
+    pending = tuple(
+        plan.versions[bisect_right(plan.versions, row["confirmed_version"]) : LOADED_MOVE_COUNT + 1]
+    )
     return pending, tuple(row["held_versions"]) if pending else ()
 
 
@@ -113,6 +119,7 @@ async def _build_records(
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
             held_fences=get_held_fences(held),
+            has_wrong_clock=row["has_wrong_clock"],
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",
             gateway_id=row["gateway_id"] and intern(row["gateway_id"]),

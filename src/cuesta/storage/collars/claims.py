@@ -1,15 +1,17 @@
 """Records what collars acknowledge. A replayed or reordered acknowledgement never lowers a version."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
+from cuesta.domain.status import EARLY_ACTIVATION_S
 from cuesta.protocol.collar import HELD_FENCE_COUNT
-from cuesta.protocol.records import ClaimResult, ReceiptClaim, StorageLoss
-from cuesta.protocol.tags import verify_receipt_tag
+from cuesta.protocol.records import ClaimResult, ReceiptClaim
+from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
 from cuesta.storage.collars.collar_states import resolve_key
+from cuesta.storage.collars.repairs import record_wrong_clocks
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.edits.assignments import PlanWriter, fetch_assignments, lock_collars
-from cuesta.storage.edits.plans import PlanChange, drop_expired_steps
-from cuesta.storage.edits.versions import write_ranch
+from cuesta.storage.plans.versions import fetch_assignments
+from cuesta.storage.ranches.transactions import lock_ranch
 
 _INSERT_RECEIPTS = f"""
     WITH inserted AS (
@@ -17,7 +19,7 @@ _INSERT_RECEIPTS = f"""
         SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids
         FROM json_to_recordset($1) AS claims (
             dev_eui text, version integer, kind text, tag text, received_at float8, gateway_ids text[]
-        ) JOIN assignments USING (dev_eui, version)
+        ), LATERAL (SELECT ranch_id FROM find_assignment(dev_eui, claims.version)) AS assigned
         ORDER BY received_at
         ON CONFLICT DO NOTHING RETURNING *
     ), latest AS (
@@ -37,6 +39,9 @@ _INSERT_RECEIPTS = f"""
         ),
         queued_at = CASE
             WHEN greatest(stored, confirmed) = desired_version OR queued_at IS NULL THEN NULL
+            WHEN stored > 0
+                AND (SELECT stored = ANY (h.versions) FROM cohorts h WHERE cohort_id = c.cohort_id)
+                THEN NULL
             ELSE greatest(queued_at, received_at)
         END
     FROM latest WHERE c.dev_eui = latest.dev_eui
@@ -48,65 +53,54 @@ async def record_claims(
 ) -> list[ClaimResult]:
     """Verify the claims of any number of ranches, and store the valid ones in one transaction."""
     async with database.write() as connection:
-        results = await _verify_claims(connection, claims, fleet_key)
+        results, early_claims = await _verify_claims(connection, claims, fleet_key)
         valid = [
             claim for claim, result in zip(claims, results, strict=True) if result is ClaimResult.RECORDED
+        ]
+        ranches = [
+            await lock_ranch(connection, ranch_id, max(claim.received_at for claim in ranch_claims))
+            for ranch_id, ranch_claims in sorted(early_claims.items())
         ]
         await connection.execute(
             "SELECT FROM collars WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE",
             [claim.dev_eui for claim in valid],
         )
         await connection.execute(_INSERT_RECEIPTS, valid)
+        for ranch in ranches:
+            versions = {claim.dev_eui: claim.version - 1 for claim in early_claims[ranch.ranch_id]}
+            await record_wrong_clocks(ranch, versions)
     return results
 
 
 async def _verify_claims(
     connection: Connection, claims: Sequence[ReceiptClaim], fleet_key: bytes
-) -> list[ClaimResult]:
+) -> tuple[list[ClaimResult], dict[str, list[ReceiptClaim]]]:
+    """Return the results and, by ranch id, the valid claims that first confirm a move before its time."""
     rows = await connection.fetch(
         """
-        SELECT dev_eui, version, a.ranch_id, key
+        SELECT dev_eui, a.version, a.ranch_id, key, confirmed_version,
+            (SELECT plan_time FROM ranches WHERE ranch_id = a.ranch_id AND a.activate_at IS NOT NULL)
         FROM unnest($1::text[], $2::integer[]) AS claims (dev_eui, version)
-        JOIN assignments a USING (dev_eui, version) JOIN collars USING (dev_eui)
+        JOIN collars USING (dev_eui), find_assignment(dev_eui, claims.version) a
         """,
         [claim.dev_eui for claim in claims],
         [claim.version for claim in claims],
     )
     assigned = {(row["dev_eui"], row["version"]): row for row in rows}
     assignments = await fetch_assignments(connection, {(row["ranch_id"], row["version"]) for row in rows})
+    early_claims = defaultdict(list)
 
     def verify_claim(claim: ReceiptClaim) -> ClaimResult:
         if (row := assigned.get((claim.dev_eui, claim.version))) is None:
             return ClaimResult.UNKNOWN_VERSION
         key = resolve_key(row["key"], fleet_key, claim.dev_eui)
         assignment = assignments[row["ranch_id"], claim.version]
-        is_valid = verify_receipt_tag(claim.kind, key, claim.dev_eui, assignment, claim.tag)
-        return ClaimResult.RECORDED if is_valid else ClaimResult.INVALID_TAG
+        if not verify_receipt_tag(claim.kind, key, claim.dev_eui, assignment, claim.tag):
+            return ClaimResult.INVALID_TAG
+        is_new = claim.kind is ReceiptKind.CONFIRMED and claim.version > row["confirmed_version"]
+        now = max(claim.received_at, row["plan_time"] or 0)
+        if is_new and (assignment.activate_at or 0) > now + EARLY_ACTIVATION_S:
+            early_claims[row["ranch_id"]].append(claim)
+        return ClaimResult.RECORDED
 
-    return [verify_claim(claim) for claim in claims]
-
-
-async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLoss) -> None:
-    """Flag a collar that has lost its fences, and reissue its plan unless all of it is still to be delivered.
-
-    This is a compare-and-set: it acts once per confirmed version, on an uplink newer than that receipt.
-    """
-    async with write_ranch(database, ranch_id) as ranch:
-        stored_version = await ranch.connection.fetchval(
-            """
-            UPDATE collars SET lost_version = $3, held_versions = '{}', revision = $5
-            WHERE ranch_id = $1 AND dev_eui = $2 AND retired_at IS NULL AND confirmed_version = $3
-                AND confirmed_at < $4 AND lost_version IS DISTINCT FROM $3
-            RETURNING stored_version
-            """,
-            *(ranch_id, loss.dev_eui, loss.confirmed_version, loss.received_at, ranch.revision),
-        )
-        if stored_version is None:
-            return
-        [collar] = await lock_collars(ranch, dev_euis=[loss.dev_eui])
-        plan = tuple(step for step in collar.plan if step.version >= collar.confirmed_version)
-        plan = drop_expired_steps(plan, ranch.plan_time)
-        if plan[0].version <= max(collar.confirmed_version, stored_version):
-            change = PlanChange(reissued=plan)
-            writer = await PlanWriter.create(ranch, [change])
-            await writer.update_collars([([loss.dev_eui], change)], collar.edit_version)
+    return [verify_claim(claim) for claim in claims], early_claims

@@ -1,123 +1,177 @@
-"""Reads the state of collars. The view `collar_states` defines status, reachability and flags."""
+"""Reads the facts about collars from which `cuesta.domain.status` derives their status."""
 
-from collections.abc import Sequence
-from typing import Literal
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from msgspec import Struct
 
+from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.domain.status import SILENCE_S, CollarFacts, get_collar_readiness
 from cuesta.protocol.fence import Point
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.storage.connection.batches import BATCH_SIZE
-from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import NotFoundError
-from cuesta.storage.ranches.ranch_records import fetch_ranch
+from cuesta.storage.collars.ear_tags import resolve_collar
+from cuesta.storage.connection.batches import BATCH_SIZE, iterate_batches
+from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.plans.loading import decode_timeline
+from cuesta.storage.ranches.transactions import RanchSnapshot
 
-CollarStatus = Literal["unassigned", "pending", "stored", "unreachable", "synced"]
-CollarFlag = Literal[
-    "never_heard",
-    "silent",
-    "unknown_version",
-    "not_receiving",
-    "key_mismatch",
-    "malformed_report",
-    "storage_lost",
-]
+# The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
+FACT_COLUMNS = f"""
+    desired_version, confirmed_version, stored_version, CASE
+        WHEN reported_version > confirmed_version
+            AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version)) THEN reported_version
+        WHEN reported_stored_version > greatest(confirmed_version, stored_version)
+            AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version))
+            THEN reported_stored_version
+        ELSE 0
+    END AS unknown_version, (SELECT version_floor FROM installation), seen_at IS NOT NULL AS is_heard,
+    coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
+    lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock
+"""
+FACT_NAMES = ", ".join(CollarFacts._fields)
+
+
+class CollarPlan(NamedTuple):
+    versions: Sequence[int] = (0,)  # The due one first.
+    is_penned: bool = False
 
 
 class Collar(Struct, frozen=True, gc=False):
+    facts: CollarFacts
+    plan: CollarPlan
     dev_eui: str
     herd_id: str
     animal_id: str | None
     retired_at: float | None
-    status: CollarStatus
-    desired_version: int
-    stored_version: int
-    confirmed_version: int
-    confirmed_at: float | None
-    is_unreachable: bool  # Independent of `status`: a synced collar can be unreachable.
-    flags: list[CollarFlag]  # The most probable cause of a delay comes first.
-    last_seen_at: float | None
+    seen_at: float | None
     longitude: int | None
     latitude: int | None
+    position_at: float | None
     battery_percent: int | None
     containment: int | None  # A `Containment` value, for the fence of `reported_version`.
     reported_version: int | None
     gateway_id: str | None
-    rssi_dbm: float | None
-    received_fragment_count: int
-    fragment_count: int
+    fragment_count: int | None
 
     @property
     def position(self) -> Point | None:
         return None if self.longitude is None or self.latitude is None else (self.longitude, self.latitude)
 
+    @property
+    def due_version(self) -> int:
+        return self.plan.versions[0] if self.retired_at is None else self.facts.desired_version
 
-COLLAR_COLUMNS = ", ".join(Collar.__struct_fields__)
-_SELECT_COLLAR = f"SELECT {COLLAR_COLUMNS} FROM collar_states WHERE ranch_id = $1 AND dev_eui = $2"
+    @property
+    def has_due_fence(self) -> bool:
+        return get_collar_readiness(self.facts, self.due_version) == "ready"
 
 
-class CollarNotFoundError(NotFoundError):
-    def __init__(self, ranch_id: str, dev_eui: str) -> None:
-        super().__init__(f"ranch {ranch_id!r} has no collar {dev_eui}")
+_FACT_COUNT = len(CollarFacts._fields)
+_SELECT_COLLARS = f"""
+    SELECT {FACT_COLUMNS}, cohort_id, {", ".join(Collar.__struct_fields__[2:])}
+    FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1
+"""
 
 
-async def get_collar(database: Database, ranch_id: str, dev_eui: str) -> Collar:
-    """Return a collar, even a retired one."""
-    rows = await database.fetch(_SELECT_COLLAR, ranch_id, dev_eui)
-    if not rows:
-        raise CollarNotFoundError(ranch_id, dev_eui)
-    return Collar(*rows[0])
+async def fetch_collar(ranch: RanchSnapshot, name: str) -> Collar:
+    """Return the collar, even a retired one, whose DevEUI or ear tag is `name`."""
+    collars = await select_collars(ranch, "dev_eui = $3", name.upper())
+    return collars[0] if collars else await fetch_collar(ranch, await resolve_collar(ranch, name))
+
+
+async def select_collars(ranch: RanchSnapshot, condition: str, *arguments: object) -> list[Collar]:
+    """Return the ranch's collars that meet an SQL `condition`, whose parameters start at $3."""
+    query = f"{_SELECT_COLLARS} AND {condition}"
+    rows = await ranch.connection.fetch(query, ranch.ranch_id, ranch.now, *arguments)
+    plans = await fetch_collar_plans(ranch.connection, {row["cohort_id"] for row in rows})
+    return [
+        Collar(CollarFacts(*row[:_FACT_COUNT]), plans[row["cohort_id"]], *row[_FACT_COUNT + 1 :])
+        async for batch in iterate_batches(rows)
+        for row in batch
+    ]
+
+
+async def fetch_collar_plans(
+    connection: Connection, cohort_ids: Collection[str | None]
+) -> dict[str | None, CollarPlan]:
+    query = """
+        SELECT cohort_id, versions, move_keys[1], individual_moves::text FROM cohorts
+        WHERE cohort_id = ANY ($1)
+    """
+    return {None: CollarPlan()} | {
+        cohort_id: CollarPlan(versions, any(move.key == due_key for move in decode_timeline(moves)))
+        for cohort_id, versions, due_key, moves in await connection.fetch(query, cohort_ids)
+    }
+
+
+async def list_collars(
+    ranch: RanchSnapshot,
+    *,
+    herd_id: str | None = None,
+    only_unconfirmed: bool = False,
+    only_unreachable: bool = False,
+    search: str | None = None,
+    include_retired: bool = False,
+    after: str | None = None,
+    limit: int,
+) -> list[Collar]:
+    """Return collars in DevEUI order. `search` is a part of an ear tag or a DevEUI."""
+    condition = """
+        dev_eui > $3 AND (retired_at IS NULL OR $4) AND (herd_id = $5 OR $5 IS NULL) AND ($6::text IS NULL
+            OR strpos(build_ear_tag_key(concat(animal_id, dev_eui)), build_ear_tag_key($6)) > 0
+        ) ORDER BY dev_eui LIMIT $7
+    """
+    text = normalize_ear_tag(search or "")
+    batch_size = BATCH_SIZE if only_unconfirmed or only_unreachable else min(limit, BATCH_SIZE)
+    collars: list[Collar] = []
+    while len(collars) < limit:
+        batch = await select_collars(
+            ranch, condition, after or "", include_retired, herd_id, search, batch_size
+        )
+        collars += (
+            collar
+            for collar in batch
+            if not (only_unconfirmed and collar.has_due_fence)
+            and (not only_unreachable or collar.facts.is_unreachable)
+            and (text in collar.dev_eui.lower() or text in normalize_ear_tag(collar.animal_id or ""))
+        )
+        if len(batch) < batch_size:
+            break
+        after = batch[-1].dev_eui
+    return collars[:limit]
+
+
+async def list_positions(
+    ranch: RanchSnapshot, *, herd_id: str | None = None, dev_euis: Collection[str] | None = None
+) -> dict[str, Point]:
+    """Return the last known positions of the active collars in `herd_id` or in `dev_euis`, by DevEUI."""
+    rows = await ranch.connection.fetch(
+        """
+        SELECT dev_eui, longitude, latitude FROM collars c JOIN contacts USING (dev_eui)
+        WHERE c.ranch_id = $1 AND (herd_id = $2 OR dev_eui = ANY ($3))
+            AND retired_at IS NULL AND longitude IS NOT NULL
+        ORDER BY dev_eui
+        """,
+        *(ranch.ranch_id, herd_id, dev_euis),
+    )
+    return {dev_eui: (longitude, latitude) for dev_eui, longitude, latitude in rows}
 
 
 def resolve_key(stored_key: bytes | None, fleet_key: bytes, dev_eui: str) -> bytes:
     return stored_key or derive_collar_key(fleet_key, dev_eui)
 
 
-async def list_collars(
-    database: Database,
-    ranch_id: str,
-    *,
-    herd_id: str | None = None,
-    statuses: Sequence[CollarStatus] | None = None,
-    is_unreachable: bool | None = None,
-    search: str | None = None,
-    include_retired: bool = False,
-    after: str | None = None,
-    limit: int,
-) -> list[Collar]:
-    """Return collars in DevEUI order. `search` is a part of an ear tag or a DevEUI, in any case."""
-    async with database.read() as connection:
-        await fetch_ranch(connection, ranch_id)
-        rows = connection.cursor(
-            f"""
-            SELECT {COLLAR_COLUMNS} FROM collar_states
-            WHERE ranch_id = $1 AND dev_eui > $2 AND (retired_at IS NULL OR $8)
-                AND (herd_id = $3 OR $3 IS NULL)
-                AND (status = ANY ($4) OR $4 IS NULL)
-                AND (is_unreachable = $5 OR $5 IS NULL)
-                AND (strpos(lower(animal_id), lower($6)) > 0 OR strpos(dev_eui, upper($6)) > 0 OR $6 IS NULL)
-            ORDER BY dev_eui LIMIT $7
-            """,
-            *(ranch_id, after or "", herd_id, statuses, is_unreachable, search, limit, include_retired),
-            prefetch=BATCH_SIZE,
-        )
-        return [Collar(*row) async for row in rows]
-
-
-async def list_positions(
-    database: Database, ranch_id: str, *, herd_id: str | None = None, dev_euis: Sequence[str] | None = None
-) -> dict[str, Point]:
-    """Return the last known positions of the active collars in `herd_id` or in `dev_euis`, by DevEUI."""
-    rows = await database.fetch(
-        """
-        SELECT dev_eui, longitude, latitude FROM collars JOIN contacts USING (dev_eui)
-        WHERE ranch_id = $1 AND (herd_id = $2 OR dev_eui = ANY ($3))
-            AND retired_at IS NULL AND longitude IS NOT NULL
-        ORDER BY dev_eui
-        """,
-        *(ranch_id, herd_id, dev_euis),
-    )
-    return {dev_eui: (longitude, latitude) for dev_eui, longitude, latitude in rows}
+async def list_collar_keys(
+    ranch: RanchSnapshot, fleet_key: bytes, after: str, limit: int
+) -> dict[str, bytes]:
+    """Return the keys that verify receipt tags, of retired collars too, in DevEUI order."""
+    query = "SELECT dev_eui, key FROM collars WHERE ranch_id = $1 AND dev_eui > $2 ORDER BY dev_eui LIMIT $3"
+    rows = await ranch.connection.fetch(query, ranch.ranch_id, after, limit)
+    return {
+        dev_eui: resolve_key(key, fleet_key, dev_eui)
+        async for batch in iterate_batches(rows)
+        for dev_eui, key in batch
+    }
 
 
 async def find_ranch_ids(database: Database, dev_euis: Sequence[str]) -> dict[str, str]:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from operator import attrgetter
 
+from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import Contact
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Database
@@ -41,9 +42,10 @@ _UPSERT_CONTACTS = f"""
                 ELSE excluded.escaped_at
             END
         WHERE excluded.seen_at > stored.seen_at
-        RETURNING dev_eui, seen_at, escaped_at
+        RETURNING dev_eui, seen_at, escaped_at, longitude, latitude
     )
-    SELECT ranch_id, seen_at, dev_eui FROM written JOIN collars USING (dev_eui) WHERE escaped_at = seen_at
+    SELECT ranch_id, seen_at, dev_eui, longitude, latitude
+    FROM written JOIN collars USING (dev_eui) WHERE escaped_at = seen_at
 """
 
 
@@ -55,8 +57,14 @@ async def write_contacts(database: Database, contacts: Iterable[Contact]) -> Non
     columns = list(zip(*map(_build_row, latest.values()), strict=True))
     async with database.write() as connection:
         escapes = await connection.fetch(_UPSERT_CONTACTS, *columns)
-        events = [NewEvent(ranch_id, "animal_outside", time, dev_eui) for ranch_id, time, dev_eui in escapes]
-        await append_events(connection, events)
+        await append_events(connection, [_build_escape_event(*row) for row in escapes])
+
+
+def _build_escape_event(
+    ranch_id: str, time: float, dev_eui: str, longitude: int | None, latitude: int
+) -> NewEvent:
+    details = {} if longitude is None else {"position": convert_to_degrees((longitude, latitude))}
+    return NewEvent(ranch_id, "animal_outside", time, dev_eui, details=details)
 
 
 def _build_row(contact: Contact) -> tuple[object, ...]:

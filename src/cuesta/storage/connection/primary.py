@@ -49,7 +49,9 @@ SERVER_ERRORS = (
 
 _SERVER_SETTINGS = {
     "application_name": "cuesta",
-    "search_path": "cuesta",  # Backup and restore must not touch the tables of another application.
+    # Backup and restore must not touch the tables of another application. The tables move to the first schema
+    # with migration 0002_plan_model, where no node of release 0.1.0 finds them.
+    "search_path": "cuesta_2, cuesta",
     "synchronous_commit": "on",
     "client_min_messages": "warning",  # `execute_commit` depends on a warning.
     # These four release the locks of a paused or partitioned node, and the backends that wait for them.

@@ -1,1 +1,1 @@
-"""Edits, plans and their rollouts."""
+"""Edits, with their progress, rollouts and proofs."""

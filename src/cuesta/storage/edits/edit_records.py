@@ -1,86 +1,74 @@
 """The immutable record of an edit."""
 
-import uuid
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, fields
-from typing import Any, Literal
+from functools import lru_cache
 
 from asyncpg import Record
 
+from cuesta.domain.state import EditDraft, PlanState
 from cuesta.protocol.fence import Fence
-from cuesta.storage.connection.database import Connection
-from cuesta.storage.edits.assignments import insert_version
-from cuesta.storage.edits.versions import LockedRanch, allocate_version
 from cuesta.storage.errors import NotFoundError
-
-EditKind = Literal["fence", "removal", "undo", "cancellation", "transit"]
-
-
-@dataclass(frozen=True, kw_only=True)
-class EditDraft:
-    kind: EditKind
-    fence: Fence  # As snapped. NO_FENCE removes the fence.
-    submitted_geometry: Any = None  # JSON.
-    activate_at: int | None = None
-    urgent: bool = False
-    warnings: Sequence[Any] = ()  # JSON.
-    paddock_name: str | None = None
-    reverted_edit_id: str | None = None
+from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
 
 @dataclass(frozen=True, kw_only=True)
 class Edit(EditDraft):
+    """`submitted_geometry` is stored for audits, and not read back."""
+
     edit_id: str
-    ranch_id: str
+    change_id: str | None  # None for most edits of schema 1.
     version: int
-    herd_id: str | None
+    herd_key: str | None
+    herd_id: str | None  # When it was saved.
     author: str
     saved_at: float
     collar_count: int  # When it was saved.
-    replaced_dev_euis: Sequence[str]  # Collars whose individual fence this herd edit replaced.
+    is_copy: bool = False
 
 
 _FIELD_NAMES = [field.name for field in fields(Edit)]
-_INSERT_EDIT = "INSERT INTO edits ({}) VALUES ({}) RETURNING *".format(
-    ", ".join(_FIELD_NAMES), ", ".join(f"${index + 1}" for index in range(len(_FIELD_NAMES)))
+EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name != "submitted_geometry")
+_INSERT_EDIT = "INSERT INTO edits (ranch_id, {}) VALUES ($1, {})".format(
+    ", ".join(_FIELD_NAMES), ", ".join(f"${index + 2}" for index in range(len(_FIELD_NAMES)))
 )
+_COPY_EDITS = """
+    INSERT INTO edits (edit_id, herd_key, herd_id, is_copy, ranch_id, {0})
+    SELECT copy.edit_id, copy.herd_key, copy.herd_id, true, ranch_id, {0}
+    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[])
+        AS copy (edit_id, source_id, herd_key, herd_id)
+    JOIN edits e ON e.edit_id = source_id ON CONFLICT DO NOTHING
+""".format(", ".join(sorted(set(_FIELD_NAMES) - {"edit_id", "herd_key", "herd_id", "is_copy"})))
+
+# Plans repeat their paddocks, and consoles poll them. An entry takes up to 5 KiB.
+decode_fence = lru_cache(maxsize=2048)(Fence.from_bytes)
 
 
 def parse_edit(row: Record) -> Edit:
-    """Convert a row that has all columns of the `edits` table."""
-    values = {name: row[name] for name in _FIELD_NAMES}
-    values["fence"] = Fence.from_bytes(row["fence"])
-    return Edit(**values)
+    """Convert a row of `EDIT_COLUMNS`."""
+    return Edit(**{**row, "fence": decode_fence(row["fence"])})
 
 
-async def fetch_edit(connection: Connection, ranch_id: str, edit_id: str) -> Edit:
-    query = "SELECT * FROM edits WHERE ranch_id = $1 AND edit_id = $2"
-    if (row := await connection.fetchrow(query, ranch_id, edit_id)) is None:
-        raise NotFoundError(f"ranch {ranch_id!r} has no edit {edit_id!r}")
-    return parse_edit(row)
+async def fetch_edits(ranch: RanchSnapshot, edit_ids: Collection[str]) -> dict[str, Edit]:
+    """Return those of `edit_ids` that exist, by id."""
+    query = f"SELECT {EDIT_COLUMNS} FROM edits WHERE ranch_id = $1 AND edit_id = ANY ($2)"
+    rows = await ranch.connection.fetch(query, ranch.ranch_id, edit_ids) if edit_ids else []
+    return {row["edit_id"]: parse_edit(row) for row in rows}
 
 
-async def insert_edit(
-    ranch: LockedRanch,
-    draft: EditDraft,
-    author: str,
-    collar_count: int,
-    *,
-    herd_id: str | None = None,
-    replaced_dev_euis: Sequence[str] = (),
-) -> Edit:
-    """Store `draft` under a new version. The caller assigns that version."""
-    values = vars(draft) | {
-        "edit_id": str(uuid.uuid4()),
-        "ranch_id": ranch.ranch_id,
-        "version": await allocate_version(ranch),
-        "fence": draft.fence.to_bytes(),
-        "herd_id": herd_id,
-        "author": author,
-        "saved_at": ranch.now,
-        "collar_count": collar_count,
-        "replaced_dev_euis": replaced_dev_euis,
-    }
-    [row] = await ranch.connection.fetch(_INSERT_EDIT, *(values[name] for name in _FIELD_NAMES))
-    await insert_version(ranch, row["version"], row["edit_id"])
-    return parse_edit(row)
+async def fetch_edit(ranch: RanchSnapshot, edit_id: str) -> Edit:
+    if not (edits := await fetch_edits(ranch, [edit_id])):
+        raise NotFoundError(f"ranch {ranch.ranch_id!r} has no edit {edit_id!r}")
+    return edits[edit_id]
+
+
+async def insert_edits(ranch: LockedRanch, edits: Sequence[Edit]) -> None:
+    rows = [vars(edit) | {"fence": edit.fence.to_bytes()} for edit in edits]
+    await ranch.connection.executemany(
+        _INSERT_EDIT, [(ranch.ranch_id, *(row[name] for name in _FIELD_NAMES)) for row in rows]
+    )
+
+
+async def copy_edits(ranch: LockedRanch, state: PlanState) -> None:
+    if copies := [(*each, state.herds[each.herd_key].herd_id) for each in state.edit_copies]:
+        await ranch.connection.execute(_COPY_EDITS, *zip(*copies, strict=True))

@@ -1,87 +1,134 @@
 """Edits with the progress of their rollouts."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Literal
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from cuesta.storage.collars.collar_states import COLLAR_COLUMNS, Collar
-from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.edits.edit_records import Edit, fetch_edit, parse_edit
-from cuesta.storage.ranches.ranch_records import fetch_ranch
+from cuesta.domain import status
+from cuesta.domain.status import AssignmentState, CollarFacts
+from cuesta.storage.collars.collar_states import (
+    FACT_COLUMNS,
+    FACT_NAMES,
+    Collar,
+    fetch_collar_plans,
+    select_collars,
+)
+from cuesta.storage.edits.edit_records import EDIT_COLUMNS, Edit, fetch_edit, parse_edit
+from cuesta.storage.ranches.transactions import RanchSnapshot
 
-AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
+# For each edit, the collars that were assigned it, with the highest version that each was assigned and the
+# highest that it confirmed. OFFSET 0 keeps each lookup an index scan, whatever the statistics say.
+_SELECT_GROUPS = f"""
+    SELECT edit_id, edit_versions, groups.* FROM unnest($3::text[]) AS e (edit_id), LATERAL (
+        SELECT array_agg(DISTINCT version) AS edit_versions FROM versions WHERE edit_id = e.edit_id
+    ) AS all_versions, LATERAL (
+        SELECT count(*), array_agg(dev_eui) FILTER (WHERE $4), assigned_version, receipt_version, cohort_id,
+            {FACT_NAMES}
+        FROM (
+            SELECT dev_eui, max(assigned) AS assigned_version, max(confirmed) AS receipt_version FROM (
+                SELECT dev_eui, versions[width_bucket(last_version, versions)] AS assigned, NULL AS confirmed
+                FROM (
+                    SELECT cohort_id, array_agg(version ORDER BY version) AS versions,
+                        max(withdrawn_at) AS withdrawn_at
+                    FROM versions WHERE edit_id = e.edit_id GROUP BY cohort_id
+                ) v, LATERAL (SELECT * FROM periods WHERE cohort_id = v.cohort_id OFFSET 0) p
+                WHERE started_at <= withdrawn_at
+                    AND versions[width_bucket(last_version, versions)] >= first_version
+                UNION ALL
+                SELECT dev_eui, NULL, version FROM receipts
+                WHERE ranch_id = $1 AND version = ANY (edit_versions) AND kind = 'confirmed'
+            ) AS entries GROUP BY dev_eui HAVING max(assigned) IS NOT NULL
+        ) a, LATERAL (
+            SELECT CASE WHEN c.ranch_id = $1 THEN cohort_id END AS cohort_id, {FACT_COLUMNS}
+            FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.dev_eui = a.dev_eui OFFSET 0
+        ) AS facts GROUP BY assigned_version, receipt_version, cohort_id, {FACT_NAMES}
+    ) AS groups
+"""
 
 
 @dataclass(frozen=True, slots=True)
 class Progress:
-    confirmed: int = 0
-    stored: int = 0
-    superseded: int = 0
-    pending: int = 0
-    unreachable: int = 0
+    counts: Counter[AssignmentState] = field(default_factory=Counter)
+    versions: set[int] = field(default_factory=set)  # Those by which the collars were counted.
+
+    def add(self, state: AssignmentState, version: int, collar_count: int) -> None:
+        self.counts[state] += collar_count
+        self.versions.add(version)
 
 
-@dataclass(frozen=True, slots=True)
-class EditStatus:
+class EditStatus(NamedTuple):
     edit: Edit
     progress: Progress
-    versions: list[int]  # The edit's own version, then those that reissued it.
 
 
-@dataclass(frozen=True, slots=True)
-class CollarProgress:
+class AssignmentGroup(NamedTuple):
+    """Collars that are in the same state in one edit."""
+
+    edit_id: str
+    collar_count: int
+    dev_euis: list[str]
+    version: int
+    is_due: bool
+    state: AssignmentState
+    may_still_switch: bool  # If the edit is a scheduled move: the collars may hold it, although withdrawn.
+
+
+class CollarProgress(NamedTuple):
     dev_eui: str
     version: int
     state: AssignmentState
+    may_still_switch: bool
     stored_at: float | None
     confirmed_at: float | None
-    may_still_switch: bool  # The move was withdrawn, and the collar has acknowledged nothing since.
     collar: Collar | None  # None if the collar now belongs to another ranch.
 
 
-async def get_edit(database: Database, ranch_id: str, edit_id: str) -> EditStatus:
-    async with database.read() as connection:
-        [status] = await fetch_edit_statuses(connection, [await fetch_edit(connection, ranch_id, edit_id)])
-    return status
+async def fetch_edit_status(ranch: RanchSnapshot, edit_id: str) -> EditStatus:
+    [edit_status] = await _fetch_statuses(ranch, [await fetch_edit(ranch, edit_id)])
+    return edit_status
 
 
 async def list_edits(
-    database: Database, ranch_id: str, *, herd_id: str | None = None, after: int | None = None, limit: int
+    ranch: RanchSnapshot, *, herd_id: str | None = None, after: int | None = None, limit: int
 ) -> list[EditStatus]:
     """Return edits, newest first. `after` is the version of the previous page's last edit."""
-    async with database.read() as connection:
-        await fetch_ranch(connection, ranch_id)
-        rows = await connection.fetch(
-            """
-            SELECT * FROM edits
-            WHERE ranch_id = $1 AND (herd_id = $2 OR $2 IS NULL) AND (version < $3 OR $3 IS NULL)
-            ORDER BY version DESC LIMIT $4
-            """,
-            *(ranch_id, herd_id, after, limit),
-        )
-        return await fetch_edit_statuses(connection, [parse_edit(row) for row in rows])
-
-
-async def fetch_edit_statuses(connection: Connection, edits: Sequence[Edit]) -> list[EditStatus]:
-    rows = await connection.fetch(
-        """
-        SELECT
-            (SELECT json_object_agg(state, count)
-                FROM (SELECT state, count(*) FROM list_assignment_states(id) GROUP BY state) AS counts),
-            ARRAY(SELECT version FROM versions WHERE edit_id = id ORDER BY version)
-        FROM unnest($1::text[]) WITH ORDINALITY AS ids (id, index) ORDER BY index
+    rows = await ranch.connection.fetch(
+        f"""
+        SELECT {EDIT_COLUMNS} FROM edits WHERE (version < $3 OR $3 IS NULL) AND CASE
+            WHEN $2::text IS NULL THEN ranch_id = $1 AND NOT is_copy
+            ELSE herd_key = (SELECT herd_key FROM herds WHERE ranch_id = $1 AND herd_id = $2)
+        END ORDER BY version DESC LIMIT $4
         """,
-        [edit.edit_id for edit in edits],
+        *(ranch.ranch_id, herd_id, after, limit),
     )
-    return [
-        EditStatus(edit, Progress(**counts or {}), versions)
-        for edit, (counts, versions) in zip(edits, rows, strict=True)
-    ]
+    return await _fetch_statuses(ranch, [parse_edit(row) for row in rows])
+
+
+async def fetch_assignment_groups(
+    ranch: RanchSnapshot, edit_ids: Collection[str], *, with_dev_euis: bool
+) -> list[AssignmentGroup]:
+    """Of a collar's versions of an edit, one in its schedule counts first, then a confirmed one."""
+    rows = await ranch.connection.fetch(_SELECT_GROUPS, ranch.ranch_id, ranch.now, edit_ids, with_dev_euis)
+    plans = await fetch_collar_plans(ranch.connection, {row["cohort_id"] for row in rows})
+    groups = []
+    for edit_id, edit_versions, count, dev_euis, assigned, confirmed, cohort_id, *values in rows:
+        facts, versions = CollarFacts(*values), plans[cohort_id].versions
+        if version := min(set(edit_versions).intersection(versions), default=0):
+            state, may_switch = status.get_delivery_state(facts, version, version == versions[0]), False
+        else:
+            version, state = (confirmed, "confirmed") if confirmed else (assigned, "superseded")
+            may_switch = status.may_still_switch(facts, assigned, versions)
+        groups.append(
+            AssignmentGroup(
+                edit_id, count, dev_euis or [], version, version == versions[0], state, may_switch
+            )
+        )
+    return groups
 
 
 async def list_collar_progress(
-    database: Database,
-    ranch_id: str,
+    ranch: RanchSnapshot,
     edit_id: str,
     *,
     states: Sequence[AssignmentState] | None = None,
@@ -90,21 +137,34 @@ async def list_collar_progress(
     limit: int,
 ) -> list[CollarProgress]:
     """Return an edit's collars in DevEUI order."""
-    async with database.read() as connection:
-        await fetch_edit(connection, ranch_id, edit_id)
-        rows = await connection.fetch(
-            """
-            SELECT dev_eui, version, state, stored_at, confirmed_at, may_still_switch
-            FROM list_assignment_states($1)
-            WHERE dev_eui > $2 AND (state = ANY ($3) OR $3 IS NULL) AND (may_still_switch = $4 OR $4 IS NULL)
-            ORDER BY dev_eui LIMIT $5
-            """,
-            *(edit_id, after or "", states, may_still_switch, limit),
-        )
-        collar_rows = await connection.fetch(
-            f"SELECT {COLLAR_COLUMNS} FROM collar_states WHERE ranch_id = $1 AND dev_eui = ANY ($2)",
-            ranch_id,
-            [row["dev_eui"] for row in rows],
-        )
-    collars = {row["dev_eui"]: Collar(*row) for row in collar_rows}
-    return [CollarProgress(**row, collar=collars.get(row["dev_eui"])) for row in rows]
+    is_scheduled = (await fetch_edit(ranch, edit_id)).activate_at is not None
+    entries = sorted(
+        (dev_eui, group.version, group.state, is_scheduled and group.may_still_switch)
+        for group in await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True)
+        if group.state in (states or [group.state])
+        and may_still_switch in (None, is_scheduled and group.may_still_switch)
+        for dev_eui in group.dev_euis
+        if dev_eui > (after or "")
+    )[:limit]
+    dev_euis, versions = [entry[0] for entry in entries], [entry[1] for entry in entries]
+    rows = await ranch.connection.fetch(
+        """
+        SELECT dev_eui, kind, received_at
+        FROM unnest($1::text[], $2::integer[]) AS entry (dev_eui, version)
+        JOIN receipts USING (dev_eui, version)
+        """,
+        *(dev_euis, versions),
+    )
+    times = {(dev_eui, kind): received_at for dev_eui, kind, received_at in rows}
+    collars = {each.dev_eui: each for each in await select_collars(ranch, "dev_eui = ANY ($3)", dev_euis)}
+    return [
+        CollarProgress(*entry, times.get((key, "stored")), times.get((key, "confirmed")), collars.get(key))
+        for key, entry in zip(dev_euis, entries, strict=True)
+    ]
+
+
+async def _fetch_statuses(ranch: RanchSnapshot, edits: Sequence[Edit]) -> list[EditStatus]:
+    statuses = {edit.edit_id: EditStatus(edit, Progress()) for edit in edits}
+    for group in await fetch_assignment_groups(ranch, list(statuses), with_dev_euis=False):
+        statuses[group.edit_id].progress.add(group.state, group.version, group.collar_count)
+    return list(statuses.values())

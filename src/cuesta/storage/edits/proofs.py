@@ -1,119 +1,216 @@
-"""Reads the edits, assignments and receipts that a proof of arrival states, from one snapshot."""
+"""Reads the periods, assignments and receipts that a proof of arrival states."""
 
+from collections import defaultdict
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import cache
+from typing import NamedTuple
 
-import asyncpg
-
-from cuesta.protocol.fence import Fence, Ring
-from cuesta.storage.collars.collar_states import CollarNotFoundError, resolve_key
-from cuesta.storage.connection.batches import iterate_batches
-from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import NotFoundError
-from cuesta.storage.ranches.ranch_records import fetch_ranch
-
-# A collar that has since moved to another ranch has no ear tag here: its current one is that ranch's data.
-_SELECT_ASSIGNMENTS = """
-SELECT edit_id, dev_eui, animal_id, version,
-    coalesce(array_agg((kind, encode(tag, 'hex'), received_at, gateway_ids) ORDER BY received_at)
-        FILTER (WHERE kind IS NOT NULL), '{{}}') AS receipts
-FROM versions
-JOIN assignments USING (ranch_id, version)
-LEFT JOIN receipts USING (ranch_id, dev_eui, version)
-LEFT JOIN collars USING (ranch_id, dev_eui)
-WHERE ranch_id = $1 AND {condition}
-GROUP BY edit_id, dev_eui, animal_id, version
-ORDER BY dev_eui, version
-"""
-_OF_EDIT = _SELECT_ASSIGNMENTS.format(condition="edit_id = $2")
-_OF_COLLAR = _SELECT_ASSIGNMENTS.format(
-    condition="""dev_eui = $2 AND assigned_at < $4 AND version >= (
-        SELECT coalesce(max(version), 0) FROM receipts
-        WHERE ranch_id = $1 AND dev_eui = $2 AND kind = 'confirmed' AND received_at < $3)"""
+from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.domain.history import (
+    CohortVersion,
+    EndReason,
+    Interval,
+    Membership,
+    Period,
+    list_enforced_versions,
+    list_intervals,
+    merge_periods,
 )
-_SELECT_EDITS = """
-SELECT edit_id AS id, version, kind, herd_id, paddock_name, author, saved_at AS created_at, activate_at, fence
-FROM edits WHERE ranch_id = $1 AND edit_id = ANY ($2) ORDER BY version
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
+from cuesta.storage.edits.progress import fetch_assignment_groups
+from cuesta.storage.errors import InvalidInputError, NotFoundError
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+MAX_ASSIGNMENT_COUNT = 50_000
+
+# The receipts up to $4, from the version that each collar had confirmed at $3.
+_SELECT_HELD_VERSIONS = """
+    SELECT dev_eui, r.version, kind, received_at, edit_id, activate_at FROM unnest($2::text[]) AS c (dev_eui),
+    LATERAL (
+        SELECT version, kind, received_at FROM receipts
+        WHERE dev_eui = c.dev_eui AND ranch_id || '' = $1 AND received_at <= $4 AND version >= coalesce((
+            SELECT max(version) FROM receipts
+            WHERE dev_eui = c.dev_eui AND kind = 'confirmed' AND received_at <= $3
+        ), 0) ORDER BY version
+    ) r, find_assignment(dev_eui, r.version) LIMIT $5
+"""
+
+_SELECT_RECEIPTS = """
+    SELECT ARRAY(
+        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids) FROM receipts
+        WHERE dev_eui = a.dev_eui AND version = a.version ORDER BY received_at, kind DESC
+    ), (
+        SELECT CASE WHEN ranch_id = $1 THEN received_at END FROM receipts
+        WHERE dev_eui = a.dev_eui AND version > a.version AND kind = 'confirmed' ORDER BY version LIMIT 1
+    ) FROM unnest($2::text[], $3::integer[]) WITH ORDINALITY AS a (dev_eui, version, index) ORDER BY index
 """
 
 
-@dataclass(frozen=True, slots=True)
-class ReceiptEvidence:
+class ReceiptEvidence(NamedTuple):
     kind: str
     tag: str
     received_at: float
     gateway_ids: list[str]
 
 
-@dataclass(frozen=True, slots=True)
-class AssignmentEvidence:
-    dev_eui: str
-    animal_id: str | None
-    version: int
-    activate_at: int | None
+class AssignmentEvidence(NamedTuple):
+    period: Period
+    interval: Interval
     receipts: list[ReceiptEvidence]
+    replaced_at: float | None
 
 
 @dataclass(frozen=True, slots=True)
-class EditEvidence:
-    id: str
-    version: int
-    kind: str
-    herd_id: str | None
-    paddock_name: str | None
-    author: str
-    created_at: float
-    activate_at: int | None
-    fence: bytes
+class Evidence:
+    periods: list[Period]
+    edits: list[Edit]
     assignments: list[AssignmentEvidence]
 
-    @property
-    def rings(self) -> tuple[Ring, ...]:
-        return Fence.from_bytes(self.fence).rings
+
+async def find_periods(
+    ranch: RanchSnapshot, *, dev_eui: str | None, animal_id: str | None, herd_id: str | None
+) -> list[Period]:
+    """Return all periods of a collar, an animal or a herd. `dev_eui` may be an ear tag."""
+    if dev_eui is not None and (periods := await _fetch_periods(ranch, "dev_eui = $2", dev_eui.upper())):
+        return periods
+    if tag := animal_id or dev_eui:
+        periods = await _fetch_periods(ranch, "build_ear_tag_key(animal_id) = build_ear_tag_key($2)", tag)
+        key = normalize_ear_tag(tag)
+        if not (
+            periods := [
+                each for each in periods if each.animal_id and normalize_ear_tag(each.animal_id) == key
+            ]
+        ):
+            raise NotFoundError(f"ranch {ranch.ranch_id!r} has never had a collar or an ear tag {tag}")
+        return periods
+    query = "SELECT herd_key FROM herds WHERE ranch_id = $1 AND herd_id = $2"
+    herd_key = await ranch.connection.fetchval(query, ranch.ranch_id, herd_id) or ""
+    periods = await _fetch_periods(ranch, "(herd_id = $2 OR herd_key = $3)", herd_id, herd_key)
+    if not herd_key and not periods:
+        raise NotFoundError(f"ranch {ranch.ranch_id!r} has never had a herd {herd_id!r}")
+    return [period for period in periods if period.herd_id == herd_id or period.herd_key == herd_key]
 
 
-async def get_edit_evidence(database: Database, ranch_id: str, edit_id: str) -> EditEvidence:
-    async with database.read() as connection:
-        rows = await connection.fetch(_OF_EDIT, ranch_id, edit_id)
-        edits = await _load_edits(connection, ranch_id, [edit_id], rows)
-        if not edits:
-            raise NotFoundError(f"edit {edit_id!r} does not exist in ranch {ranch_id!r}")
-    return edits[0]
+async def fetch_period_evidence(
+    ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float
+) -> Evidence:
+    """Return what was due, stored, enforced or cancelled in `periods` between `start` and `end`."""
+    periods = [each for each in periods if each.started_at <= end and each.ended_at > start]
+    get_intervals = await _load_intervals(ranch, periods)
+    rows = await ranch.connection.fetch(
+        _SELECT_HELD_VERSIONS,
+        *(ranch.ranch_id, {period.dev_eui for period in periods}, start, end, 4 * MAX_ASSIGNMENT_COUNT + 4),
+    )
+    _check_size(len(rows) // 4)
+    held = defaultdict(list)
+    for row in rows:
+        held[row["dev_eui"], row["kind"]].append(row)
+
+    selected: list[tuple[Period, Interval]] = []
+    select_scheduled = cache(
+        lambda memberships: {
+            version: each
+            for version, each in get_intervals(memberships).items()
+            if each.was_due(start, end) or each.was_cancelled(start, min(end, memberships[-1].ended_at))
+        }
+    )
+    for period in periods:
+        first, last = max(start, period.started_at), min(end, period.ended_at)
+        confirmed = {row["version"]: row for row in held[period.dev_eui, "confirmed"]}
+        confirmations = [(version, row["received_at"]) for version, row in confirmed.items()]
+        receipts = [confirmed[version] for version in list_enforced_versions(confirmations, first, last)]
+        receipts += [row for row in held[period.dev_eui, "stored"] if first <= row["received_at"] <= last]
+        intervals = dict(select_scheduled(period.memberships))
+        for _, version, _, _, edit_id, activate_at in receipts:
+            earlier = Interval(version, edit_id, activate_at)
+            intervals[version] = get_intervals(period.memberships).get(version, earlier)
+        selected += [(period, interval) for _, interval in sorted(intervals.items())]
+        _check_size(len(selected))
+
+    assignments = [
+        each._replace(
+            receipts=[receipt for receipt in each.receipts if receipt.received_at <= each.period.ended_at]
+        )
+        for each in await _add_receipts(ranch, selected)
+    ]
+    edits = await fetch_edits(ranch, {interval.edit_id for _, interval in selected})
+    return Evidence(
+        periods, sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)), assignments
+    )
 
 
-async def list_collar_evidence(
-    database: Database, ranch_id: str, dev_eui: str, start: float, end: float
-) -> list[EditEvidence]:
-    """Return the fence that the collar had confirmed at `start`, and each later one assigned before `end`."""
-    async with database.read() as connection:
-        rows = await connection.fetch(_OF_COLLAR, ranch_id, dev_eui, start, end)
-        query = "SELECT true FROM collars WHERE ranch_id = $1 AND dev_eui = $2"
-        if not rows and not await connection.fetchval(query, ranch_id, dev_eui):
-            raise CollarNotFoundError(ranch_id, dev_eui)
-        return await _load_edits(connection, ranch_id, [row["edit_id"] for row in rows], rows)
+async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
+    """Return, for each collar of an edit, the version that counts for its progress and any that was due."""
+    edit = await fetch_edit(ranch, edit_id)
+    groups = await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True)
+    versions = {dev_eui: group.version for group in groups for dev_eui in group.dev_euis}
+    periods = await _fetch_periods(ranch, "dev_eui = ANY ($2)", list(versions), ignored_reasons=["regrouped"])
+    get_intervals = await _load_intervals(ranch, periods)
+    query = "SELECT ARRAY(SELECT DISTINCT version FROM versions WHERE edit_id = $1 ORDER BY 1)"
+    edit_versions = await ranch.connection.fetchval(query, edit_id)
+    selected = [
+        (period, interval._replace(edit_id=edit_id))
+        for period in periods
+        for interval in filter(None, map(get_intervals(period.memberships).get, edit_versions))
+        if interval.version == versions[period.dev_eui] or interval.was_due(0, ranch.plan_time)
+    ]
+    # A version that outlasts an ear tag is stated once: for the animal that wore it at its last receipt.
+    assignments: dict[tuple[str, int], AssignmentEvidence] = {}
+    for each in await _add_receipts(ranch, selected):
+        key = each.period.dev_eui, each.interval.version
+        if key not in assignments or any(item.received_at > each.period.started_at for item in each.receipts):
+            assignments[key] = each
+    periods = list(dict.fromkeys(each.period for each in assignments.values()))
+    return Evidence(periods, [edit], list(assignments.values()))
 
 
-async def list_collar_keys(
-    database: Database, ranch_id: str, fleet_key: bytes, after: str, limit: int
-) -> dict[str, bytes]:
-    """Return the keys that verify receipt tags, of retired collars too, in DevEUI order."""
-    query = "SELECT dev_eui, key FROM collars WHERE ranch_id = $1 AND dev_eui > $2 ORDER BY dev_eui LIMIT $3"
-    async with database.read() as connection:
-        await fetch_ranch(connection, ranch_id)
-        rows = await connection.fetch(query, ranch_id, after, limit)
-    return {
-        dev_eui: resolve_key(key, fleet_key, dev_eui)
-        async for batch in iterate_batches(rows)
-        for dev_eui, key in batch
-    }
+async def _fetch_periods(
+    ranch: RanchSnapshot, condition: str, *arguments: object, ignored_reasons: Sequence[EndReason] = ()
+) -> list[Period]:
+    """Return the ranch's periods of each collar that has one that meets `condition`."""
+    rows = await ranch.connection.fetch(
+        f"""
+        SELECT dev_eui, animal_id, herd_key, herd_id, end_reason, {", ".join(Membership._fields)} FROM periods
+        WHERE dev_eui = ANY (ARRAY(SELECT dev_eui FROM periods WHERE ranch_id = $1 AND {condition}))
+            AND ranch_id || '' = $1  -- Only the index on dev_eui is selective.
+        ORDER BY dev_eui, index
+        """,
+        *(ranch.ranch_id, *arguments),
+    )
+    return merge_periods((Period._make([*row[:5], (Membership(*row[5:]),)]) for row in rows), ignored_reasons)
 
 
-async def _load_edits(
-    connection: Connection, ranch_id: str, edit_ids: list[str], assignment_rows: list[asyncpg.Record]
-) -> list[EditEvidence]:
-    edit_rows = await connection.fetch(_SELECT_EDITS, ranch_id, edit_ids)
-    edits = {row["id"]: EditEvidence(**row, assignments=[]) for row in edit_rows}
-    for edit_id, dev_eui, animal_id, version, receipt_rows in assignment_rows:
-        edit = edits[edit_id]
-        receipts = [ReceiptEvidence(*row) for row in receipt_rows]
-        edit.assignments.append(AssignmentEvidence(dev_eui, animal_id, version, edit.activate_at, receipts))
-    return list(edits.values())
+async def _load_intervals(
+    ranch: RanchSnapshot, periods: Collection[Period]
+) -> Callable[[tuple[Membership, ...]], dict[int, Interval]]:
+    """Return a cached function, because most collars of a herd have the same memberships."""
+    rows = await ranch.connection.fetch(
+        f"SELECT cohort_id, {', '.join(CohortVersion._fields)} FROM versions WHERE cohort_id = ANY ($1)",
+        {membership.cohort_id for period in periods for membership in period.memberships},
+    )
+    versions = defaultdict(list)
+    async for batch in iterate_batches(rows):
+        for cohort_id, *values in batch:
+            versions[cohort_id].append(CohortVersion(*values))
+    return cache(lambda memberships: list_intervals(memberships, versions))
+
+
+async def _add_receipts(
+    ranch: RanchSnapshot, selected: Sequence[tuple[Period, Interval]]
+) -> list[AssignmentEvidence]:
+    dev_euis, versions = [each.dev_eui for each, _ in selected], [each.version for _, each in selected]
+    rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, dev_euis, versions)
+    return [
+        AssignmentEvidence(period, interval, [ReceiptEvidence(*each) for each in receipts], replaced_at)
+        for (period, interval), (receipts, replaced_at) in zip(selected, rows, strict=True)
+    ]
+
+
+def _check_size(assignment_count: int) -> None:
+    if assignment_count > MAX_ASSIGNMENT_COUNT:
+        message = (
+            f"the proof would have more than {MAX_ASSIGNMENT_COUNT} assignments; choose a shorter period"
+        )
+        raise InvalidInputError(message, "proof_too_large", limit=MAX_ASSIGNMENT_COUNT)

@@ -1,66 +1,123 @@
-"""Detects completed edits and overdue collars, and appends their events exactly once.
+"""Detects completed edits, overdue collars and ready herds, and appends their events exactly once.
 
-A rollout is open until each of its collars has confirmed the edit or no longer needs it. It remembers one
-unconfirmed assignment, and looks for another only when that one is resolved, so a check costs one row lookup
-per open rollout.
+A rollout is open from when its edit becomes due until each of its collars has confirmed the edit or no longer
+needs it. It remembers one unconfirmed collar, and looks for another only when that one has changed, so a
+check costs one row lookup per open rollout.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping
 
-from cuesta.storage.connection.database import Database
+from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
+from cuesta.storage.edits.edit_records import fetch_edits
+from cuesta.storage.edits.progress import fetch_assignment_groups
+from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
+from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 
-# SKIP LOCKED leaves a rollout to a concurrent edit or to a second owner.
-_LOCK_ROLLOUTS = """
-    SELECT edit_id FROM rollouts r JOIN ranch_times USING (ranch_id)
-    WHERE ranch_id = ANY ($1) AND (due_at <= now OR (
-        SELECT awaited_version = ANY (live_versions) AND awaited_version > confirmed_version
+BATCH_SIZE = 50  # Bounds how long a check holds a ranch's lock. Later checks handle the other rollouts.
+RECHECK_INTERVAL_S = 300  # While a collar stores a due move, in case its clock is slow.
+
+_NEEDS_CHECK = """
+    least(r.due_at, recheck_at) <= now OR (
+        SELECT revision = awaited_revision AND confirmed_version < awaited_version
         FROM collars WHERE dev_eui = awaited_dev_eui
-    ) IS NOT TRUE)
-    LIMIT $2 FOR UPDATE OF r SKIP LOCKED
+    ) IS NOT TRUE
 """
 
-_UPDATE_AWAITED = """
-    UPDATE rollouts r SET (awaited_dev_eui, awaited_version) = (
-        SELECT dev_eui, version FROM list_assignment_states(r.edit_id)
-        WHERE state NOT IN ('confirmed', 'superseded') LIMIT 1
-    ) WHERE edit_id = ANY ($1)
-"""
 
-_CLOSE_ROLLOUTS = """
-    DELETE FROM rollouts r USING ranch_times t
-    WHERE edit_id = ANY ($1) AND awaited_dev_eui IS NULL AND t.ranch_id = r.ranch_id
-    RETURNING r.ranch_id, (
-        SELECT CASE WHEN bool_and(state = 'confirmed') THEN 'edit_complete' ELSE 'edit_superseded' END
-        FROM list_assignment_states(r.edit_id)
-    ), now, NULL, edit_id
-"""
-
-_MARK_OVERDUE = """
-    WITH due AS (
-        UPDATE rollouts r SET due_at = NULL FROM ranch_times t
-        WHERE edit_id = ANY ($1) AND t.ranch_id = r.ranch_id AND due_at <= now
-        RETURNING r.ranch_id, now, edit_id
+async def list_ranches_to_check(database: Database, times: Mapping[str, float]) -> list[str]:
+    """Select, from the present time of each ranch by id, the ranches for which `check_rollouts` has work."""
+    rows = await database.fetch(
+        f"""
+        SELECT ranch_id FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
+        JOIN ranches USING (ranch_id)
+        WHERE next_due_at <= now
+            OR EXISTS (SELECT FROM rollouts r WHERE r.ranch_id = t.ranch_id AND ({_NEEDS_CHECK}))
+        """,
+        *(list(times), list(times.values())),
     )
-    SELECT ranch_id, 'collar_overdue', now, dev_eui, edit_id FROM due, list_assignment_states(edit_id)
-    WHERE state NOT IN ('confirmed', 'superseded')
-"""
-
-# Bounds a transaction to about 20,000 collars. Later transactions handle the other rollouts.
-BATCH_SIZE = 200
+    return [row["ranch_id"] for row in rows]
 
 
-async def check_rollouts(database: Database, ranch_ids: Sequence[str]) -> None:
-    """Append the events that are due in `ranch_ids`. Each ranch's owner calls this every few seconds."""
-    has_more = True
-    while has_more:
-        async with database.write() as connection:
-            edit_ids = [
-                row["edit_id"] for row in await connection.fetch(_LOCK_ROLLOUTS, ranch_ids, BATCH_SIZE)
-            ]
-            if edit_ids:
-                await connection.execute(_UPDATE_AWAITED, edit_ids)
-                rows = await connection.fetch(_CLOSE_ROLLOUTS, edit_ids)
-                rows += await connection.fetch(_MARK_OVERDUE, edit_ids)
-                await append_events(connection, [NewEvent(*row) for row in rows])
-        has_more = len(edit_ids) == BATCH_SIZE
+async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
+    """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
+    async with database.write(BULK_TIMEOUT_S, lock_key=ranch_id) as connection:
+        # Unlike `lock_ranch`, this does not make the nodes load the ranch.
+        row = await connection.fetchrow(
+            """
+            SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches
+            WHERE ranch_id = $1 FOR NO KEY UPDATE
+            """,
+            *(ranch_id, now),
+        )
+        if row is None or row[1]:
+            await lock_ranch(connection, ranch_id, now)
+        ranch = RanchSnapshot(connection, ranch_id, now, row[0] if row else now)
+        events, has_stored_moves = await _update_rollouts(ranch)
+        if has_stored_moves and (versions := await find_slow_clocks(ranch)):
+            await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
+        if events:
+            await append_events(connection, events + await _find_ready_herds(ranch))
+
+
+async def _update_rollouts(ranch: RanchSnapshot) -> tuple[list[NewEvent], bool]:
+    """Return the new events, and whether a collar has yet to activate a move that it stores."""
+    connection, ranch_id, now = ranch.connection, ranch.ranch_id, ranch.now
+    rows = await connection.fetch(
+        f"""
+        SELECT edit_id, due_at FROM rollouts r, CAST($2 AS float8) AS now
+        WHERE ranch_id = $1 AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
+        """,
+        *(ranch_id, now, BATCH_SIZE),
+    )
+    groups = defaultdict(list)
+    for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
+        groups[group.edit_id].append(group)
+    events, closed_ids, updates = [], [], []
+    for edit_id, due_at in rows:
+        states = {group.state for group in groups[edit_id]}
+        waiting = [group for group in groups[edit_id] if group.state not in ("confirmed", "superseded")]
+        if not waiting:
+            closed_ids.append(edit_id)
+            is_complete = states == {"confirmed"}
+            events.append(
+                NewEvent(ranch_id, "edit_complete" if is_complete else "edit_superseded", now, None, edit_id)
+            )
+            continue
+        if is_overdue := due_at is not None and due_at <= now:
+            dev_euis = sorted(dev_eui for group in waiting if group.is_due for dev_eui in group.dev_euis)
+            events += [NewEvent(ranch_id, "collar_overdue", now, dev_eui, edit_id) for dev_eui in dev_euis]
+        awaited = max(waiting, key=lambda group: group.state == "unreachable")
+        recheck_at = now + RECHECK_INTERVAL_S if states & {"stored", "pending"} else None
+        updates.append(
+            (edit_id, None if is_overdue else due_at, recheck_at, awaited.dev_euis[0], awaited.version)
+        )
+    await connection.execute("DELETE FROM rollouts WHERE edit_id = ANY ($1)", closed_ids)
+    await connection.executemany(
+        """
+        UPDATE rollouts SET (due_at, recheck_at, awaited_dev_eui, awaited_version) = ($2, $3, $4, $5),
+            awaited_revision = (SELECT revision FROM collars WHERE dev_eui = $4)
+        WHERE edit_id = $1
+        """,
+        updates,
+    )
+    return events, any(group.state == "stored" for each in groups.values() for group in each)
+
+
+async def _find_ready_herds(ranch: RanchSnapshot) -> list[NewEvent]:
+    query = "SELECT herd_id FROM herds WHERE ranch_id = $1 AND awaits_ready"
+    if not (rows := await ranch.connection.fetch(query, ranch.ranch_id)):
+        return []
+    statuses = await fetch_herds(ranch, [row["herd_id"] for row in rows])
+    settled_keys = [each.herd.key for each in statuses if each.readiness in ("ready", "no_fence")]
+    await ranch.connection.execute(
+        "UPDATE herds SET awaits_ready = false WHERE herd_key = ANY ($1)", settled_keys
+    )
+    herd_ids = {each.due_move.edit_id: each.herd.herd_id for each in statuses if each.readiness == "ready"}
+    return [
+        NewEvent(ranch.ranch_id, "herd_ready", ranch.now, None, edit_id, details)
+        for edit_id, edit in (await fetch_edits(ranch, list(herd_ids))).items()
+        for details in [{"herd_id": herd_ids[edit_id], "paddock_name": edit.paddock_name}]
+    ]

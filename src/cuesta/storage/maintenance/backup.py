@@ -13,12 +13,13 @@ import asyncpg
 import msgspec
 
 from cuesta.deploy.files import sync_directory
+from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.edits.versions import VERSION_CEILING
-from cuesta.storage.errors import BackupError, SchemaError
+from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance.replaced_state import ReplacedState
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
+from cuesta.storage.plans.versions import VERSION_CEILING
 
 _MANIFEST_NAME = "manifest.json"
 
@@ -58,8 +59,9 @@ async def restore_backup(
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
                 replaced_state = await ReplacedState.fetch(connection)
+                issued_version = await _lock_replaced_tables(connection, replace)
                 await _create_schema(connection, manifest.schema_version)
-                await _replace_tables(connection, archive, manifest, replace)
+                await _replace_tables(connection, archive, manifest, issued_version)
                 await apply_migrations(connection, read_migrations())
                 await replaced_state.apply_to_restored_data(connection, fleet_key)
     except (
@@ -123,30 +125,34 @@ async def _create_schema(connection: Connection, schema_version: int) -> None:
     migrations = read_migrations()
     if schema_version > len(migrations):
         raise BackupError(f"the backup has schema version {schema_version}; upgrade cuesta to restore it")
-    try:
-        await apply_migrations(connection, migrations[:schema_version])
-    except SchemaError:
-        raise BackupError(
-            "the database has a newer schema than the backup; restore into a new database"
-        ) from None
+    if await _list_tables(connection) and await get_schema_version(connection) > schema_version:
+        await apply_migrations(connection, migrations)  # Refuses the schema of a later release.
+        await connection.execute("DROP SCHEMA cuesta_2, cuesta CASCADE")
+    await apply_migrations(connection, migrations[:schema_version])
+
+
+async def _lock_replaced_tables(connection: Connection, replace: bool) -> int:
+    """Return the highest version that the database has issued."""
+    if not (tables := await _list_tables(connection)):
+        return 0
+    await connection.execute(f"LOCK {', '.join(tables)} IN EXCLUSIVE MODE")
+    issued_version: int | None = await connection.fetchval("SELECT max(last_version) FROM ranches")
+    if issued_version is not None and not replace:
+        raise BackupError("the database already contains ranches; pass --replace to discard them")
+    return issued_version or 0
 
 
 async def _replace_tables(
-    connection: Connection, archive: ZipFile, manifest: Manifest, replace: bool
+    connection: Connection, archive: ZipFile, manifest: Manifest, issued_version: int
 ) -> None:
     references = await _list_tables(connection)
-    await connection.execute(f"LOCK {', '.join(references)} IN EXCLUSIVE MODE")
-    issued_version = await connection.fetchval("SELECT max(last_version) FROM ranches")
-    if issued_version is not None and not replace:
-        raise BackupError("the database already contains ranches; pass --replace to discard them")
-
     tables = list(TopologicalSorter(references).static_order())
     for table in reversed(tables):
         await connection.execute(f"DELETE FROM {table}")  # TRUNCATE would empty the snapshots of readers.
     for table in tables:
         with archive.open(f"{table}.tsv") as member:
             await connection.copy_to_table(table, source=cast(BinaryIO, member))
-    await _advance_counters(connection, manifest.taken_at, issued_version or 0)
+    await _advance_counters(connection, manifest.taken_at, issued_version)
     await connection.execute(f"ANALYZE {', '.join(tables)}")
 
 
@@ -163,11 +169,12 @@ async def _advance_counters(connection: Connection, taken_at: datetime, issued_v
         raise BackupError(
             f"the database's clock ({now}) is behind the backup's ({taken_at}); correct it first"
         )
-    if issued_version > version_floor:
+    if issued_version > version_floor + VERSION_BURST:
         raise BackupError(
             f"the database has issued version {issued_version}, above the ceiling of {version_floor}; "
             "the backup belongs to another installation"
         )
+    await connection.execute("UPDATE installation SET version_floor = $1", max(version_floor, issued_version))
     await connection.execute(
         """
         UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;

@@ -53,7 +53,7 @@ async def _matches_receipts(connection: Connection, fleet_key: bytes) -> bool:
     """One valid tag suffices, because other collars may have had a key of their own at the time."""
     rows = await connection.fetch(
         """
-        SELECT c.dev_eui, r.kind, r.tag, r.version, e.fence, e.activate_at
+        SELECT c.dev_eui, r.kind, r.tag, r.version, e.fence, v.activate_at
         FROM collars c, LATERAL (
             SELECT * FROM receipts WHERE dev_eui = c.dev_eui ORDER BY version DESC LIMIT 1
         ) r

@@ -1,43 +1,62 @@
 """Deletes history from before a cutoff, in short transactions.
 
-An edit expires only when each of its collars had confirmed a later version, or was retired, before the
+A version expires only when each of its collars had confirmed a later version, or had left service, before the
 cutoff. Every fence that a collar can have enforced since then therefore keeps its proof, however old it is.
+An edit expires with its last version, unless a plan or the undo of its due move needs it.
 """
 
 from dataclasses import dataclass
 
+from cuesta.domain.timelines import Move, list_due_moves
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
+from cuesta.storage.connection.nodes import read_database_time
+from cuesta.storage.plans.change_records import fetch_last_changes, fetch_patches
+from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.ranches.transactions import LockedRanch, write_ranch
 
-EDIT_BATCH_SIZE = 100
+VERSION_BATCH_SIZE = 200
 EVENT_BATCH_SIZE = 50_000
 
+# The lowest version of each cohort that was due, or that a collar may have enforced, at the cutoff.
+_SELECT_THRESHOLDS = """
+    SELECT cohort_id, least(
+        min(greatest(first_version, confirmed)) FILTER (WHERE confirmed <= last_version AND NOT has_left),
+        min(first_version) FILTER (WHERE started_at >= $2),
+        (SELECT versions[1] FROM cohorts WHERE cohort_id = p.cohort_id)
+    ) FROM periods p, LATERAL (
+        SELECT coalesce(max(version), 0) AS confirmed FROM receipts
+        WHERE dev_eui = p.dev_eui AND kind = 'confirmed' AND received_at < $2
+    ) r, LATERAL (
+        SELECT max(ended_at) < $2 AS has_left FROM periods WHERE dev_eui = p.dev_eui AND ranch_id || '' = $1
+    ) l WHERE ranch_id = $1 GROUP BY cohort_id
+"""
+
+_DELETE_VERSIONS = """
+    DELETE FROM versions WHERE cohort_id = $1 AND version = ANY (ARRAY(
+        SELECT version FROM versions WHERE cohort_id = $1 AND (version < $2 OR $2 IS NULL) ORDER BY 1 LIMIT $3
+    )) RETURNING version
+"""
+
+_DELETE_RECEIPTS = """
+    DELETE FROM receipts r WHERE ranch_id = $1 AND version = ANY ($2)
+        AND NOT EXISTS (SELECT FROM find_assignment(r.dev_eui, r.version))
+"""
+
 _DELETE_EDITS = """
-    WITH batch AS (
-        SELECT edit_id, version FROM edits WHERE ranch_id = $1 AND saved_at < $2 AND version > $3
-        ORDER BY version LIMIT $4
-    ), expired AS (
-        SELECT edit_id FROM batch WHERE NOT EXISTS (
-            SELECT FROM versions v JOIN herds USING (ranch_id)
-            WHERE v.edit_id = batch.edit_id AND v.version = ANY (live_versions)
-        ) AND NOT EXISTS (
-            SELECT FROM versions v JOIN assignments a USING (ranch_id, version) JOIN collars USING (dev_eui)
-            WHERE v.edit_id = batch.edit_id AND (retired_at < $2) IS NOT TRUE AND NOT EXISTS (
-                SELECT FROM receipts r
-                WHERE r.dev_eui = a.dev_eui AND r.version > a.version
-                    AND kind = 'confirmed' AND received_at < $2 OFFSET 0
-            ) OFFSET 0
-        )
-    ), deleted_assignments AS (
-        DELETE FROM assignments a USING versions v JOIN expired USING (edit_id)
-        WHERE a.ranch_id = $1 AND a.version = v.version RETURNING dev_eui, a.version
-    ), deleted_receipts AS (
-        DELETE FROM receipts WHERE (dev_eui, version) IN (TABLE deleted_assignments)
-    ), deleted_keys AS (
-        DELETE FROM idempotency_keys WHERE ranch_id = $1 AND edit_ids && ARRAY(TABLE expired)
-    ), deleted_edits AS (
-        DELETE FROM edits WHERE edit_id IN (TABLE expired)
+    DELETE FROM edits e WHERE ranch_id = $1 AND greatest(saved_at, activate_at) < $2 AND edit_id <> ALL ($3)
+        AND NOT EXISTS (SELECT FROM versions WHERE edit_id = e.edit_id)
+    RETURNING edit_id
+"""
+
+_DELETE_CHANGES = """
+    WITH deleted AS (
+        DELETE FROM changes WHERE ranch_id = $1 AND saved_at < $2 AND change_id <> ALL ($3)
+            AND change_id NOT IN (SELECT change_id FROM edits WHERE ranch_id = $1 AND change_id IS NOT NULL)
+        RETURNING change_id
     )
-    SELECT (SELECT max(version) FROM batch), (SELECT count(*) FROM expired)
+    DELETE FROM idempotency_keys WHERE ranch_id = $1 AND (
+        change_id IN (TABLE deleted) OR EXISTS (SELECT FROM unnest(edit_ids) AS id WHERE id = ANY ($4))
+    )
 """
 
 _DELETE_EVENTS = """
@@ -54,28 +73,55 @@ class PruneResult:
     event_count: int = 0
 
 
-async def prune_history(database: Database, retention_s: float) -> PruneResult:
-    """Delete the events, and the expired edits with their receipts, from more than `retention_s` ago."""
+async def prune_history(database: Database, retention_s: float, now: float | None = None) -> PruneResult:
+    """Delete what expired more than `retention_s` before `now`, which is the database's time by default."""
     result = PruneResult()
-    # A network server's wrong clock must not bring the cutoff forward.
-    query = "SELECT ranch_id, least(now, date_part('epoch', now())) - $1 FROM ranch_times"
-    for ranch_id, cutoff in await database.fetch(query, retention_s):
-        result.edit_count += await _prune_edits(database, ranch_id, cutoff)
+    cutoff = (now or await read_database_time(database)) - retention_s
+    for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches"):
+        await _prune_versions(database, ranch_id, cutoff)
+        async with write_ranch(database, ranch_id, cutoff, BULK_TIMEOUT_S) as ranch:
+            result.edit_count += await _prune_edits(ranch, cutoff)
         result.event_count += await _prune_events(database, ranch_id, cutoff)
     async with database.write(BULK_TIMEOUT_S) as connection:
         await connection.execute(_DELETE_APPLIED_REQUESTS, retention_s)
     return result
 
 
-async def _prune_edits(database: Database, ranch_id: str, cutoff: float) -> int:
-    total_count, last_version = 0, 0
-    while last_version is not None:
-        async with database.write(BULK_TIMEOUT_S) as connection:
-            [(last_version, count)] = await connection.fetch(
-                _DELETE_EDITS, ranch_id, cutoff, last_version, EDIT_BATCH_SIZE
-            )
-        total_count += count
-    return total_count
+async def _prune_versions(database: Database, ranch_id: str, cutoff: float) -> None:
+    async with write_ranch(database, ranch_id, cutoff, BULK_TIMEOUT_S) as ranch:
+        query = "UPDATE ranches SET pruned_until = greatest(pruned_until, $2) WHERE ranch_id = $1"
+        await ranch.connection.execute(query, ranch_id, cutoff)
+    async with database.read(BULK_TIMEOUT_S) as connection:
+        thresholds = await connection.fetch(_SELECT_THRESHOLDS, ranch_id, cutoff)
+    for cohort_id, threshold in thresholds:
+        count = VERSION_BATCH_SIZE
+        while count == VERSION_BATCH_SIZE:
+            async with database.write(BULK_TIMEOUT_S) as connection:
+                rows = await connection.fetch(_DELETE_VERSIONS, cohort_id, threshold, VERSION_BATCH_SIZE)
+                await connection.execute(_DELETE_RECEIPTS, ranch_id, [row["version"] for row in rows])
+            count = len(rows)
+
+
+async def _prune_edits(ranch: LockedRanch, cutoff: float) -> int:
+    state = await load_plans(ranch, with_collars=False)
+    moves: list[Move] = []
+    for timeline in [herd.moves for herd in state.herds.values()] + [
+        each.individual_moves for each in state.cohorts
+    ]:
+        due_moves = list_due_moves(timeline, state.now)
+        indexes = [index for index, move in enumerate(due_moves) if not move.release_id and not move.transit]
+        moves += timeline[indexes[-2] if len(indexes) > 1 else 0 :]
+    change_ids = {move.release_id for move in moves if move.release_id}
+    change_ids.update(change.id for change in (await fetch_last_changes(ranch, state.herds)).values())
+    for patch in (await fetch_patches(ranch, change_ids)).values():
+        for part in [*patch.herds.values(), *(part for _, part in patch.collars)]:
+            moves += part.removed_moves
+    rows = await ranch.connection.fetch(
+        _DELETE_EDITS, ranch.ranch_id, cutoff, {move.edit_id for move in moves}
+    )
+    edit_ids = [row["edit_id"] for row in rows]
+    await ranch.connection.execute(_DELETE_CHANGES, ranch.ranch_id, cutoff, change_ids, edit_ids)
+    return len(edit_ids)
 
 
 async def _prune_events(database: Database, ranch_id: str, cutoff: float) -> int:

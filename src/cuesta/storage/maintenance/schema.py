@@ -25,7 +25,9 @@ async def apply_migrations(connection: Connection, migrations: list[str]) -> Non
     await connection.execute("SELECT pg_advisory_xact_lock($1)", _MIGRATION_LOCK_KEY)
     try:
         await connection.execute("CREATE SCHEMA IF NOT EXISTS cuesta")
-        await connection.execute("CREATE TABLE IF NOT EXISTS schema_migrations (version integer PRIMARY KEY)")
+        await connection.execute(
+            "CREATE TABLE IF NOT EXISTS cuesta.schema_migrations (version integer PRIMARY KEY)"
+        )
     except asyncpg.InsufficientPrivilegeError as error:
         raise SchemaError(f"the database user needs the CREATE privilege: {error}") from error
     schema_version = await get_schema_version(connection)

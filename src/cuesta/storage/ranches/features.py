@@ -1,16 +1,21 @@
 """Paddocks, hazards and water points. An edit copies its paddock's fence, so these rows may change."""
 
+import hashlib
+import json
+import re
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any
 
 from cuesta.storage.connection.database import TIMEOUT_S, Connection, Database
-from cuesta.storage.errors import NotFoundError
+from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.applied_requests import claim_request
+from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 _SELECT = "SELECT feature_id, kind, name, geometry, area_ha FROM map_features WHERE ranch_id = $1"
+_SELECT_ONE = f"{_SELECT} AND kind = $2 AND feature_id = $3"
 _UPSERT = """
 INSERT INTO map_features (ranch_id, feature_id, kind, name, geometry, area_ha)
 SELECT $1, feature.*
@@ -27,6 +32,12 @@ class FeatureRecord:
     name: str
     geometry: dict[str, Any]
     area_ha: float | None
+
+    @property
+    def revision(self) -> str:
+        # The database does not keep the sign of a zero.
+        content = json.dumps([self.name, self.geometry], sort_keys=True)
+        return hashlib.sha256(re.sub(r"-(0\.0\b)", r"\1", content).encode()).hexdigest()[:16]
 
 
 @asynccontextmanager
@@ -47,15 +58,34 @@ async def upsert_features(connection: Connection, ranch_id: str, features: Seque
 
 
 async def save_feature(
-    database: Database, ranch_id: str, feature: FeatureRecord, request_id: bytes | None = None
+    database: Database,
+    ranch_id: str,
+    feature: FeatureRecord,
+    request_id: bytes | None,
+    expected_revision: str | None,
+    events: Sequence[NewEvent],
 ) -> None:
     async with write_features(database, ranch_id) as connection:
-        if await claim_request(connection, request_id):
-            await upsert_features(connection, ranch_id, [feature])
+        if not await claim_request(connection, request_id):
+            return
+        row = await connection.fetchrow(_SELECT_ONE, ranch_id, feature.kind, feature.id)
+        if expected_revision not in (None, row and FeatureRecord(*row).revision):
+            message = f"{feature.kind} {feature.id!r} was changed or deleted after expected_revision was read"
+            raise ConflictError(message, "feature_changed", name=feature.name)
+        await upsert_features(connection, ranch_id, [feature])
+        await append_events(connection, events)
+
+
+async def fetch_edit_features(
+    connection: Connection, ranch_id: str, paddock_ids: Sequence[str]
+) -> list[FeatureRecord]:
+    """Return all hazards and water points, and the paddocks of `paddock_ids`."""
+    query = f"{_SELECT} AND (kind <> 'paddock' OR feature_id = ANY ($2)) ORDER BY feature_id"
+    return [FeatureRecord(*row) for row in await connection.fetch(query, ranch_id, paddock_ids)]
 
 
 async def get_feature(database: Database, ranch_id: str, kind: str, feature_id: str) -> FeatureRecord:
-    rows = await database.fetch(f"{_SELECT} AND kind = $2 AND feature_id = $3", ranch_id, kind, feature_id)
+    rows = await database.fetch(_SELECT_ONE, ranch_id, kind, feature_id)
     if not rows:
         raise NotFoundError(f"{kind} {feature_id!r} does not exist in ranch {ranch_id!r}")
     return FeatureRecord(*rows[0])

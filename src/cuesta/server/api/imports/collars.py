@@ -8,6 +8,7 @@ from typing import Annotated
 from fastapi import Query, Request
 from pydantic import ValidationError
 
+from cuesta.domain.regrouping import Regrouping
 from cuesta.geometry.files.collars.items import CollarFile, CollarRow, import_collar_list
 from cuesta.geometry.files.collars.matching import RegisteredCollar, match_rows
 from cuesta.geometry.files.collars.ranches import assign_ranches
@@ -33,9 +34,10 @@ from cuesta.server.api.imports import approval
 from cuesta.server.api.route_class import FILE_BODY, RANCH_PATH, RequestId, UploadRoute, create_router
 from cuesta.storage.collars import imports, registration
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
-from cuesta.storage.edits.versions import lock_ranch
+from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.applied_requests import claim_request
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+from cuesta.storage.ranches.transactions import lock_ranch
 
 router = create_router("files", "", UploadRoute)
 
@@ -75,7 +77,10 @@ async def _import_file(
     rows_by_ranch = await asyncio.to_thread(_group_valid_rows, file.rows)
     timeout_s = TIMEOUT_S + len(file.rows) * registration.TIMEOUT_PER_COLLAR_S
     async with context.database.write(timeout_s, lock_key=default_ranch_id) as connection:
-        ranches = [await lock_ranch(connection, ranch_id) for ranch_id in sorted(rows_by_ranch)]
+        ranches = [
+            await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id))
+            for ranch_id in sorted(rows_by_ranch)
+        ]
         await _match_file(connection, file, list(rows_by_ranch), options)
         result = await asyncio.to_thread(_build_result, file)
         if not options.dry_run and await claim_request(connection, request_id):
@@ -83,7 +88,8 @@ async def _import_file(
             if options.expected_changes is None:
                 _check_approval(file)
             for ranch in ranches:
-                await registration._register(ranch, _list_registrations(rows_by_ranch[ranch.ranch_id]))
+                records = _list_registrations(rows_by_ranch[ranch.ranch_id])
+                await registration.register_collars(ranch, Submission(caller.name), records, Regrouping())
     return result
 
 

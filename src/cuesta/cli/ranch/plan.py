@@ -1,0 +1,141 @@
+"""``cuesta plan``: a herd's pending moves as a whole."""
+
+from collections.abc import Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from cuesta.cli.common.files import read_json_object
+from cuesta.cli.common.output import print_json, print_table
+from cuesta.cli.common.session import Session, api_command, format_value, get_time_zone, parse_time
+from cuesta.cli.ranch.features import get_feature_id
+from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review, run_change
+from cuesta.cli.ranch.rollout import describe_progress
+from cuesta.schema.herds import PlanMove, PlanRequest
+from cuesta.schema.strips import StripRequest
+
+app = typer.Typer()
+
+StartOption = Annotated[str, typer.Option("--from", metavar="TIME", help="Of the first new move.")]
+IntervalOption = Annotated[float, typer.Option(min=0.01, max=366, help="Days from one move to the next.")]
+
+
+@app.command("show")
+@api_command
+async def show_plan(session: Session, herd: str) -> None:
+    """Show a herd's fence and pending moves. `cuesta plan set` reads the output of --json."""
+    ranch = await session.select_ranch()
+    plan = await ranch.get_plan(herd)
+    if session.as_json:
+        print_json(plan)
+        return
+    time_zone = await get_time_zone(ranch)
+    entries = [
+        ("now", plan.current_edit),
+        *((format_value(each.activate_at, time_zone), each) for each in plan.moves),
+    ]
+    print_table(
+        ["From", "Paddock", "Kind", "Edit", "Progress"],
+        (
+            [time, edit.paddock_name, edit.kind, edit.id, describe_progress(edit)]
+            for time, edit in entries
+            if edit
+        ),
+    )
+
+
+@app.command("set")
+@api_command
+async def set_plan(
+    session: Session,
+    herd: str,
+    file: Annotated[Path, typer.Argument(help='JSON: {"moves": [...]}.')],
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
+) -> None:
+    """Replace all of a herd's pending moves."""
+    request = PlanRequest.model_validate(read_json_object(file))
+    await run_change(session, lambda ranch: ranch.put_plan(herd, request), Review(dry_run, digest))
+
+
+@app.command("postpone")
+@api_command
+async def postpone_plan(
+    session: Session,
+    herd: str,
+    days: Annotated[float, typer.Option(min=-366, max=366, help="Negative brings the moves forward.")] = 1,
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
+) -> None:
+    """Shift all pending moves. Whole days keep their local time across a clock change."""
+    ranch = await session.select_ranch()
+    plan, time_zone = await ranch.get_plan(herd), await get_time_zone(ranch)
+    moves = [
+        PlanMove(id=move.id, activate_at=move.activate_at.astimezone(time_zone) + timedelta(days))
+        for move in plan.moves
+        if move.activate_at
+    ]
+    request = PlanRequest(moves=moves, version=plan.version)
+    await run_change(session, lambda operations: operations.put_plan(herd, request), Review(dry_run, digest))
+
+
+@app.command("rotate")
+@api_command
+async def add_rotation(
+    session: Session,
+    herd: str,
+    paddocks: Annotated[list[str], typer.Argument(help="Saved paddocks, in grazing order.")],
+    start: StartOption,
+    every_days: IntervalOption = 1,
+    rounds: Annotated[int, typer.Option(min=1, max=1000, help="How often to go through them.")] = 1,
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
+) -> None:
+    """Add moves through a series of paddocks."""
+    ranch = await session.select_ranch()
+    fences = [{"paddock_id": await get_feature_id(ranch, "paddock", paddock)} for paddock in paddocks]
+    await _add_moves(session, herd, fences * rounds, start, every_days, Review(dry_run, digest))
+
+
+@app.command("strips")
+@api_command
+async def add_strips(
+    session: Session,
+    herd: str,
+    paddock: str,
+    count: Annotated[int, typer.Option(help="The number of strips.")],
+    bearing: Annotated[float, typer.Option(help="Where they advance, in degrees: 0 is north, 90 east.")],
+    start: StartOption,
+    every_days: IntervalOption = 1,
+    back_fence: Annotated[bool, typer.Option(help="Close the strips already grazed.")] = True,
+    dry_run: DryRunOption = False,
+    digest: DigestOption = None,
+) -> None:
+    """Add moves through a paddock that is cut into strips of equal area."""
+    ranch = await session.select_ranch()
+    request = StripRequest(count=count, bearing_deg=bearing, back_fence=back_fence)
+    strips = await ranch.cut_strips(await get_feature_id(ranch, "paddock", paddock), request)
+    fences = [{"geometry": strip.geometry, "paddock_name": strip.name} for strip in strips]
+    await _add_moves(session, herd, fences, start, every_days, Review(dry_run, digest))
+
+
+async def _add_moves(
+    session: Session,
+    herd: str,
+    fences: Sequence[dict[str, Any]],
+    start: str,
+    interval_days: float,
+    review: Review,
+) -> None:
+    ranch = await session.select_ranch()
+    plan, first_time = await ranch.get_plan(herd), parse_time(start)
+    time_field = "activate_at" if first_time.tzinfo else "activate_at_local"
+    moves = [PlanMove(id=move.id, activate_at=move.activate_at) for move in plan.moves]
+    moves += [
+        PlanMove.model_validate({**fence, time_field: first_time + index * timedelta(interval_days)})
+        for index, fence in enumerate(fences)
+    ]
+    request = PlanRequest(moves=moves, version=plan.version)
+    await run_change(session, lambda operations: operations.put_plan(herd, request), review)

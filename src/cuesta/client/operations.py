@@ -1,0 +1,121 @@
+"""The operations that change a ranch's plans. Each result has ``changes``. A DevEUI may be an ear tag."""
+
+from collections.abc import Iterable
+
+from cuesta.client.resource import Resource
+from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.schema.base import Page
+from cuesta.schema.changes import ChangeResult
+from cuesta.schema.collars import (
+    ChangedCollar,
+    Collar,
+    CollarRegistration,
+    CollarReplacement,
+    CollarTransfer,
+    CollarUpdate,
+    RegistrationRequest,
+    RegistrationResult,
+    TransferredCollar,
+)
+from cuesta.schema.edits import (
+    EditRequest,
+    RejoinRequest,
+    Reversal,
+    SavedEdit,
+    ScheduledMovePolicy,
+    TransitMove,
+    TransitMoveRequest,
+)
+from cuesta.schema.herds import HerdCreation, HerdJoin, HerdMerge, HerdRename, PlanRequest, SavedPlan
+
+
+class PlanOperations:
+    def __init__(self, root: Resource) -> None:
+        self._root = root
+
+    async def save_edit(self, request: EditRequest, *, idempotency_key: str | None = None) -> SavedEdit:
+        """Save an edit exactly once. A random key is used unless ``idempotency_key`` is given."""
+        return await (self._root / "edits").write("POST", request, SavedEdit, idempotency_key)
+
+    async def save_transit_move(
+        self, request: TransitMoveRequest, *, idempotency_key: str | None = None
+    ) -> TransitMove:
+        return await (self._root / "transit-moves").write("POST", request, TransitMove, idempotency_key)
+
+    async def put_plan(self, herd_id: str, request: PlanRequest) -> SavedPlan:
+        return await (self._root / "herds" / herd_id / "plan").write("PUT", request, SavedPlan)
+
+    async def undo_edit(
+        self,
+        edit_id: str,
+        *,
+        scheduled_moves: ScheduledMovePolicy | None = None,
+        idempotency_key: str | None = None,
+    ) -> Reversal:
+        """Revert the change that saved ``edit_id``."""
+        resource = self._root / "edits" / edit_id / "undo"
+        return await resource.write("POST", None, Reversal, idempotency_key, scheduled_moves=scheduled_moves)
+
+    async def cancel_edit(self, edit_id: str, *, idempotency_key: str | None = None) -> Reversal:
+        """Save a new edit that cancels the scheduled move ``edit_id``."""
+        resource = self._root / "edits" / edit_id / "cancel"
+        return await resource.write("POST", None, Reversal, idempotency_key)
+
+    async def undo_change(self, change_id: str) -> Reversal:
+        return await (self._root / "changes" / change_id / "undo").write("POST", None, Reversal)
+
+    async def rejoin_herds(self, dev_euis: Iterable[str]) -> Reversal:
+        return await (self._root / "rejoin").write("POST", RejoinRequest(dev_euis=list(dev_euis)), Reversal)
+
+    async def release_ranch(self) -> SavedEdit:
+        return await (self._root / "release").write("POST", None, SavedEdit)
+
+    async def undo_release(self) -> Reversal:
+        return await (self._root / "release" / "undo").write("POST", None, Reversal)
+
+    async def create_herd(self, request: HerdCreation) -> ChangeResult:
+        return await (self._root / "herds").write("POST", request, ChangeResult)
+
+    async def join_herd(self, herd_id: str, request: HerdJoin) -> ChangeResult:
+        return await (self._root / "herds" / herd_id / "collars").write("POST", request, ChangeResult)
+
+    async def merge_herds(self, herd_id: str, request: HerdMerge) -> ChangeResult:
+        return await (self._root / "herds" / herd_id / "merge").write("POST", request, ChangeResult)
+
+    async def rename_herd(self, herd_id: str, new_herd_id: str) -> ChangeResult:
+        return await (self._root / "herds" / herd_id).write("PATCH", HerdRename(id=new_herd_id), ChangeResult)
+
+    async def delete_herd(self, herd_id: str) -> ChangeResult:
+        return await (self._root / "herds" / herd_id).write("DELETE", None, ChangeResult)
+
+    async def register_collars(
+        self,
+        collars: Iterable[CollarRegistration],
+        *,
+        copy_plan_from: str | None = None,
+        confirm_fence_removal: bool = False,
+    ) -> RegistrationResult:
+        request = RegistrationRequest(
+            collars=list(collars), copy_plan_from=copy_plan_from, confirm_fence_removal=confirm_fence_removal
+        )
+        return await (self._root / "collars").write("POST", request, RegistrationResult)
+
+    async def update_collar(self, dev_eui: str, update: CollarUpdate) -> ChangedCollar:
+        return await (await self._locate_collar(dev_eui)).write("PATCH", update, ChangedCollar)
+
+    async def replace_collar(self, dev_eui: str, replacement: CollarReplacement) -> ChangedCollar:
+        return await (await self._locate_collar(dev_eui) / "replace").write(
+            "POST", replacement, ChangedCollar
+        )
+
+    async def transfer_collar(self, dev_eui: str, transfer: CollarTransfer) -> TransferredCollar:
+        resource = await self._locate_collar(dev_eui) / "transfer"
+        return await resource.write("POST", transfer, TransferredCollar)
+
+    async def _locate_collar(self, name: str) -> Resource:
+        collars = self._root / "collars"
+        if "/" in name:  # No path segment can contain one.
+            async for collar in collars.iterate(Page[Collar], search=name):
+                if normalize_ear_tag(collar.animal_id or "") == normalize_ear_tag(name):
+                    return collars / collar.dev_eui
+        return collars / name

@@ -1,0 +1,111 @@
+"""Reads the past as it was: which animal wore a collar, and which of its versions was due when."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import pairwise
+from typing import Literal, NamedTuple
+
+EndReason = Literal["regrouped", "retagged", "retired", "replaced", "transferred"]
+
+
+class Membership(NamedTuple):
+    """A collar was assigned the versions of a cohort within this range."""
+
+    cohort_id: str
+    first_version: int
+    last_version: int
+    started_at: float
+    ended_at: float  # Infinite while it lasts, like every end in this module.
+
+
+class Period(NamedTuple):
+    """A collar was in service on one animal and in one herd."""
+
+    dev_eui: str
+    animal_id: str | None
+    herd_key: str | None
+    herd_id: str | None
+    end_reason: EndReason | None  # None if only the cohort changed.
+    memberships: tuple[Membership, ...]
+
+    @property
+    def started_at(self) -> float:
+        return self.memberships[0].started_at
+
+    @property
+    def ended_at(self) -> float:
+        return self.memberships[-1].ended_at
+
+
+class CohortVersion(NamedTuple):
+    version: int
+    edit_id: str
+    activate_at: int | None
+    assigned_at: float
+    withdrawn_at: float
+
+
+class Interval(NamedTuple):
+    """When a version was due in a period. It never was unless `due_from` < `due_until`."""
+
+    version: int
+    edit_id: str
+    activate_at: int | None
+    due_from: float = math.inf
+    due_until: float = math.inf
+    withdrawn_at: float = math.inf
+    is_reissued: bool = False  # It was withdrawn, but a higher version has the same edit.
+
+    def was_due(self, start: float, end: float) -> bool:
+        return self.due_from <= end and self.due_until > max(start, self.due_from)
+
+    def was_cancelled(self, start: float, end: float) -> bool:
+        """Return whether this is a dropped move that would have become due between `start` and `end`."""
+        return self.withdrawn_at < math.inf and not self.is_reissued and start <= self.due_from <= end
+
+
+def merge_periods(periods: Iterable[Period], ignored_reasons: Sequence[EndReason] = ()) -> list[Period]:
+    """Join each period that ended without a reason with the next. `periods` are in order for each collar."""
+    merged: list[Period] = []
+    for period in periods:
+        last = merged[-1] if merged else None
+        if last and last.dev_eui == period.dev_eui and last.end_reason in (None, *ignored_reasons):
+            memberships = last.memberships + period.memberships
+            merged[-1] = last._replace(end_reason=period.end_reason, memberships=memberships)
+        else:
+            merged.append(period)
+    return merged
+
+
+def list_intervals(
+    memberships: Sequence[Membership], cohort_versions: Mapping[str, Sequence[CohortVersion]]
+) -> dict[int, Interval]:
+    """Return the interval of each version that was assigned during consecutive `memberships`."""
+    intervals: dict[int, Interval] = {}
+    for cohort_id, first_version, last_version, started_at, ended_at in memberships:
+        for version, edit_id, activate_at, assigned_at, withdrawn_at in cohort_versions.get(cohort_id, ()):
+            if first_version <= version <= last_version and withdrawn_at >= started_at:
+                start = version, edit_id, activate_at, max(activate_at or 0, assigned_at, started_at)
+                known = intervals.get(version) or Interval(*start)
+                intervals[version] = known._replace(withdrawn_at=min(withdrawn_at, ended_at))
+
+    period_end = due_until = memberships[-1].ended_at
+    later_edit_ids = set()
+    for version, interval in sorted(intervals.items(), reverse=True):
+        is_withdrawn = interval.withdrawn_at < min(interval.due_from, period_end)
+        intervals[version] = interval._replace(
+            due_until=min(due_until, interval.due_from) if is_withdrawn else due_until,
+            withdrawn_at=interval.withdrawn_at if is_withdrawn else math.inf,
+            is_reissued=is_withdrawn and interval.edit_id in later_edit_ids,
+        )
+        due_until = min(due_until, interval.due_from)
+        later_edit_ids.add(interval.edit_id)
+    return intervals
+
+
+def list_enforced_versions(confirmations: Sequence[tuple[int, float]], start: float, end: float) -> list[int]:
+    """Select from (version, time of receipt), in version order, those enforced between `start` and `end`."""
+    pairs = pairwise([*confirmations, (0, math.inf)])
+    return [
+        version for (version, time), (_, next_time) in pairs if time <= end and max(time, next_time) > start
+    ]

@@ -1,0 +1,187 @@
+"""Assigns versions to the plans that an operation has produced.
+
+A version replaces, on the collar, every lower version that activates at the same time or later, and nothing
+else can withdraw one. So a collar keeps the versions of the steps before the first one that changes, and gets
+new ones from there on. The version that is due is always the highest one whose time has come.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from cuesta.domain.schedules import Schedule
+from cuesta.domain.state import Cohort, EditDraft, Herd, NewEdit, PlanState
+from cuesta.domain.timelines import Step, Timeline, list_live_keys
+
+
+class NewVersion(NamedTuple):
+    """A version that is new to a cohort. If another cohort has it, only `edit_id` applies, unless empty."""
+
+    version: int
+    edit_id: str
+    activate_at: int | None
+
+
+@dataclass(frozen=True)
+class IssuedCohort:
+    cohort_id: str
+    herd_key: str
+    individual_moves: Timeline
+    schedule: Schedule
+    edit_ids: Sequence[str]  # For each step.
+    collar_count: int
+    changed_dev_euis: list[str]  # Those that had another cohort or other versions.
+    has_new_due_version: bool  # For any of its collars.
+    new_versions: list[NewVersion]
+    withdrawn_versions: list[int]
+
+
+@dataclass(frozen=True)
+class Issue:
+    last_version: int
+    edits: Sequence[NewEdit]
+    edit_versions: Mapping[str, int]  # Of `edits`.
+    herds: Sequence[Herd]
+    cohorts: Sequence[IssuedCohort]
+
+
+@dataclass
+class _Part:
+    """A cohort of the operation's result, with the versions that it has so far."""
+
+    cohort: Cohort
+    steps: list[Step]
+    edit_ids: list[str]
+    versions: list[int]
+    has_adopted_versions: bool = False
+
+    @property
+    def is_unchanged(self) -> bool:
+        return len(self.versions) == len(self.steps) and self.versions == self.cohort.schedule.versions
+
+    def list_unissued_steps(self) -> list[tuple[float, str]]:
+        indexes = range(len(self.versions), len(self.steps))
+        return [(self.steps[index].starts_at, self.edit_ids[index]) for index in indexes]
+
+
+def issue_versions(before: PlanState, after: PlanState, version_floor: int) -> Issue:
+    """`version_floor` is the highest version that can have been issued before a restore."""
+    removal_id = after.derive_id("removal")
+    parts = [_start_part(after, each, version_floor, removal_id) for each in after.cohorts if each.herd_key]
+    _adopt_versions(parts, version_floor)
+    unissued = {step for part in parts for step in part.list_unissued_steps()}
+    edits = list(after.new_edits)
+    if removal_times := [time for time, edit_id in unissued if edit_id == removal_id]:
+        time = min(removal_times)
+        draft = EditDraft(kind="removal", activate_at=int(time) if time > after.now else None)
+        edits.append(NewEdit(removal_id, draft, time))
+    own_steps = [(edit.starts_at, edit.edit_id) for edit in edits]
+    ordered = sorted([*own_steps, *sorted(unissued.difference(own_steps))], key=lambda step: step[0])
+    versions = {step: version for version, step in enumerate(ordered, after.last_version + 1)}
+    for part in parts:
+        part.versions += [versions[step] for step in part.list_unissued_steps()]
+
+    edit_versions = {edit_id: versions[time, edit_id] for time, edit_id in own_steps}
+    spare_version = after.last_version + len(versions) + 1
+    herds = [_set_version(before, herd, edit_versions, spare_version) for herd in after.herds.values()]
+    last_version = max([spare_version - 1, *(herd.version for herd in herds)])
+    activation_times = {edit_versions[edit.edit_id]: edit.draft.activate_at for edit in edits}
+    return Issue(last_version, edits, edit_versions, herds, _merge_parts(before, parts, activation_times))
+
+
+def _start_part(state: PlanState, cohort: Cohort, version_floor: int, removal_id: str) -> _Part:
+    steps = state.list_steps(cohort)
+    count = 0 if cohort.restated_edit_id else _count_kept_steps(cohort.schedule, steps, version_floor)
+    edit_ids = [step.move.edit_id for step in steps]
+    edit_ids[0] = cohort.restated_edit_id or edit_ids[0]
+    edit_ids[count:] = [edit_id or removal_id for edit_id in edit_ids[count:]]
+    return _Part(cohort, steps, edit_ids, list(cohort.schedule.versions[:count]))
+
+
+def _count_kept_steps(schedule: Schedule, steps: Sequence[Step], version_floor: int) -> int:
+    count = 0
+    for step, starts_at, key in zip(steps, schedule.start_times, schedule.move_keys, strict=False):
+        if step.move.key != key or (count and step.starts_at != starts_at):
+            break
+        count += 1
+    if count == len(steps) == len(schedule.versions):
+        return count
+    if count > 1 and schedule.versions[1] <= version_floor:
+        return 1  # A change that the restore lost may have replaced the pending moves on the collar.
+    is_withdrawn = 0 < count < len(schedule.versions)
+    if is_withdrawn and (count == len(steps) or steps[count].starts_at > schedule.start_times[count]):
+        return count - 1  # Only the preceding step is early enough to replace the withdrawn one.
+    return count
+
+
+def _adopt_versions(parts: Sequence[_Part], version_floor: int) -> None:
+    """Let collars that join a herd share its versions, if those are above their own."""
+    unchanged = sorted((part for part in parts if part.is_unchanged), key=lambda part: part.versions)
+    highest = {(part.cohort.herd_key, part.cohort.individual_moves): part.versions for part in unchanged}
+    for part in parts:
+        cohort, count = part.cohort, len(part.versions)
+        versions = highest.get((cohort.herd_key, cohort.individual_moves), [])
+        if (
+            count < len(versions)
+            and not cohort.restated_edit_id
+            and versions[:count] == part.versions
+            and versions[count] > max(cohort.schedule.versions[-1], version_floor)
+        ):
+            part.versions, part.has_adopted_versions = list(versions), True
+            part.edit_ids = [step.move.edit_id for step in part.steps]
+
+
+def _merge_parts(
+    before: PlanState, parts: Sequence[_Part], activation_times: Mapping[int, int | None]
+) -> list[IssuedCohort]:
+    """Form one cohort of equal parts. It continues a stored one if it can, which spares its collars' rows."""
+    groups: defaultdict[object, list[_Part]] = defaultdict(list)
+    continued: dict[object, Cohort] = {}
+    used_ids: set[str | None] = {None}
+    for part in sorted(parts, key=lambda part: (not part.is_unchanged, -len(part.cohort.dev_euis))):
+        key = part.cohort.herd_key, part.cohort.individual_moves, tuple(part.versions)
+        groups[key].append(part)
+        origin = before.get_origin(part.cohort)
+        is_available = key not in continued and origin.cohort_id not in used_ids
+        if is_available and origin.herd_key == part.cohort.herd_key and not part.has_adopted_versions:
+            continued[key] = origin
+            used_ids.add(origin.cohort_id)
+    return [
+        _build_cohort(group, continued.get(key), before.derive_id(f"cohort {index}"), activation_times)
+        for index, (key, group) in enumerate(groups.items())
+    ]
+
+
+def _build_cohort(
+    parts: Sequence[_Part], stored: Cohort | None, new_id: str, activation_times: Mapping[int, int | None]
+) -> IssuedCohort:
+    cohort, steps, edit_ids, versions = parts[0].cohort, parts[0].steps, parts[0].edit_ids, parts[0].versions
+    cohort_id = (stored and stored.cohort_id) or new_id
+    stored_versions = stored.schedule.versions if stored else []
+    known_versions = {0, *stored_versions}
+    # A reissued due fence has no time, so that it activates whatever the collar's clock says.
+    times = [activation_times.get(versions[0]), *(int(step.starts_at) for step in steps[1:])]
+    changed = [part for part in parts if not part.is_unchanged or part.cohort.cohort_id != cohort_id]
+    return IssuedCohort(
+        cohort_id=cohort_id,
+        herd_key=cohort.herd_key,
+        individual_moves=cohort.individual_moves,
+        schedule=Schedule(versions, [step.starts_at for step in steps], [step.move.key for step in steps]),
+        edit_ids=edit_ids,
+        collar_count=sum(len(part.cohort.dev_euis) for part in parts),
+        changed_dev_euis=[dev_eui for part in changed for dev_eui in part.cohort.dev_euis],
+        has_new_due_version=any(part.cohort.schedule.versions[0] != versions[0] for part in parts),
+        new_versions=[
+            each for each in map(NewVersion, versions, edit_ids, times) if each[0] not in known_versions
+        ],
+        withdrawn_versions=sorted(set(stored_versions[1:]).difference(versions)),
+    )
+
+
+def _set_version(before: PlanState, herd: Herd, edit_versions: Mapping[str, int], spare_version: int) -> Herd:
+    earlier_moves = before.herds.get(herd.key, herd).moves
+    if list_live_keys(earlier_moves, before.now) == list_live_keys(herd.moves, before.now):
+        return herd
+    versions = [edit_versions[move.edit_id] for move in herd.moves if move.edit_id in edit_versions]
+    return replace(herd, version=max(versions, default=spare_version))

@@ -1,0 +1,167 @@
+"""Operations that remove or restore moves: cancellation, rejoining and undo."""
+
+from collections.abc import Callable, Mapping, Set
+from dataclasses import replace
+
+from msgspec import structs
+
+from cuesta.domain.editing import ScheduledMoveError, ScheduledMovePolicy, set_moves
+from cuesta.domain.errors import ConflictError
+from cuesta.domain.patches import Patch, TimelinePatch
+from cuesta.domain.regrouping import copy_moves
+from cuesta.domain.state import Cohort, EditDraft, NewEdit, PlanState
+from cuesta.domain.timelines import (
+    Timeline,
+    drop_ended_moves,
+    get_due_move,
+    list_live_keys,
+    list_pending_moves,
+    sort_moves,
+)
+from cuesta.domain.transits import drop_stale_transits
+
+
+class HistoryUnavailableError(ConflictError):
+    def __init__(self) -> None:
+        message = "the fence to return to is too far back, or was deleted by data retention"
+        super().__init__(message, "history_unavailable")
+
+
+def cancel_move(state: PlanState, edit_id: str) -> PlanState:
+    def drop_move(timeline: Timeline) -> Timeline:
+        for index, move in enumerate(timeline):
+            if move.edit_id == edit_id and move.starts_at > state.now:
+                return timeline[:index] + timeline[index + (2 if move.transit else 1) :]
+        return timeline
+
+    cohorts = [replace(each, individual_moves=drop_move(each.individual_moves)) for each in state.cohorts]
+    result = replace(state, cohorts=cohorts)
+    for herd in state.herds.values():
+        if (moves := drop_move(herd.moves)) is not herd.moves:
+            result = set_moves(result, herd, moves)
+    if result == state:
+        raise ConflictError(f"edit {edit_id} is not a pending scheduled move; undo it instead", "not_pending")
+    return result
+
+
+def rejoin_herds(state: PlanState, dev_euis: Set[str]) -> PlanState:
+    selected, others = state.partition_cohorts(dev_euis)
+    if not any(cohort.individual_moves for cohort in selected):
+        raise ConflictError("none of the collars has an individual fence or move", "not_penned")
+    return replace(state, cohorts=others + [replace(cohort, individual_moves=()) for cohort in selected])
+
+
+def revert_patch(
+    state: PlanState, patch: Patch, herd_keys: Set[str], policy: ScheduledMovePolicy | None
+) -> PlanState:
+    """Undo `patch` where it still applies. Each herd of `herd_keys` takes its own part, or an ancestor's."""
+    now, reverted_keys = state.now, set()
+    for herd in [herd for key, herd in state.herds.items() if key in herd_keys]:
+        source_key = next((key for key in (herd.key, *herd.source_keys) if key in patch.herds), None)
+        if source_key is None:
+            continue
+        part = patch.herds[source_key]
+        removed, copies = (
+            (part.removed_moves, []) if source_key == herd.key else copy_moves(part.removed_moves, herd.key)
+        )
+        moves = _revert(herd.moves, TimelinePatch(part.added_keys, removed), now, policy, drop_stale_transits)
+        if moves is not herd.moves:
+            state = replace(set_moves(state, herd, moves), edit_copies=(*state.edit_copies, *copies))
+            reverted_keys.add(herd.key)
+
+    def revert_cohort(cohort: Cohort, part: TimelinePatch) -> Cohort:
+        if patch.herds and cohort.herd_key not in reverted_keys:
+            return cohort
+        herd_moves = state.get_herd_of(cohort).moves
+        moves = _revert(
+            *(cohort.individual_moves, part, now, policy),
+            lambda timeline, time: drop_ended_moves(herd_moves, timeline, time),
+        )
+        return replace(cohort, individual_moves=moves)
+
+    for dev_euis, part in patch.collars:
+        selected, others = state.partition_cohorts(dev_euis)
+        state = replace(state, cohorts=others + [revert_cohort(cohort, part) for cohort in selected])
+    return state
+
+
+def find_release_id(state: PlanState) -> str | None:
+    """Return the latest release that is the due move of a herd."""
+    moves = [get_due_move(herd.moves, state.now) for herd in state.herds.values()]
+    return max(((move.key, move.release_id) for move in moves if move.release_id), default=(0, None))[1]
+
+
+def revert_releases(state: PlanState, patches: Mapping[str, Patch]) -> PlanState:
+    """Undo releases, the latest first, until no herd is released. `patches` has those of all releases."""
+    while release_id := find_release_id(state):
+        reverted = revert_patch(state, patches.get(release_id, Patch()), state.herds.keys(), "keep")
+        if find_release_id(reverted) == release_id:
+            raise HistoryUnavailableError
+        state = reverted
+    return state
+
+
+def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) -> PlanState:
+    """Assign the due fence again wherever the plan has changed, as new edits that are otherwise `draft`.
+
+    The progress of those edits tells the farmer which collars have received the change.
+    """
+    now = after.now
+    edits: dict[tuple[str | None, str], NewEdit] = {}
+
+    def create_edit(herd_key: str | None, source_edit_id: str) -> str:
+        edit = NewEdit(after.derive_id(f"restated {len(edits)}"), draft, now, herd_key, source_edit_id)
+        return edits.setdefault((herd_key, source_edit_id), edit).edit_id
+
+    herds = []
+    for herd in sorted(after.herds.values(), key=lambda herd: herd.herd_id):
+        if list_live_keys(herd.moves, now) != list_live_keys(before.herds[herd.key].moves, now):
+            due_move = get_due_move(herd.moves, now)
+            restated = structs.replace(due_move, edit_id=create_edit(herd.key, due_move.edit_id))
+            moves = sort_moves([restated, *(move for move in herd.moves if move is not due_move)])
+            herds.append(replace(herd, moves=moves))
+    after, restated_keys = after.put_herds(herds), {herd.key for herd in herds}
+
+    cohorts = []
+    for cohort in after.cohorts:
+        edit_id = None
+        if _summarize_plan(after, cohort) != _summarize_plan(before, before.get_origin(cohort)):
+            step = after.list_steps(cohort)[0]
+            is_restated = cohort.herd_key in restated_keys and not step.is_individual
+            edit_id = step.move.edit_id if is_restated else create_edit(None, step.move.edit_id)
+        cohorts.append(replace(cohort, restated_edit_id=edit_id))
+    if not edits:
+        raise ConflictError("the change no longer applies: it was superseded or undone", "superseded")
+    return replace(after, cohorts=cohorts, new_edits=tuple(edits.values()))
+
+
+def _summarize_plan(state: PlanState, cohort: Cohort) -> object:
+    steps = [(step.starts_at, step.move.key) for step in state.list_steps(cohort)]
+    return steps, list_live_keys(cohort.individual_moves, state.now)
+
+
+def _revert(
+    timeline: Timeline,
+    patch: TimelinePatch,
+    now: float,
+    policy: ScheduledMovePolicy | None,
+    normalize: Callable[[Timeline, float], Timeline],
+) -> Timeline:
+    """Return `timeline` itself if no due or pending move would change."""
+    live_keys = list_live_keys(timeline, now)
+    if patch.added_keys and patch.added_keys.isdisjoint(live_keys):
+        return timeline
+    if any(move.is_oldest and move.key in patch.added_keys for move in timeline):
+        raise HistoryUnavailableError
+    kept = tuple(move for move in timeline if move.key not in patch.added_keys)
+    other_moves = list_pending_moves(kept, now)
+    keys, times = {move.key for move in kept}, {move.starts_at for move in other_moves}
+    restored = (move for move in patch.removed_moves if move.key not in keys and move.starts_at not in times)
+    result = normalize(sort_moves([*kept, *restored]), now)
+    if list_live_keys(result, now) == live_keys:
+        return timeline
+    if other_moves and policy != "keep" and get_due_move(result, now).key != live_keys[0]:
+        if policy is None:
+            raise ScheduledMoveError(other_moves)
+        return tuple(move for move in result if move.starts_at not in times)
+    return result

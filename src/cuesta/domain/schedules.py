@@ -1,0 +1,28 @@
+"""A schedule: the versions under which a collar was assigned its due fence and its pending moves."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from typing import NamedTuple
+
+# How far a version may be above the ceiling to which a restore advances: a year of daily moves for 50 herds.
+VERSION_BURST = 20_000
+
+_UNKNOWN_MOVE_KEY = -1
+
+
+class Schedule(NamedTuple):
+    """Parallel sequences, one item for each step. Version 0 is the state of a new collar: no fence."""
+
+    versions: Sequence[int]
+    start_times: Sequence[float]
+    move_keys: Sequence[int]
+
+    def advance(self, now: float) -> "Schedule":
+        """Return the schedule whose first step is the one that is due at `now`."""
+        index = max(bisect_right(self.start_times, now) - 1, 0)
+        return Schedule(self.versions[index:], self.start_times[index:], self.move_keys[index:])
+
+
+def build_unknown_schedule(highest_version: int) -> Schedule:
+    """Return the schedule of a collar that needs its whole plan under versions above `highest_version`."""
+    return Schedule([highest_version], [0.0], [_UNKNOWN_MOVE_KEY if highest_version else 0])

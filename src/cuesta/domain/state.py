@@ -1,0 +1,135 @@
+"""The plans of some of a ranch's herds. An operation is a function from one `PlanState` to the next."""
+
+import uuid
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any, Literal, NamedTuple
+
+from cuesta.domain.errors import NotFoundError
+from cuesta.domain.schedules import Schedule
+from cuesta.domain.timelines import Step, Timeline, drop_ended_moves, drop_old_moves, list_steps
+from cuesta.protocol.fence import NO_FENCE, Fence
+
+EditKind = Literal["fence", "removal", "undo", "cancellation", "transit", "rejoin", "release"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class EditDraft:
+    kind: EditKind
+    fence: Fence = NO_FENCE  # As snapped.
+    submitted_geometry: Any = None  # JSON.
+    activate_at: int | None = None
+    urgent: bool = False
+    warnings: Sequence[Any] = ()  # JSON.
+    paddock_name: str | None = None
+    reverted_edit_id: str | None = None
+
+
+class NewEdit(NamedTuple):
+    edit_id: str
+    draft: EditDraft
+    starts_at: float
+    herd_key: str | None = None
+    source_edit_id: str = ""  # If set, the fence and the paddock name are that edit's.
+
+
+class EditCopy(NamedTuple):
+    edit_id: str
+    source_edit_id: str
+    herd_key: str
+
+
+@dataclass(frozen=True)
+class Herd:
+    key: str  # Survives a rename.
+    herd_id: str
+    moves: Timeline = ()
+    version: int = 0
+    source_keys: Sequence[str] = ()  # The herds from which its timeline descends, the nearest first.
+
+
+NO_HERD = Herd("", "")  # Of collars that are not in service.
+
+
+@dataclass(frozen=True)
+class Cohort:
+    """Collars of one herd with the same individual moves and the same schedule."""
+
+    cohort_id: str | None  # The stored cohort that they belong to; None if they are entering service.
+    herd_key: str
+    dev_euis: frozenset[str]
+    schedule: Schedule
+    individual_moves: Timeline = ()
+    restated_edit_id: str | None = None  # The due fence is to be assigned again, as this new edit.
+
+
+class HerdNotFoundError(NotFoundError):
+    def __init__(self, herd_id: str) -> None:
+        super().__init__(f"the ranch has no herd {herd_id!r}", herd_id=herd_id)
+
+
+@dataclass(frozen=True)
+class PlanState:
+    """Contains all cohorts of each herd that it contains."""
+
+    change_id: str  # A new UUID, from which the ids of new objects are derived.
+    now: float
+    last_version: int
+    herds: Mapping[str, Herd]  # By key.
+    cohorts: Sequence[Cohort]
+    new_edits: tuple[NewEdit, ...] = ()
+    edit_copies: tuple[EditCopy, ...] = ()
+
+    @cached_property
+    def herds_by_id(self) -> dict[str, Herd]:
+        return {herd.herd_id: herd for herd in self.herds.values()}
+
+    @cached_property
+    def _cohorts_by_id(self) -> dict[str | None, Cohort]:
+        return {cohort.cohort_id: cohort for cohort in self.cohorts}
+
+    @cached_property
+    def _step_cache(self) -> dict[tuple[str, Timeline], list[Step]]:
+        return {}
+
+    def get_herd(self, herd_id: str) -> Herd:
+        if herd_id not in self.herds_by_id:
+            raise HerdNotFoundError(herd_id)
+        return self.herds_by_id[herd_id]
+
+    def get_herd_of(self, cohort: Cohort) -> Herd:
+        return self.herds.get(cohort.herd_key, NO_HERD)
+
+    def get_origin(self, later_cohort: Cohort) -> Cohort:
+        """Return the cohort to which the collars of a later state's cohort belong in this state."""
+        if later_cohort.cohort_id is None:
+            return replace(later_cohort, herd_key=NO_HERD.key, individual_moves=())
+        return self._cohorts_by_id[later_cohort.cohort_id]
+
+    def list_steps(self, cohort: Cohort) -> list[Step]:
+        key = cohort.herd_key, cohort.individual_moves
+        if key not in self._step_cache:
+            self._step_cache[key] = list_steps(self.get_herd_of(cohort).moves, key[1], self.now)
+        return self._step_cache[key]
+
+    def derive_id(self, name: str) -> str:
+        return str(uuid.uuid5(uuid.UUID(self.change_id), name))
+
+    def put_herds(self, herds: Iterable[Herd]) -> "PlanState":
+        return replace(self, herds={**self.herds, **{herd.key: herd for herd in herds}})
+
+    def partition_cohorts(self, dev_euis: Set[str]) -> tuple[list[Cohort], list[Cohort]]:
+        """Return the cohorts of `dev_euis` and those of all other collars."""
+        selected = [replace(each, dev_euis=each.dev_euis & dev_euis) for each in self.cohorts]
+        others = [replace(each, dev_euis=each.dev_euis - dev_euis) for each in self.cohorts]
+        return [each for each in selected if each.dev_euis], [each for each in others if each.dev_euis]
+
+    def drop_past_moves(self) -> "PlanState":
+        cohorts = [
+            replace(each, individual_moves=drop_ended_moves(herd_moves, each.individual_moves, self.now))
+            for each in self.cohorts
+            for herd_moves in [self.get_herd_of(each).moves]
+        ]
+        herds = (replace(herd, moves=drop_old_moves(herd.moves, self.now)) for herd in self.herds.values())
+        return replace(self, cohorts=cohorts).put_herds(herds)

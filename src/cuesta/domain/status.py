@@ -1,0 +1,118 @@
+"""The status of a collar, of an assignment and of a herd. docs/versions.md states the rules.
+
+`versions` is always a collar's schedule: the version that is due, then those of its pending moves.
+"""
+
+from collections.abc import Collection, Sequence
+from typing import Literal, NamedTuple
+
+from cuesta.domain.schedules import VERSION_BURST
+
+SILENCE_S = 1800  # Six idle reports in a row were missed.
+EARLY_ACTIVATION_S = 30  # Well above the disagreement of two nodes' clocks.
+LATE_ACTIVATION_S = 600  # Two idle reports, so that a delayed uplink is not taken for a slow clock.
+
+CollarStatus = Literal["unassigned", "pending", "stored", "unreachable", "synced"]
+CollarFlag = Literal[
+    "never_heard",
+    "silent",
+    "unknown_version",
+    "not_receiving",
+    "key_mismatch",
+    "malformed_report",
+    "storage_lost",
+    "wrong_clock",
+]
+AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
+Readiness = Literal["ready", "waiting", "needs_attention", "no_fence"]
+
+
+class CollarFacts(NamedTuple):
+    """All that status depends on, apart from the schedule. Equal for most collars of a cohort."""
+
+    desired_version: int
+    confirmed_version: int
+    stored_version: int
+    unknown_version: int  # Reported but never assigned; 0 for none.
+    version_floor: int  # The highest version that a restore can have lost; 0 without a restore.
+    is_heard: bool
+    is_silent: bool
+    condition: CollarFlag | None
+    has_lost_storage: bool
+    has_wrong_clock: bool
+
+    @property
+    def is_unreachable(self) -> bool:
+        return self.is_silent or self.condition == "not_receiving"
+
+    @property
+    def is_ahead_of_backup(self) -> bool:
+        """An unknown version cannot be verified, so it affects the status only if a restore explains it."""
+        floor = self.version_floor
+        return (
+            floor > 0
+            and self.confirmed_version <= floor
+            and 0 < self.unknown_version <= floor + VERSION_BURST
+        )
+
+    @property
+    def has_stored_move(self) -> bool:
+        is_replaced = self.is_ahead_of_backup and self.stored_version <= self.version_floor
+        return self.stored_version > self.confirmed_version and not is_replaced
+
+    @property
+    def is_synced(self) -> bool:
+        return 0 < self.desired_version == self.confirmed_version and not self.is_ahead_of_backup
+
+
+def get_status(facts: CollarFacts, versions: Sequence[int]) -> CollarStatus:
+    if facts.desired_version == 0:
+        return "unassigned"
+    if facts.is_synced:
+        return "synced"
+    if facts.has_stored_move and facts.stored_version in versions:
+        return "stored"
+    return "unreachable" if facts.is_unreachable else "pending"
+
+
+def list_flags(facts: CollarFacts) -> list[CollarFlag]:
+    """Return the flags, the most probable cause of a delay first."""
+    flags: list[CollarFlag | None] = [
+        "never_heard" if not facts.is_heard else "silent" if facts.is_silent else None,
+        "unknown_version" if facts.unknown_version else None,
+        facts.condition,
+        "storage_lost" if facts.has_lost_storage else None,
+        "wrong_clock" if facts.has_wrong_clock else None,
+    ]
+    return [flag for flag in flags if flag]
+
+
+def get_collar_readiness(facts: CollarFacts, due_version: int) -> Readiness:
+    if facts.confirmed_version == due_version and not facts.unknown_version:
+        return "ready"
+    return "needs_attention" if facts.is_silent or facts.condition or facts.unknown_version else "waiting"
+
+
+def get_herd_readiness(collar_states: Collection[Readiness], has_fence: bool) -> Readiness:
+    if "needs_attention" in collar_states:
+        return "needs_attention"
+    if "waiting" in collar_states:
+        return "waiting"
+    return "ready" if has_fence else "no_fence"
+
+
+def get_delivery_state(facts: CollarFacts, version: int, is_due: bool) -> AssignmentState:
+    """Return the state of a `version` that is in the collar's schedule."""
+    if facts.confirmed_version == version:
+        return "confirmed"
+    # A collar stores moves in order, so it holds all that precede the highest one.
+    is_stored = version == facts.stored_version or (version < facts.stored_version and not is_due)
+    if is_stored and version > facts.confirmed_version and facts.has_stored_move:
+        return "stored"
+    return "unreachable" if facts.is_unreachable else "pending"
+
+
+def may_still_switch(facts: CollarFacts, withdrawn_version: int, versions: Sequence[int]) -> bool:
+    """Return whether the collar has acknowledged nothing that replaces `withdrawn_version`."""
+    is_replaced = facts.stored_version > withdrawn_version and facts.stored_version in versions
+    return withdrawn_version > facts.confirmed_version and not is_replaced

@@ -1,0 +1,126 @@
+"""Timelines of moves, and the fence that they make due for a collar. docs/plans.md states the rules."""
+
+import hashlib
+import math
+from bisect import bisect_right
+from collections.abc import Iterable
+from operator import attrgetter
+from typing import NamedTuple
+
+from msgspec import Struct, structs
+
+from cuesta.protocol.fence import Fence
+
+UNDO_DEPTH = 10
+
+_get_start_time = attrgetter("starts_at")
+
+
+class Transit(Struct, frozen=True, gc=False):
+    """What a transit fence joins."""
+
+    origin_digest: str
+    destination_digest: str
+    ends_at: float
+
+
+class Move(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Stored as JSON, so a change of a field's name requires a migration."""
+
+    key: int  # Rises in the order of saving. A copy in another herd has the same key.
+    edit_id: str
+    starts_at: float
+    fence_digest: str = ""  # Empty for no fence.
+    is_scheduled: bool = False
+    is_oldest: bool = False  # The moves before it are forgotten.
+    transit: Transit | None = None
+    release_id: str | None = None  # The change that released the ranch.
+    # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.
+    ends_at: float | None = None
+    ends_after: float | None = None
+
+
+NO_MOVE = Move(0, "", 0.0)
+Timeline = tuple[Move, ...]  # In the order of `sort_moves`.
+
+
+class Step(NamedTuple):
+    """`move` applies to a collar from `starts_at` until the next step."""
+
+    starts_at: float
+    move: Move
+    is_individual: bool = False
+
+
+def digest_fence(fence: Fence) -> str:
+    return hashlib.sha256(fence.to_bytes()).hexdigest()[:20] if fence.rings else ""
+
+
+def sort_moves(moves: Iterable[Move]) -> Timeline:
+    return tuple(sorted(moves, key=attrgetter("starts_at", "key")))
+
+
+def list_due_moves(timeline: Timeline, time: float) -> Timeline:
+    return timeline[: bisect_right(timeline, time, key=_get_start_time)]
+
+
+def list_pending_moves(timeline: Timeline, time: float) -> Timeline:
+    return timeline[bisect_right(timeline, time, key=_get_start_time) :]
+
+
+def get_due_move(timeline: Timeline, time: float) -> Move:
+    index = bisect_right(timeline, time, key=_get_start_time)
+    return timeline[index - 1] if index else NO_MOVE
+
+
+def list_live_moves(timeline: Timeline, now: float) -> Timeline:
+    """Return the latest due move, which may be `NO_MOVE`, and the pending ones."""
+    return get_due_move(timeline, now), *list_pending_moves(timeline, now)
+
+
+def list_live_keys(timeline: Timeline, now: float) -> list[int]:
+    return [move.key for move in list_live_moves(timeline, now)]
+
+
+def find_individual_move(herd_moves: Timeline, individual_moves: Timeline, time: float) -> Move | None:
+    """Return the individual move that applies at `time`."""
+    move = get_due_move(individual_moves, time)
+    return move if move.key and time < _get_end_time(move, herd_moves) else None
+
+
+def list_steps(herd_moves: Timeline, individual_moves: Timeline, now: float) -> list[Step]:
+    """Return a collar's plan. The first step starts at `now`, and is the one that is due."""
+    if not individual_moves:
+        return [Step(max(move.starts_at, now), move) for move in list_live_moves(herd_moves, now)]
+    times = {move.starts_at for move in herd_moves + individual_moves}
+    times.update(_get_end_time(move, herd_moves) for move in individual_moves)
+    steps: list[Step] = []
+    for time in [now, *sorted(time for time in times if now < time < math.inf)]:
+        individual_move = find_individual_move(herd_moves, individual_moves, time)
+        move = individual_move or get_due_move(herd_moves, time)
+        if not steps or steps[-1].move.key != move.key:
+            steps.append(Step(time, move, individual_move is not None))
+    return steps
+
+
+def drop_ended_moves(herd_moves: Timeline, individual_moves: Timeline, now: float) -> Timeline:
+    """Forget individual moves that have ended, so that no change to `herd_moves` revives them."""
+    if find_individual_move(herd_moves, individual_moves, now):
+        return drop_old_moves(individual_moves, now)
+    return list_pending_moves(individual_moves, now)
+
+
+def drop_old_moves(timeline: Timeline, now: float) -> Timeline:
+    """Keep the due moves that undo can return to. Releases do not count: any number can be undone."""
+    indexes = [index for index, move in enumerate(list_due_moves(timeline, now)) if not move.release_id]
+    if len(indexes) <= UNDO_DEPTH + 1:
+        return timeline
+    index = indexes[-UNDO_DEPTH - 1]
+    return structs.replace(timeline[index], is_oldest=True), *timeline[index + 1 :]
+
+
+def _get_end_time(move: Move, herd_moves: Timeline) -> float:
+    if move.ends_after is None:
+        return move.ends_at or math.inf
+    later_moves = list_pending_moves(herd_moves, move.ends_after)
+    return next((each.starts_at for each in later_moves if each.is_scheduled), math.inf)

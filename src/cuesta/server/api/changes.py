@@ -1,0 +1,112 @@
+"""Routes that list and revert changes, and the emergency release."""
+
+import asyncio
+from dataclasses import replace
+from typing import Annotated, Any
+
+from fastapi import Query
+
+from cuesta.domain.timelines import get_due_move
+from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_EDIT_PAGE_SIZE, Page, RanchId, ResourceId
+from cuesta.schema.changes import ChangeSet
+from cuesta.schema.edits import RejoinRequest, Reversal, SavedEdit, ScheduledMovePolicy
+from cuesta.schema.herds import Release, ReleaseRequest
+from cuesta.server.api.change_views import convert_change
+from cuesta.server.api.context import Context
+from cuesta.server.api.edit_views import convert_edit, convert_reversal, convert_saved_edit, fetch_estimates
+from cuesta.server.api.operations import Operation
+from cuesta.server.api.paging import Limit
+from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.storage.connection.database import BULK_TIMEOUT_S
+from cuesta.storage.edits.progress import fetch_edit_status
+from cuesta.storage.plans import change_records, editing, reverting
+from cuesta.storage.plans.loading import load_plans
+
+router = create_router("changes")
+
+ExpectedVersion = Annotated[int | None, Query(ge=0, description="The `version` of the edit's herd.")]
+_REVERSAL: dict[str, Any] = {"status_code": 201, "responses": {200: {"model": Reversal}}}
+
+
+@router.post("/edits/{edit_id}/undo", **_REVERSAL)
+async def undo_edit(
+    operation: Operation,
+    edit_id: ResourceId,
+    scheduled_moves: Annotated[ScheduledMovePolicy | None, Query(description="As in an edit.")] = None,
+    expected_version: ExpectedVersion = None,
+    key: IdempotencyKey = None,
+) -> Reversal:
+    """Revert the change that saved the edit."""
+    operation = operation.bind_key(key, ["undo", edit_id, scheduled_moves])
+    return convert_reversal(
+        await operation.run(reverting.undo_edit, edit_id, scheduled_moves, expected_version)
+    )
+
+
+@router.post("/edits/{edit_id}/cancel", **_REVERSAL)
+async def cancel_edit(
+    operation: Operation,
+    edit_id: ResourceId,
+    expected_version: ExpectedVersion = None,
+    key: IdempotencyKey = None,
+) -> Reversal:
+    """Drop a pending move, and assign the due fence again under a new version."""
+    operation = operation.bind_key(key, ["cancel", edit_id])
+    return convert_reversal(await operation.run(reverting.cancel_edit, edit_id, expected_version))
+
+
+@router.post("/rejoin", **_REVERSAL)
+async def rejoin_herds(operation: Operation, request: RejoinRequest) -> Reversal:
+    """Remove the individual fences and moves of collars, so that they follow their herds."""
+    return convert_reversal(await operation.run(reverting.rejoin_herds, request.dev_euis))
+
+
+@router.get("/changes")
+async def list_changes(
+    context: Context,
+    ranch_id: RanchId,
+    herd_id: ResourceId | None = None,
+    cursor: Annotated[int | None, Query(ge=-(2**63), lt=2**63)] = None,
+    limit: Limit = DEFAULT_PAGE_SIZE,
+) -> Page[ChangeSet]:
+    """List the ranch's changes, newest first."""
+    limit = min(limit, MAX_EDIT_PAGE_SIZE)
+    async with context.read_ranch(ranch_id) as ranch:
+        records = await change_records.list_changes(ranch, herd_id=herd_id, after=cursor, limit=limit + 1)
+    items = await asyncio.to_thread(lambda: [convert_change(record) for record in records[:limit]])
+    return Page(items=items, next_cursor=str(records[limit - 1].revision) if records[limit:] else None)
+
+
+@router.post("/changes/{change_id}/undo", **_REVERSAL)
+async def undo_change(operation: Operation, change_id: ResourceId) -> Reversal:
+    """Revert a change. Pending moves that it did not add are kept."""
+    return convert_reversal(await operation.run(reverting.undo_change, change_id))
+
+
+@router.post("/release", status_code=201, responses={200: {"model": SavedEdit}})
+async def release_ranch(operation: Operation, request: ReleaseRequest | None = None) -> SavedEdit:
+    """Remove every fence of the ranch urgently, and suspend every plan."""
+    outcome = await replace(operation, timeout_s=BULK_TIMEOUT_S).run(editing.release_ranch)
+    return convert_saved_edit(outcome.edits[0], outcome.change)
+
+
+@router.post("/release/undo", **_REVERSAL)
+async def undo_release(operation: Operation) -> Reversal:
+    """Resume the plans of the herds that are still released."""
+    return convert_reversal(await replace(operation, timeout_s=BULK_TIMEOUT_S).run(reverting.undo_release))
+
+
+@router.get("/release")
+async def get_release(context: Context, ranch_id: RanchId) -> Release:
+    async with context.read_ranch(ranch_id) as ranch:
+        herds = (await load_plans(ranch, with_collars=False)).herds.values()
+        moves = {
+            herd.herd_id: move
+            for herd in herds
+            if (move := get_due_move(herd.moves, ranch.plan_time)).release_id
+        }
+        if not moves:
+            return Release(herd_ids=[], edit=None)
+        status = await fetch_edit_status(ranch, max(moves.values(), key=lambda move: move.key).edit_id)
+    view = await fetch_estimates(context.live_view, ranch_id, [status])
+    return Release(herd_ids=list(moves), edit=convert_edit(status, view))

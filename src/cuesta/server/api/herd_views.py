@@ -1,0 +1,76 @@
+"""Reads herds in their public form."""
+
+import asyncio
+from collections.abc import Sequence
+
+from cuesta.schema.herds import Herd
+from cuesta.server.api.context import ApiContext
+from cuesta.server.api.edit_views import convert_edit, fetch_estimates
+from cuesta.server.ranches.live_view import RanchView
+from cuesta.storage.edits.edit_records import fetch_edits
+from cuesta.storage.edits.progress import EditStatus
+from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
+from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
+
+
+async def read_herds(
+    context: ApiContext,
+    ranch_id: str,
+    move_limit: int | None,
+    *,
+    herd_id: str | None = None,
+    after: str | None = None,
+    limit: int = 1,
+) -> list[Herd]:
+    """Return the herd `herd_id`, or a page of herds."""
+    async with context.read_ranch(ranch_id) as ranch:
+        statuses = await (
+            fetch_herds(ranch, [herd_id]) if herd_id else list_herds(ranch, after=after, limit=limit)
+        )
+        move_lists = [status.moves[: None if move_limit is None else move_limit + 1] for status in statuses]
+        edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
+        changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
+    edit_lists = [
+        [EditStatus(edits[move.edit_id], progress) if move.edit_id else None for move, progress in moves]
+        for moves in move_lists
+    ]
+    # Only the due fence and the next move can be in delivery.
+    delivered = (each for edit_list in edit_lists for each in edit_list[:2] if each)
+    view = await fetch_estimates(context.live_view, ranch_id, delivered)
+    return await asyncio.to_thread(
+        lambda: [
+            _convert_herd(status, edit_list, changes.get(status.herd.key), view)
+            for status, edit_list in zip(statuses, edit_lists, strict=True)
+        ]
+    )
+
+
+def _convert_herd(
+    status: HerdStatus,
+    edits: Sequence[EditStatus | None],
+    last_change: ChangeHeader | None,
+    view: RanchView | None,
+) -> Herd:
+    current_edit, *scheduled_edits = (edit and convert_edit(edit, view) for edit in edits)
+    counts = status.readiness_counts
+    return Herd.model_validate(
+        {
+            "id": status.herd.herd_id,
+            "readiness": status.readiness,
+            "collar_count": counts.total(),
+            "ready_count": counts["ready"],
+            "waiting_count": counts["waiting"],
+            "attention_count": counts["needs_attention"],
+            "synced_count": status.synced_count,
+            "penned_count": status.penned_count,
+            "escaped_count": status.escaped_count,
+            "may_still_switch_count": status.may_still_switch_count,
+            "is_released": status.due_move.release_id is not None,
+            "version": status.herd.version,
+            "last_change": last_change and last_change._asdict(),
+            "current_edit": current_edit,
+            "scheduled_count": len(status.moves) - 1,
+            "scheduled_edits": scheduled_edits,
+            "stored_until": status.stored_until,
+        }
+    )

@@ -1,0 +1,114 @@
+"""Routes for herds and their plans."""
+
+from typing import Annotated
+
+from fastapi import Query
+
+from cuesta.domain.regrouping import Regrouping
+from cuesta.domain.state import HerdNotFoundError
+from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_EDIT_PAGE_SIZE, Page, RanchId, ResourceId
+from cuesta.schema.changes import ChangeResult
+from cuesta.schema.herds import (
+    Herd,
+    HerdCreation,
+    HerdJoin,
+    HerdMerge,
+    HerdRename,
+    Plan,
+    PlanRequest,
+    SavedPlan,
+)
+from cuesta.server.api.change_views import convert_change
+from cuesta.server.api.context import Context
+from cuesta.server.api.drafts import prepare_plan
+from cuesta.server.api.herd_views import read_herds
+from cuesta.server.api.operations import Operation
+from cuesta.server.api.paging import Cursor, Limit, build_page
+from cuesta.server.api.route_class import create_router
+from cuesta.storage.plans import editing, herds
+from cuesta.storage.plans.submissions import Outcome
+
+router = create_router("herds")
+
+MoveLimit = Annotated[int | None, Query(ge=0, description="The most `scheduled_edits` to return for a herd.")]
+
+
+@router.get("/herds")
+async def list_herds(
+    context: Context,
+    ranch_id: RanchId,
+    move_limit: MoveLimit = None,
+    cursor: Cursor = None,
+    limit: Limit = DEFAULT_PAGE_SIZE,
+) -> Page[Herd]:
+    limit = min(limit, MAX_EDIT_PAGE_SIZE)
+    items = await read_herds(context, ranch_id, move_limit, after=cursor, limit=limit + 1)
+    return build_page(items, limit, lambda herd: herd.id)
+
+
+@router.get("/herds/{herd_id}")
+async def get_herd(
+    context: Context, ranch_id: RanchId, herd_id: ResourceId, move_limit: MoveLimit = None
+) -> Herd:
+    if not (items := await read_herds(context, ranch_id, move_limit, herd_id=herd_id)):
+        raise HerdNotFoundError(herd_id)
+    return items[0]
+
+
+@router.post("/herds", status_code=201, responses={200: {"model": ChangeResult}})
+async def create_herd(operation: Operation, request: HerdCreation) -> ChangeResult:
+    """Create a herd. With `dev_euis` this is a split: the new herd copies their timeline."""
+    options = Regrouping(request.copy_plan_from, request.confirm_fence_removal)
+    return _convert_outcome(
+        await operation.run(herds.create_herd, request.id, request.dev_euis or [], options)
+    )
+
+
+@router.patch("/herds/{herd_id}")
+async def rename_herd(operation: Operation, herd_id: ResourceId, request: HerdRename) -> ChangeResult:
+    return _convert_outcome(await operation.run(herds.rename_herd, herd_id, request.id))
+
+
+@router.delete("/herds/{herd_id}")
+async def delete_herd(operation: Operation, herd_id: ResourceId) -> ChangeResult:
+    """Delete a herd that has no active collars."""
+    return _convert_outcome(await operation.run(herds.delete_herd, herd_id))
+
+
+@router.post("/herds/{herd_id}/collars")
+async def join_herd(operation: Operation, herd_id: ResourceId, request: HerdJoin) -> ChangeResult:
+    options = Regrouping(confirm_fence_removal=request.confirm_fence_removal)
+    return _convert_outcome(await operation.run(herds.join_herd, herd_id, request.dev_euis, options))
+
+
+@router.post("/herds/{herd_id}/merge")
+async def merge_herds(operation: Operation, herd_id: ResourceId, request: HerdMerge) -> ChangeResult:
+    """Move all collars of `herd_ids` into this herd, and delete those herds."""
+    options = Regrouping(confirm_fence_removal=request.confirm_fence_removal)
+    return _convert_outcome(await operation.run(herds.merge_herds, herd_id, request.herd_ids, options))
+
+
+@router.get("/herds/{herd_id}/plan")
+async def get_plan(context: Context, ranch_id: RanchId, herd_id: ResourceId) -> Plan:
+    herd = await get_herd(context, ranch_id, herd_id)
+    return Plan(**dict(herd), herd_id=herd.id, moves=herd.scheduled_edits)
+
+
+@router.put("/herds/{herd_id}/plan")
+async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanRequest) -> SavedPlan:
+    """Replace all of the herd's pending moves atomically."""
+    context, ranch_id = operation.context, operation.ranch_id
+
+    async def prepare_and_save() -> Outcome:
+        drafts = await prepare_plan(context, ranch_id, herd_id, request)
+        version = request.version if request.expected_version is None else request.expected_version
+        return await operation.run(editing.save_plan, herd_id, drafts, version)
+
+    outcome = await operation.recall_if_refused(prepare_and_save())
+    return SavedPlan(
+        **dict(await get_plan(context, ranch_id, herd_id)), changes=convert_change(outcome.change)
+    )
+
+
+def _convert_outcome(outcome: Outcome) -> ChangeResult:
+    return ChangeResult(changes=convert_change(outcome.change))

@@ -1,0 +1,38 @@
+"""The route that cuts a paddock into strips."""
+
+import asyncio
+
+from cuesta.geometry.geojson import parse_fence
+from cuesta.geometry.strips import cut_strips
+from cuesta.schema.base import RanchId, ResourceId
+from cuesta.schema.strips import Strip, StripRequest, Strips
+from cuesta.server.api.change_views import describe_fence
+from cuesta.server.api.context import Context
+from cuesta.server.api.route_class import create_router
+from cuesta.storage.ranches.features import get_feature
+
+router = create_router("map")
+
+_MAX_NAME_PREFIX_LENGTH = 190
+
+
+@router.post("/paddocks/{feature_id}/strips")
+async def cut_paddock(
+    context: Context, ranch_id: RanchId, feature_id: ResourceId, request: StripRequest
+) -> Strips:
+    """Return strips of equal area, in grazing order. Nothing is saved."""
+    paddock = await get_feature(context.database, ranch_id, "paddock", feature_id)
+
+    def build_strips() -> list[Strip]:
+        fences = cut_strips(
+            parse_fence(paddock.geometry), request.count, request.bearing_deg, request.back_fence
+        )
+        return [
+            Strip(
+                name=f"{paddock.name[:_MAX_NAME_PREFIX_LENGTH]} {number}/{request.count}",
+                **describe_fence(fence),
+            )
+            for number, fence in enumerate(fences, 1)
+        ]
+
+    return Strips(strips=await asyncio.to_thread(build_strips))

@@ -1,0 +1,44 @@
+"""Records when a collar changes its ranch, animal, herd or cohort."""
+
+from collections.abc import Collection
+
+from cuesta.storage.ranches.transactions import LockedRanch
+
+# OFFSET 0 keeps each lookup an index scan: the statistics know nothing of a ranch that is being imported.
+_END_PERIODS = """
+    UPDATE periods SET ended_at = $3, last_version = (SELECT last_version FROM ranches WHERE ranch_id = $1),
+        end_reason = (
+            SELECT CASE
+                WHEN c.ranch_id <> $1 THEN 'transferred'
+                WHEN replaced_by IS NOT NULL THEN 'replaced'
+                WHEN retired_at IS NOT NULL THEN 'retired'
+                WHEN c.animal_id IS DISTINCT FROM periods.animal_id THEN 'retagged'
+                WHEN c.herd_id <> periods.herd_id THEN 'regrouped'
+            END FROM collars c WHERE c.dev_eui = periods.dev_eui
+        )
+    WHERE dev_eui = ANY ($2) AND ended_at = 'Infinity' AND NOT EXISTS (
+        SELECT FROM collars c WHERE c.dev_eui = periods.dev_eui AND c.cohort_id = periods.cohort_id
+            AND c.herd_id = periods.herd_id AND c.animal_id IS NOT DISTINCT FROM periods.animal_id OFFSET 0
+    )
+"""
+
+_START_PERIODS = """
+    INSERT INTO periods
+    SELECT dev_eui, coalesce(latest.index, 0) + 1, $1, animal_id, herd_key, herd_id, cohort_id,
+        first_version, $3
+    FROM collars c
+    CROSS JOIN LATERAL (
+        SELECT herd_key, versions[1] AS first_version FROM cohorts WHERE cohort_id = c.cohort_id OFFSET 0
+    ) AS cohort
+    LEFT JOIN LATERAL (
+        SELECT index, ended_at FROM periods WHERE dev_eui = c.dev_eui ORDER BY index DESC LIMIT 1
+    ) AS latest ON true
+    WHERE dev_eui = ANY ($2) AND latest.ended_at IS DISTINCT FROM 'Infinity'
+    ORDER BY cohort_id, dev_eui  -- Finishes the lookups before the table grows.
+"""
+
+
+async def update_periods(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
+    """Make the periods of `dev_euis` agree with their rows. Call this before raising the version counter."""
+    for statement in (_END_PERIODS, _START_PERIODS):
+        await ranch.connection.execute(statement, ranch.ranch_id, dev_euis, ranch.plan_time)

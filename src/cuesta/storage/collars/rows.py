@@ -1,0 +1,70 @@
+"""Writes the rows of collars. Saving the plans then puts each active collar into its herd and cohort."""
+
+from collections.abc import Sequence
+from operator import attrgetter
+
+from asyncpg import Record
+from msgspec import Struct
+
+from cuesta.storage.collars.periods import update_periods
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.errors import ConflictError
+from cuesta.storage.ranches.transactions import LockedRanch
+
+
+class Registration(Struct, frozen=True, gc=False):
+    """None keeps the `key` or `animal_id` of a registered collar. An empty `animal_id` clears it."""
+
+    dev_eui: str
+    herd_id: str
+    key: bytes | None = None
+    animal_id: str | None = None
+
+
+async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Record]:
+    # The lookup is not batched: without statistics on a new ranch, each batch would scan all of its collars.
+    rows = await ranch.connection.fetch(
+        """
+        SELECT dev_eui, herd_id, animal_id, cohort_id, desired_version, replaced_by FROM collars
+        WHERE ranch_id = $1 AND dev_eui = ANY ($2) ORDER BY dev_eui FOR NO KEY UPDATE
+        """,
+        *(ranch.ranch_id, dev_euis),
+    )
+    return {row["dev_eui"]: row for row in rows}
+
+
+async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration]) -> None:
+    async for batch in iterate_batches(sorted(registrations, key=attrgetter("dev_eui"))):
+        columns = [[getattr(each, name) for each in batch] for name in Registration.__struct_fields__]
+        rows = await ranch.connection.fetch(
+            """
+            INSERT INTO collars AS c (ranch_id, registered_at, revision, dev_eui, herd_id, key, animal_id)
+            SELECT $1, $2, $3, dev_eui, herd_id, key, nullif(animal_id, '')
+            FROM unnest($5::text[], $6::text[], $7::bytea[], $8::text[])
+                AS new (dev_eui, herd_id, key, animal_id)
+            ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, retired_at = NULL, replaced_by = NULL,
+                key = coalesce(excluded.key, c.key),
+                animal_id = CASE WHEN c.dev_eui <> ALL ($4) THEN coalesce(excluded.animal_id, c.animal_id) END
+            WHERE c.ranch_id = $1
+            RETURNING dev_eui
+            """,
+            *(ranch.ranch_id, ranch.now, ranch.revision),
+            *([each.dev_eui for each in batch if each.animal_id == ""], *columns),
+        )
+        if len(rows) < len(batch):
+            dev_eui = min(set(columns[0]) - {row["dev_eui"] for row in rows})
+            raise ConflictError(
+                f"collar {dev_eui} belongs to another ranch; an administrator can transfer it"
+            )
+
+
+async def retire_row(ranch: LockedRanch, dev_eui: str, replaced_by: str | None = None) -> None:
+    await ranch.connection.execute(
+        """
+        UPDATE collars SET retired_at = $2, revision = $3, replaced_by = $4,
+            cohort_id = NULL, queued_at = NULL
+        WHERE dev_eui = $1 AND retired_at IS NULL
+        """,
+        *(dev_eui, ranch.plan_time, ranch.revision, replaced_by),
+    )
+    await update_periods(ranch, [dev_eui])

@@ -1,0 +1,1 @@
+"""Loads and saves the plans that `cuesta.domain` decides on."""

@@ -1,0 +1,61 @@
+"""Records that moves have become due: their schedules advance, and their rollouts start."""
+
+from collections.abc import Collection
+
+from cuesta.domain.schedules import Schedule
+from cuesta.storage.connection.database import Connection
+
+OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
+
+_ADVANCE_COHORT = """
+    WITH herd AS (UPDATE herds SET awaits_ready = true WHERE herd_key = $2 RETURNING ranch_id, herd_id),
+    cohort AS (UPDATE cohorts SET (versions, start_times, move_keys) = ($4, $5, $6) WHERE cohort_id = $1)
+    UPDATE collars c SET revision = $3 FROM herd h
+    WHERE (c.ranch_id, c.herd_id) = (h.ranch_id, h.herd_id) AND cohort_id = $1
+"""
+
+_SET_NEXT_DUE_TIME = """
+    UPDATE ranches SET next_due_at = least((SELECT min(start_times[2]) FROM cohorts WHERE ranch_id = $1), (
+        SELECT min(starts_at) FROM herds, json_to_recordset(moves) AS move (starts_at float8)
+        WHERE ranch_id = $1 AND starts_at > plan_time
+    )) WHERE ranch_id = $1
+"""
+
+
+async def activate_due_moves(connection: Connection, ranch_id: str, plan_time: float, revision: int) -> None:
+    """Call this with the ranch's lock, before locking any collar."""
+    rows = await connection.fetch(
+        """
+        SELECT cohort_id, herd_key, versions, start_times, move_keys FROM cohorts
+        WHERE ranch_id = $1 AND start_times[2] <= $2
+        """,
+        *(ranch_id, plan_time),
+    )
+    if rows:
+        # All of them, because the transaction may go on to lock others, which must not be out of order.
+        await connection.execute(
+            "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO KEY UPDATE", ranch_id
+        )
+        updates, due_versions = [], []
+        for cohort_id, herd_key, versions, start_times, move_keys in rows:
+            schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
+            updates.append((cohort_id, herd_key, revision, *schedule))
+            due_versions += [version for version in versions[1:] if version <= schedule.versions[0]]
+        await connection.executemany(_ADVANCE_COHORT, updates)
+        edit_ids = await connection.fetchval(
+            "SELECT array_agg(DISTINCT edit_id) FROM versions WHERE ranch_id = $1 AND version = ANY ($2)",
+            *(ranch_id, due_versions),
+        )
+        await start_rollouts(connection, edit_ids, min(update[4][0] for update in updates))
+    await connection.execute(_SET_NEXT_DUE_TIME, ranch_id)
+
+
+async def start_rollouts(connection: Connection, edit_ids: Collection[str], started_at: float) -> None:
+    await connection.execute(
+        """
+        INSERT INTO rollouts (ranch_id, edit_id, due_at)
+        SELECT ranch_id, edit_id, greatest(activate_at, $2::float8) + $3 FROM edits WHERE edit_id = ANY ($1)
+        ON CONFLICT (edit_id) DO UPDATE SET due_at = coalesce(rollouts.due_at, excluded.due_at)
+        """,
+        *(edit_ids, started_at, OVERDUE_AFTER_S),
+    )

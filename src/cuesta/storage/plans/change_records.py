@@ -1,0 +1,146 @@
+"""The immutable record of a change: one saved operation."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+from asyncpg import Record
+from msgspec import Struct
+
+from cuesta.domain.change_sets import ChangeKind, ChangeSet
+from cuesta.domain.patches import Patch
+from cuesta.storage.errors import ConflictError, NotFoundError
+from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
+
+
+class EditSummary(Struct, frozen=True):
+    kind: str
+    paddock_name: str | None
+    fence: bytes
+
+
+class ChangeSummary(Struct, frozen=True):
+    """It does not depend on the edits, which data retention may delete first."""
+
+    change_set: ChangeSet = ChangeSet()
+    edits: dict[str, EditSummary] = {}  # Those that `change_set` names, by id.
+    is_urgent: bool = False
+    dev_eui: str = ""  # For a change of one collar.
+    created_count: int = 0  # Of collars.
+
+
+class ChangeHeader(NamedTuple):
+    id: str
+    kind: ChangeKind
+    author: str
+    created_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class ChangeRecord:
+    header: ChangeHeader
+    revision: int
+    summary: ChangeSummary
+
+
+_HEADER_COLUMNS = "change_id, kind, author, saved_at"
+_SELECT = f"SELECT {_HEADER_COLUMNS}, revision, summary::text FROM changes WHERE ranch_id = $1"
+_decode_summary = msgspec.json.Decoder(ChangeSummary).decode
+_decode_patch = msgspec.json.Decoder(Patch).decode
+
+
+async def insert_change(ranch: LockedRanch, change: ChangeRecord, patch: Patch | None) -> None:
+    await ranch.connection.execute(
+        f"""
+        WITH change AS (
+            INSERT INTO changes (ranch_id, {_HEADER_COLUMNS}, revision, herd_keys, summary, patch)
+            VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
+        )
+        UPDATE herds SET last_change_id = $2 WHERE herd_key = ANY ($7) AND $9 IS NOT NULL
+        """,
+        *(ranch.ranch_id, *change.header, change.revision),
+        *(change.summary.change_set.herd_keys, change.summary, patch),
+    )
+
+
+async def fetch_change(ranch: RanchSnapshot, change_id: str) -> ChangeRecord:
+    row = await ranch.connection.fetchrow(f"{_SELECT} AND change_id = $2", ranch.ranch_id, change_id)
+    if row is None:
+        raise NotFoundError(f"ranch {ranch.ranch_id!r} has no change {change_id!r}")
+    return _parse_change(row)
+
+
+async def list_changes(
+    ranch: RanchSnapshot, *, herd_id: str | None, after: int | None, limit: int
+) -> list[ChangeRecord]:
+    """Return changes, newest first. `after` is the revision of the previous page's last change."""
+    rows = await ranch.connection.fetch(
+        f"""
+        {_SELECT} AND (revision < $3 OR $3 IS NULL) AND (
+            (SELECT herd_key FROM herds WHERE ranch_id = $1 AND herd_id = $2) = ANY (herd_keys) OR $2 IS NULL
+        ) ORDER BY revision DESC LIMIT $4
+        """,
+        *(ranch.ranch_id, herd_id, after, limit),
+    )
+    return [_parse_change(row) for row in rows]
+
+
+async def fetch_patches(ranch: RanchSnapshot, change_ids: Collection[str]) -> dict[str, Patch]:
+    """Return the patch of each of `change_ids` that can be undone."""
+    rows = await ranch.connection.fetch(
+        "SELECT change_id, patch::text FROM changes WHERE ranch_id = $1 AND change_id = ANY ($2)",
+        *(ranch.ranch_id, change_ids),
+    )
+    return {change_id: _decode_patch(patch) for change_id, patch in rows if patch is not None}
+
+
+async def replace_collar_in_patches(ranch: LockedRanch, dev_eui: str, new_dev_eui: str) -> None:
+    """Make an undo of the animal's earlier changes apply to its new collar."""
+    await ranch.connection.execute(
+        """
+        UPDATE changes SET patch = replace(patch::text, $2, $3)::json
+        WHERE ranch_id = $1 AND strpos(patch::text, $2) > 0
+        """,
+        *(ranch.ranch_id, f'"{dev_eui}"', f'"{new_dev_eui}"'),
+    )
+
+
+async def fetch_last_changes(ranch: RanchSnapshot, herd_keys: Collection[str]) -> dict[str, ChangeHeader]:
+    """Return each herd's latest change that can be undone, by herd key."""
+    rows = await ranch.connection.fetch(
+        f"""
+        SELECT herd_key, {_HEADER_COLUMNS} FROM herds JOIN changes ON change_id = last_change_id
+        WHERE herd_key = ANY ($1)
+        """,
+        list(herd_keys),
+    )
+    return {herd_key: ChangeHeader(*header) for herd_key, *header in rows}
+
+
+async def build_conflict(
+    ranch: RanchSnapshot, herd_keys: Collection[str], code: str, message: str
+) -> ConflictError:
+    """Return an error that says who last changed one of the herds."""
+    row = await ranch.connection.fetchrow(
+        f"{_SELECT} AND herd_keys && $2 ORDER BY revision DESC LIMIT 1", ranch.ranch_id, list(herd_keys)
+    )
+    if row is None:
+        return ConflictError(message, code)
+    change = _parse_change(row)
+    header, change_set, edits = change.header, change.summary.change_set, change.summary.edits
+    edit_ids = [each.after.edit_id for each in change_set.fences]
+    edit_ids += [each.edit_id for each in change_set.added_moves + change_set.dropped_moves]
+    return ConflictError(
+        f"{message}; the latest change ({header.kind}) is by {header.author}",
+        code,
+        author=header.author,
+        kind=header.kind,
+        changed_at=header.created_at,
+        paddock_name=next((edits[edit_id].paddock_name for edit_id in edit_ids if edit_id in edits), None),
+    )
+
+
+def _parse_change(row: Record) -> ChangeRecord:
+    *header, revision, summary = row
+    return ChangeRecord(ChangeHeader(*header), revision, _decode_summary(summary))

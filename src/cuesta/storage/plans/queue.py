@@ -1,0 +1,31 @@
+"""Whether a ranch's queue admits an operation. The check runs under the ranch lock."""
+
+from cuesta.domain.issuing import Issue
+from cuesta.domain.state import PlanState
+from cuesta.storage.errors import QueueFullError
+from cuesta.storage.ranches.transactions import LockedRanch
+
+URGENT_LIMIT_PERCENT = 120
+QUEUE_EXPIRY_S = 86_400  # A collar leaves the queue after this long without progress.
+
+
+async def check_queue(ranch: LockedRanch, before: PlanState, issue: Issue, is_urgent: bool) -> None:
+    """Raise `QueueFullError` unless the queue admits all collars to which `issue` assigns a version."""
+    dev_euis = {dev_eui for cohort in issue.cohorts for dev_eui in cohort.changed_dev_euis}
+    herd_keys = {edit.herd_key for edit in issue.edits}
+    following = [each for each in before.cohorts if each.herd_key in herd_keys and not each.individual_moves]
+    [(queue_length, queued_count, is_redraw)] = await ranch.connection.fetch(
+        """
+        SELECT count(*) FILTER (WHERE queued_at > $2), count(*) FILTER (WHERE dev_eui = ANY ($3)),
+            bool_or(queued_at > $2 AND cohort_id = ANY ($4))
+        FROM collars WHERE ranch_id = $1 AND queued_at IS NOT NULL
+        """,
+        *(ranch.ranch_id, ranch.now - QUEUE_EXPIRY_S, dev_euis, [each.cohort_id for each in following]),
+    )
+    added_count = len(dev_euis) - queued_count
+    if is_urgent:
+        has_capacity = queue_length * 100 < ranch.queue_limit * URGENT_LIMIT_PERCENT
+    else:
+        has_capacity = queue_length + added_count <= ranch.queue_limit
+    if not (has_capacity or is_redraw or queue_length == 0):
+        raise QueueFullError(queue_length, added_count, ranch.queue_limit)

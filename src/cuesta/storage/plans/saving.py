@@ -1,0 +1,152 @@
+"""Saves the result of any operation on plans."""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import replace
+from typing import Any, get_args
+
+from msgspec import structs
+
+from cuesta.domain.change_sets import ChangeKind, ChangeSet, UndoableKind, compare_states
+from cuesta.domain.issuing import Issue, issue_versions
+from cuesta.domain.patches import compute_patch
+from cuesta.domain.reverting import HistoryUnavailableError
+from cuesta.domain.state import PlanState
+from cuesta.storage.edits.edit_records import Edit, copy_edits, fetch_edits, insert_edits
+from cuesta.storage.plans.activation import start_rollouts
+from cuesta.storage.plans.change_records import (
+    ChangeHeader,
+    ChangeRecord,
+    ChangeSummary,
+    EditSummary,
+    build_conflict,
+    insert_change,
+)
+from cuesta.storage.plans.queue import check_queue
+from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
+from cuesta.storage.plans.versions import allocate_versions
+from cuesta.storage.plans.writing import write_plans
+from cuesta.storage.ranches.transactions import LockedRanch
+
+SYSTEM_AUTHOR = "cuesta"
+
+
+async def save_change(
+    ranch: LockedRanch,
+    submission: Submission,
+    kind: ChangeKind,
+    before: PlanState,
+    after: PlanState,
+    details: ChangeSummary | None = None,
+) -> Outcome:
+    """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
+    change_set = compare_states(before, after)
+    if submission.expected_digest not in (None, change_set.digest):
+        message = "the result is no longer that of expected_changes"
+        raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
+    await copy_edits(ranch, after)
+    issue = await _issue_versions(ranch, before, after)
+    edit_ids = change_set.list_edit_ids()
+    known_edits = await fetch_edits(ranch, edit_ids | {edit.source_edit_id for edit in issue.edits})
+    edits = _build_edits(after, issue, submission.author, known_edits)
+    if kind in ("edit", "transit"):
+        edits[0] = replace(edits[0], warnings=[*edits[0].warnings, *_list_warnings(change_set)])
+    known_edits |= {edit.edit_id: edit for edit in edits}
+    if not edit_ids <= known_edits.keys():
+        raise HistoryUnavailableError
+    is_urgent = any(edit.urgent for edit in edits)
+    if _needs_admission(kind, change_set):
+        await check_queue(ranch, before, issue, is_urgent)
+
+    dropped_ids = {move.edit_id for move in change_set.dropped_moves}
+    await _write_issue(ranch, before, issue, edits, dropped_ids)
+    summary = structs.replace(
+        details or ChangeSummary(),
+        change_set=change_set,
+        edits={edit_id: _summarize_edit(known_edits[edit_id]) for edit_id in edit_ids},
+        is_urgent=is_urgent,
+    )
+    header = ChangeHeader(after.change_id, kind, submission.author, after.now)
+    outcome = Outcome(ChangeRecord(header, ranch.revision, summary), edits)
+    patch = compute_patch(before, after) if kind in get_args(UndoableKind) else None
+    await insert_change(ranch, outcome.change, patch)
+    await record_outcome(ranch, submission, outcome)
+    return outcome
+
+
+async def save_reissue(ranch: LockedRanch, before: PlanState, after: PlanState) -> None:
+    """Save a state that differs from `before` only in the versions that collars need."""
+    issue = await _issue_versions(ranch, before, after)
+    await _write_issue(ranch, before, issue, _build_edits(after, issue, SYSTEM_AUTHOR, {}), set())
+
+
+async def _issue_versions(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
+    return issue_versions(
+        before, after, await ranch.connection.fetchval("SELECT version_floor FROM installation")
+    )
+
+
+async def _write_issue(
+    ranch: LockedRanch, before: PlanState, issue: Issue, edits: list[Edit], dropped_edit_ids: set[str]
+) -> None:
+    await insert_edits(ranch, edits)
+    await write_plans(ranch, before, issue)
+    if issue.last_version > before.last_version:
+        await allocate_versions(ranch, issue.last_version, not any(edit.urgent for edit in edits))
+    # The rollout of an edit that no collar has any more ends at once, with its event.
+    edit_ids = dropped_edit_ids.difference(*(cohort.edit_ids for cohort in issue.cohorts))
+    edit_ids.update(cohort.edit_ids[0] for cohort in issue.cohorts if cohort.has_new_due_version)
+    await start_rollouts(ranch.connection, edit_ids, before.now)
+
+
+def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[str, Edit]) -> list[Edit]:
+    collar_counts: Counter[str] = Counter()
+    for cohort in issue.cohorts:
+        collar_counts.update(dict.fromkeys(issue.edit_versions.keys() & cohort.edit_ids, cohort.collar_count))
+    edits = []
+    for edit_id, draft, _, herd_key, source_edit_id in issue.edits:
+        values = vars(draft)
+        if source_edit_id:
+            if (source := sources.get(source_edit_id)) is None:
+                raise HistoryUnavailableError
+            values = values | {"fence": source.fence, "paddock_name": source.paddock_name}
+        edit = Edit(
+            **values,
+            edit_id=edit_id,
+            change_id=state.change_id,
+            version=issue.edit_versions[edit_id],
+            herd_key=herd_key,
+            herd_id=herd_key and state.herds[herd_key].herd_id,
+            author=author,
+            saved_at=state.now,
+            collar_count=collar_counts[edit_id],
+        )
+        edits.append(edit)
+    return edits
+
+
+def _needs_admission(kind: ChangeKind, change_set: ChangeSet) -> bool:
+    if kind == "undo":
+        return any(each.after.fence_digest and not each.before.release_id for each in change_set.fences)
+    digests = [each.after.fence_digest for each in change_set.fences]
+    digests += [each.fence_digest for each in change_set.added_moves]
+    return kind in ("edit", "transit", "plan") and any(digests)
+
+
+def _summarize_edit(edit: Edit) -> EditSummary:
+    return EditSummary(edit.kind, edit.paddock_name, edit.fence.to_bytes())
+
+
+def _list_warnings(change_set: ChangeSet) -> list[dict[str, Any]]:
+    """Repeat the losses in `change_set` for clients that read only an edit's warnings."""
+    replaced, kept = change_set.unpenned_dev_euis, change_set.penned_dev_euis
+    warnings = [
+        ("drops_moves", "This edit drops {} scheduled moves.", len(change_set.dropped_moves), []),
+        ("replaces_individual_fences", "This edit replaces {} individual fences.", len(replaced), replaced),
+        ("keeps_individual_fences", "{} collars keep their individual fence.", len(kept), kept),
+    ]
+    return [
+        {"code": code, "message": text.format(count), "parameters": {"count": count}, "dev_euis": dev_euis}
+        for code, text, count, dev_euis in warnings
+        if count
+    ]

@@ -1,0 +1,61 @@
+"""Versions: what they assign, and a ranch's counter.
+
+The version ceiling depends only on the age of the installation, and a restore sets every counter to it. That
+is at or above every version issued before, whichever backup is restored, provided that the database's clock
+does not go backwards. Only after a restore is a counter near the ceiling. It may then exceed the ceiling by
+`VERSION_BURST`, so that farmers can restore their plans at once (journal/versions-after-restore.md).
+"""
+
+from cuesta.domain.schedules import VERSION_BURST
+from cuesta.protocol.fence import MAX_VERSION, Assignment
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.edits.edit_records import decode_fence
+from cuesta.storage.errors import ConflictError, VersionRateError
+from cuesta.storage.ranches.transactions import LockedRanch
+
+# A later release may raise the ceiling, but must never lower it.
+INITIAL_VERSION_CEILING = 500_000
+VERSION_INTERVAL_S = 4  # The ceiling reaches MAX_VERSION after 34 years.
+VERSION_CEILING = (
+    f"({INITIAL_VERSION_CEILING} + "
+    f"floor(date_part('epoch', clock_timestamp() - created_at) / {VERSION_INTERVAL_S}))::integer"
+)
+
+
+async def allocate_versions(ranch: LockedRanch, last_version: int, is_rate_limited: bool) -> None:
+    """Raise the counter to `last_version`."""
+    if last_version > MAX_VERSION:
+        raise ConflictError(f"ranch {ranch.ranch_id!r} has used all {MAX_VERSION} versions")
+    [(restore_age_s, ceiling)] = await ranch.connection.fetch(
+        f"""
+        UPDATE ranches SET last_version = $2 FROM installation WHERE ranch_id = $1
+        RETURNING date_part('epoch', clock_timestamp()) - counter_floor / 1e6, {VERSION_CEILING}
+        """,
+        *(ranch.ranch_id, last_version),
+    )
+    # Until the ceiling has risen after a restore, a second restore would reuse even the first version.
+    if is_rate_limited and last_version > ceiling + (
+        VERSION_BURST if restore_age_s >= VERSION_INTERVAL_S else 0
+    ):
+        raise VersionRateError(VERSION_INTERVAL_S)
+
+
+async def fetch_assignments(
+    connection: Connection, keys: set[tuple[str, int]]
+) -> dict[tuple[str, int], Assignment]:
+    """Return what each (ranch id, version) of `keys` assigns."""
+    if not keys:
+        return {}
+    rows = await connection.fetch(
+        """
+        SELECT keys.*, fence, v.activate_at, urgent, assigned_at
+        FROM unnest($1::text[], $2::integer[]) AS keys (ranch_id, version), LATERAL (
+            SELECT * FROM versions WHERE ranch_id = keys.ranch_id AND version = keys.version LIMIT 1
+        ) v JOIN edits USING (edit_id)
+        """,
+        *zip(*keys, strict=True),
+    )
+    return {
+        (ranch_id, version): Assignment(version, decode_fence(fence), activate_at, urgent, assigned_at)
+        for ranch_id, version, fence, activate_at, urgent, assigned_at in rows
+    }

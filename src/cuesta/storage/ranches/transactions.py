@@ -1,0 +1,77 @@
+"""Transactions on one ranch. Each first records the moves that have become due, so those stay due."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
+from cuesta.storage.connection.primary import CHANGE_CHANNEL
+from cuesta.storage.plans.activation import activate_due_moves
+from cuesta.storage.ranches.ranch_records import RanchNotFoundError
+
+
+@dataclass(frozen=True, slots=True)
+class RanchSnapshot:
+    connection: Connection
+    ranch_id: str
+    now: float
+    plan_time: float  # Moves up to this time are due. It is ahead of `now` if a clock has stepped back.
+
+
+@dataclass(frozen=True, slots=True)
+class LockedRanch(RanchSnapshot):
+    """A transaction that holds a ranch's lock. Collars that it changes must take `revision`."""
+
+    revision: int
+    queue_limit: int
+
+
+@asynccontextmanager
+async def read_ranch(
+    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S
+) -> AsyncIterator[RanchSnapshot]:
+    query = "SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches WHERE ranch_id = $1"
+    while True:
+        async with database.read(timeout_s) as connection:
+            if (row := await connection.fetchrow(query, ranch_id, now)) is None:
+                raise RanchNotFoundError(ranch_id)
+            plan_time, has_due_moves = row
+            if not has_due_moves:
+                yield RanchSnapshot(connection, ranch_id, now, plan_time)
+                return
+        async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S):
+            pass
+
+
+@asynccontextmanager
+async def write_ranch(
+    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S
+) -> AsyncIterator[LockedRanch]:
+    async with database.write(timeout_s, lock_key=ranch_id) as connection:
+        yield await lock_ranch(connection, ranch_id, now)
+
+
+async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> LockedRanch:
+    """Serialize with the ranch's other changes, raise its revision, and notify the nodes at commit."""
+    row = await connection.fetchrow(
+        """
+        UPDATE ranches SET revision = revision + 1, plan_time = greatest(plan_time, $2) WHERE ranch_id = $1
+        RETURNING plan_time, revision, queue_limit, next_due_at <= plan_time AS has_due_moves,
+            pg_notify($3, $1)
+        """,
+        *(ranch_id, now, CHANGE_CHANNEL),
+    )
+    if row is None:
+        raise RanchNotFoundError(ranch_id)
+    if row["has_due_moves"]:
+        await activate_due_moves(connection, ranch_id, row["plan_time"], row["revision"])
+    return LockedRanch(connection, ranch_id, now, row["plan_time"], row["revision"], row["queue_limit"])
+
+
+@asynccontextmanager
+async def roll_back_if(connection: Connection, is_dry_run: bool) -> AsyncIterator[None]:
+    if is_dry_run:
+        await connection.execute("SAVEPOINT dry_run")
+    yield
+    if is_dry_run:
+        await connection.execute("ROLLBACK TO dry_run")

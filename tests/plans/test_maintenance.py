@@ -1,0 +1,56 @@
+"""Plans under pruning and restores."""
+
+import asyncio
+
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.retention import prune_history
+from cuesta.storage.plans.versions import VERSION_INTERVAL_S
+from tests.support.plans import DAY_S
+
+
+async def test_pruning_changes_no_plan(farmer, collars):
+    await farmer.move("Pen", collars[:1])
+    await farmer.move("B", day=1)
+    await farmer.move("C", day=9)
+    await farmer.deliver()
+    farmer.set_day(1)
+    expected_fences = await farmer.deliver()
+    farmer.set_day(3)
+    await prune_history(farmer.ranch.database, DAY_S, farmer.ranch.now)
+
+    removal = await farmer.move(None, urgent=True, scheduled_moves="cancel")
+    await farmer.deliver()
+    farmer.set_day(5)
+    await prune_history(farmer.ranch.database, DAY_S, farmer.ranch.now)
+    await farmer.undo(removal)
+    assert (await farmer.deliver(), await farmer.get_herd_plan()) == (expected_fences, ["B", "C"])
+    await farmer.get("/proof", dev_eui=collars[1], at=farmer.get_time(1), refusal="history_unavailable")
+
+
+async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer, collars, tmp_path):
+    await farmer.move("B", day=5)
+    await farmer.deliver()
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await farmer.move("C", day=5)
+    await farmer.deliver()
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await farmer.deliver()
+    await asyncio.sleep(VERSION_INTERVAL_S)
+
+    await farmer.move("D", day=9)
+    collar = await farmer.get(f"/collars/{collars[0]}")
+    assert (collar["status"], collar["flags"]) == ("pending", ["unknown_version"])
+    await farmer.deliver()
+    farmer.set_day(5)
+    assert await farmer.deliver(silent=collars) == ["B"] * 3
+
+
+async def test_a_long_plan_is_kept_at_once_after_each_restore(farmer, collars, tmp_path):
+    for day in range(100, 160):
+        await farmer.move("B", day=day)
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    for paddock in "CD":
+        await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+        await farmer.move(paddock, urgent=True, scheduled_moves="keep")
+        assert await farmer.deliver() == [paddock] * 3
+        assert await farmer.get_herd_plan() == [paddock] + ["B"] * 60

@@ -1,0 +1,64 @@
+"""Individual fences."""
+
+from tests.support.api import allocate_dev_euis
+from tests.support.plans import list_names, name_fence
+
+
+async def test_a_penned_animal_stays_penned_until_it_rejoins(farmer, collars):
+    await farmer.move("Pen", collars[:1])
+    edit = await farmer.move("B")
+    assert edit["changes"]["penned_dev_euis"] == collars[:1]
+    await farmer.move("C", day=1)
+    await farmer.move("D", day=2)
+    farmer.set_day(1)
+    assert await farmer.deliver() == ["Pen", "C", "C"]
+    assert (await farmer.get(f"/collars/{collars[0]}"))["is_penned"]
+
+    assert list_names((await farmer.post("/rejoin", {"dev_euis": ["NZ-0"]}))["changes"]["added_moves"]) == [
+        "D"
+    ]
+    assert await farmer.deliver() == ["C"] * 3
+    await farmer.post("/rejoin", {"dev_euis": collars}, refusal="not_penned")
+    farmer.set_day(2)
+    assert await farmer.deliver() == ["D"] * 3
+
+
+async def test_undoing_a_pen_gives_the_herds_present_fence_and_plan(farmer, collars):
+    await farmer.move("B", day=1)
+    await farmer.move("C", day=2)
+    pen = await farmer.move("Pen", collars[:1], scheduled_moves="cancel")
+    farmer.set_day(1)
+    assert await farmer.deliver() == ["Pen", "B", "B"]
+    await farmer.undo(pen)
+    assert await farmer.deliver() == ["B"] * 3
+    farmer.set_day(2)
+    assert await farmer.deliver() == ["C"] * 3
+
+
+async def test_a_pen_that_keeps_the_plan_ends_with_the_herds_next_move(farmer, collars):
+    first_move = await farmer.move("B", day=1)
+    await farmer.move("C", day=2)
+    await farmer.move("Pen", collars[:1], scheduled_moves="keep")
+    await farmer.cancel(first_move)
+    farmer.set_day(1)
+    assert await farmer.deliver() == ["Pen", "A", "A"]
+    farmer.set_day(2)
+    assert await farmer.deliver() == ["C"] * 3
+
+
+async def test_a_pen_ends_at_its_time_even_in_an_unfenced_herd(neighbour):
+    dev_euis = neighbour.ranch.dev_euis
+    await neighbour.move("Pen", dev_euis[:1], until=neighbour.get_time(1).isoformat())
+    plan = await neighbour.get(f"/collars/{dev_euis[0]}/plan")
+    assert [name_fence(each["edit"]) for each in [plan["current"], *plan["moves"]]] == ["Pen", None]
+    assert await neighbour.deliver() == ["Pen", None, None]
+    neighbour.set_day(1)
+    assert await neighbour.deliver(silent=dev_euis) == [None] * 3
+
+
+async def test_undoing_a_rejoin_pens_the_animals_new_collar(farmer, collars):
+    await farmer.move("Pen", collars[:1])
+    rejoin = await farmer.post("/rejoin", {"dev_euis": collars[:1]})
+    await farmer.post(f"/collars/{collars[0]}/replace", {"dev_eui": allocate_dev_euis(1)[0]})
+    await farmer.undo(rejoin)
+    assert await farmer.deliver() == ["A", "A", "Pen"]

@@ -1,0 +1,89 @@
+"""Whether the gate may be opened, also with wrong clocks."""
+
+from cuesta.protocol.report import Containment
+from tests.support.plans import DAY_S
+
+
+async def test_a_herd_is_not_ready_while_a_collar_may_still_enforce_its_pen(farmer, collars):
+    pen = await farmer.move("Pen", collars[:1])
+    await farmer.deliver()
+    await farmer.undo(pen)
+    await farmer.move("B", day=1)
+    herd = await farmer.get_herd()
+    assert herd["current_edit"]["progress"]["confirmed"] == 2
+    assert (herd["readiness"], herd["waiting_count"]) == ("waiting", 1)
+    farmer.set_day(0.5)
+    await farmer.deliver(silent=collars[:1])
+    assert (await farmer.get_herd())["readiness"] == "needs_attention"
+    await farmer.deliver()
+    assert (await farmer.get_herd())["readiness"] == "ready"
+
+
+async def test_a_healthy_herd_with_a_plan_reads_as_healthy(farmer):
+    moves = [await farmer.move(paddock, day=day) for day, paddock in enumerate("BCD", 1)]
+    await farmer.deliver()
+    assert (await farmer.get("/collars", unconfirmed="true"))["items"] == []
+    assert [move["warnings"] for move in moves] == [[]] * 3
+    assert (await farmer.get(""))["queue_length"] == 0
+    herd = await farmer.get_herd()
+    assert (herd["readiness"], herd["ready_count"]) == ("ready", 3)
+
+
+async def test_each_move_makes_the_herd_ready_once(farmer, collars):
+    async def list_ready_paddocks():
+        await farmer.ranch.check_rollouts()
+        events = (await farmer.get("/events"))["items"]
+        return [event["details"]["paddock_name"] for event in events if event["type"] == "herd_ready"]
+
+    await farmer.move("B", day=1)
+    assert await list_ready_paddocks() == ["A"]
+    farmer.set_day(1)
+    await farmer.deliver(silent=collars[:1])
+    assert await list_ready_paddocks() == ["A"]
+    await farmer.deliver()
+    assert await list_ready_paddocks() == await list_ready_paddocks() == ["A", "B"]
+
+
+async def test_an_escape_outlasts_the_next_fence(farmer, collars):
+    version = farmer.first_edit["version"]
+    await farmer.ranch.report_contact(collars[0], containment=Containment.ESCAPED, reported_version=version)
+    await farmer.ranch.acknowledge_edit(await farmer.ranch.move_herd())
+    collar = await farmer.get(f"/collars/{collars[0]}")
+    assert collar["containment"] == "escaped"
+    [event] = (await farmer.get("/events"))["items"]
+    assert event["details"]["position"] == list(collar["position"].values())
+
+
+async def test_a_fast_collar_clock_does_not_change_the_plan(farmer, collars):
+    farmer.devices[collars[0]].clock_error_s = 4 * DAY_S
+    moves = [await farmer.move(paddock, day=day) for day, paddock in enumerate("BCD", 1)]
+    assert await farmer.deliver() == ["A"] * 3
+    assert (await farmer.get(f"/collars/{collars[0]}"))["flags"] == ["wrong_clock"]
+    await farmer.move("Pen", scheduled_moves="keep")
+    await farmer.cancel(moves[0])
+    assert await farmer.get_herd_plan() == ["Pen", "C", "D"]
+    farmer.set_day(2)
+    assert await farmer.deliver() == ["C"] * 3
+    assert (await farmer.send("PATCH", f"/collars/{collars[0]}", {"wrong_clock": False}))["flags"] == []
+
+
+async def test_a_collar_with_a_slow_clock_gets_the_fence_that_is_due(farmer, collars):
+    farmer.devices[collars[0]].clock_error_s = -4 * DAY_S
+    await farmer.move("B", day=1)
+    await farmer.deliver()
+    farmer.set_day(1.1)
+    assert await farmer.deliver() == ["A", "B", "B"]
+    await farmer.ranch.check_rollouts()
+    assert await farmer.deliver() == ["B"] * 3
+
+
+async def test_a_due_move_stays_due_when_the_servers_clock_steps_back(farmer):
+    move = await farmer.move("B", day=1)
+    farmer.set_day(1)
+    assert await farmer.get_herd_plan() == ["B"]
+    farmer.set_day(0.9)
+    assert await farmer.get_herd_plan() == ["B"]
+    await farmer.cancel(move, refusal="not_pending")
+    await farmer.move("C")
+    farmer.set_day(2)
+    assert await farmer.deliver() == ["C"] * 3

@@ -1,0 +1,100 @@
+"""Undo, cancellation and the emergency release."""
+
+from dataclasses import replace
+
+from cuesta.schema.ranches import RanchRequest
+from tests.support.api import HERD_ID, allocate_dev_euis
+from tests.support.plans import Farmer, list_names
+
+
+async def test_a_collar_whose_move_was_cancelled_returns_with_its_herd(farmer, collars):
+    edit = await farmer.move("B")
+    await farmer.cancel(await farmer.move("Pen", collars[:1], day=1))
+    await farmer.undo(edit)
+    assert await farmer.deliver() == ["A"] * 3
+
+
+async def test_an_undo_leaves_a_collar_that_has_joined_another_herd(farmer, collars):
+    await farmer.post("/collars", {"collars": [{"dev_eui": allocate_dev_euis(1)[0], "herd_id": "yard"}]})
+    removal = await farmer.move(None)
+    await farmer.deliver()
+    await farmer.send("PATCH", f"/collars/{collars[0]}", {"herd_id": "yard"})
+    await farmer.undo(removal)
+    assert await farmer.deliver() == [None, "A", "A", None]
+
+
+async def test_undoing_a_cancellation_restores_the_move(farmer):
+    cancellation = await farmer.cancel(await farmer.move("B", day=1))
+    await farmer.undo(cancellation)
+    assert await farmer.get_herd_plan() == ["A", "B"]
+    await farmer.undo(cancellation, refusal="superseded")
+
+
+async def test_the_latest_change_is_named_and_then_undone(farmer):
+    await farmer.move("B", day=1)
+    path = f"/changes/{(await farmer.get_herd())['last_change']['id']}/undo"
+    changes = (await farmer.post(path, dry_run="true"))["changes"]
+    assert (changes["fences"], list_names(changes["dropped_moves"])) == ([], ["B"])
+    assert await farmer.get_herd_plan() == ["A", "B"]
+    undo = await farmer.post(path, expected_changes=changes["digest"])
+    assert await farmer.get_herd_plan() == ["A"]
+    await farmer.post(f"/changes/{undo['changes']['id']}/undo")
+    assert await farmer.get_herd_plan() == ["A", "B"]
+
+
+async def test_an_undo_does_not_cancel_a_colleagues_later_move(farmer):
+    colleague = Farmer(replace(farmer.ranch, token=(await farmer.ranch.admin.create_token("Luis")).token))
+    edit = await farmer.move("B")
+    await colleague.move("C", day=1)
+    problem = await farmer.undo(edit, scheduled_moves="cancel", refusal="plan_changed")
+    assert (problem["parameters"]["author"], problem["parameters"]["paddock_name"]) == ("Luis", "C")
+
+    digest = (await farmer.undo(edit, scheduled_moves="keep", dry_run="true"))["changes"]["digest"]
+    await colleague.move("D", day=2)
+    await farmer.undo(edit, scheduled_moves="keep", expected_changes=digest, refusal="plan_changed")
+    assert await farmer.get_herd_plan() == ["B", "C", "D"]
+
+
+async def test_undo_and_cancellation_keep_the_paddocks_name(farmer):
+    assert (await farmer.undo(await farmer.move("B")))["paddock_name"] == "A"
+    assert (await farmer.cancel(await farmer.move("B", day=1)))["paddock_name"] == "A"
+
+
+async def test_undo_goes_back_ten_moves_and_never_removes_a_forgotten_fence(farmer):
+    edits = [await farmer.move("BC"[index % 2]) for index in range(12)]
+    for edit in reversed(edits[2:]):
+        await farmer.undo(edit)
+    await farmer.undo(edits[1], refusal="history_unavailable")
+    assert await farmer.deliver() == ["C"] * 3
+
+
+async def test_nothing_blocks_a_release_and_its_undo_resumes_every_plan(farmer, collars):
+    await farmer.move("B", day=1)
+    await farmer.move("C", day=2)
+    await farmer.move("Pen", collars[:1], scheduled_moves="cancel")
+    await farmer.ranch.admin.put_ranch(RanchRequest(name="La Loma", queue_limit=1))
+
+    release = await farmer.post("/release")
+    assert (release["urgent"], list_names(release["changes"]["dropped_moves"])) == (True, ["B", "C"])
+    assert (await farmer.get_herd())["readiness"] == "waiting"
+    farmer.set_day(1)
+    assert await farmer.deliver() == [None] * 3
+    assert (await farmer.get("/release"))["edit"]["progress"]["confirmed"] == 3
+    assert (await farmer.get_herd())["readiness"] == "no_fence"
+
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[:2]})
+    for _ in range(12):
+        await farmer.post("/release", {})
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["Pen", "B", "B"]
+    assert await farmer.get_herd_plan() == await farmer.get_herd_plan("cows") == ["B", "C"]
+    await farmer.post("/release/undo", refusal="not_released")
+
+
+async def test_a_herd_that_was_fenced_during_a_release_keeps_that_fence(farmer, collars):
+    await farmer.post("/herds", {"id": "cows", "dev_euis": collars[:1]})
+    await farmer.post("/release")
+    await farmer.move("D", "cows")
+    assert (await farmer.get("/release"))["herd_ids"] == [HERD_ID]
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["D", "A", "A"]
