@@ -99,6 +99,8 @@ async def test_paused_primary_neither_blocks_connections_nor_answers_when_resume
 ):
     store = replicated_store
     writer, stale_reader = [await open_ranch() for _ in range(2)]
+    stale_reader.database._primary._heartbeats.cancel()  # It keeps its connections to the former primary.
+    idle_reader = await open_ranch()
     await writer.save("cows", FENCE_A)
     primary_index = await store.database.find_primary()
 
@@ -112,6 +114,8 @@ async def test_paused_primary_neither_blocks_connections_nor_answers_when_resume
         paused_first_url = build_url(store, [primary_index, *{0, 1, 2} - {primary_index}])
         new_reader = RanchDriver(open_database(paused_first_url), "north")
         assert (await retry_until_available(lambda: new_reader.get_collar(COW_1))).status == "synced"
+
+        assert (await idle_reader.get_collar(COW_1)).status == "synced"
 
         # Patroni stays paused, which extends the 0.2 s before it would demote the server.
         resume_without_patroni(store.database.nodes[primary_index])

@@ -24,6 +24,7 @@ from cuesta.cluster.network.socket_owners import find_socket_name, list_open_fil
 CHUNK_BYTES = 65536
 MAX_STATE_BYTES = 2**24
 LISTEN_BACKLOG = 4096
+LISTENER_COUNT = 8  # libuv accepts one connection per listening descriptor and loop iteration.
 MAJORITY_SIDE = -1  # The side of everything that is in no partition, such as external clients.
 
 
@@ -64,7 +65,7 @@ class Connection:
 class Proxy:
     def __init__(self) -> None:
         self._state = ProxyState(routes=[], partitions=[])
-        self._servers: dict[Route, asyncio.Server] = {}
+        self._servers: dict[Route, list[asyncio.Server]] = {}
         self._connections: set[Connection] = set()
         self._unclassified: set[Connection] = set()
 
@@ -72,9 +73,11 @@ class Proxy:
         self._state = state
         for route in set(state.routes) - self._servers.keys():
             handler = functools.partial(self._handle_connection, route)
-            self._servers[route] = await asyncio.start_server(
-                handler, LOOPBACK_HOST, route.port, backlog=LISTEN_BACKLOG
-            )
+            with socket.create_server((LOOPBACK_HOST, route.port)) as listener:
+                self._servers[route] = [
+                    await asyncio.start_server(handler, sock=listener.dup(), backlog=LISTEN_BACKLOG)
+                    for _ in range(LISTENER_COUNT)
+                ]
         self._unclassified |= self._connections
         self._classify_connections()
 

@@ -85,8 +85,6 @@ class Deployment:
             {"nginx.conf": config, NODE_AUTHORITY_PATH.name: self.node_identity.authority},
             [
                 "ExecReload=/bin/kill -HUP $MAINPID",
-                "KillSignal=SIGQUIT",
-                "TimeoutStopSec=5",  # nginx would wait 30 s for idle connections, with its port closed.
                 "AmbientCapabilities=CAP_NET_BIND_SERVICE",
             ],
         )

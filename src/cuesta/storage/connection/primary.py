@@ -27,6 +27,7 @@ CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 0.5
 RETRY_INTERVAL_S = 0.5
+HEARTBEAT_INTERVAL_S = 5.0
 CHANGE_CHANNEL = "ranch_changed"
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
@@ -126,12 +127,14 @@ class Primary:
         self._barrier_lock = asyncio.Lock()
         self._next_barrier: asyncio.Task[bool] | None = None
         self._failure = "the connection was closed"
+        self._heartbeats = asyncio.create_task(self._send_heartbeats())
 
     @property
     def is_open(self) -> bool:
         return not self._control.is_closed()
 
     def close(self) -> None:
+        self._heartbeats.cancel()
         for connection in (self._control, *self._connections):
             connection.terminate()
 
@@ -163,6 +166,14 @@ class Primary:
         """Wait for a barrier that starts after this call. Concurrent callers share one."""
         if not await asyncio.shield(self._schedule_barrier()):
             raise ConnectionError(self._failure)
+
+    async def _send_heartbeats(self) -> None:
+        """Otherwise an idle pool fails its first request after a failover, however much later that is."""
+        while self.is_open:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            with suppress(*SERVER_ERRORS, asyncpg.PostgresError):  # `acquire` then runs a barrier.
+                async with asyncio.timeout(BARRIER_TIMEOUT_S), self.acquire(None) as connection:
+                    await connection.execute("SELECT")
 
     async def _take_connection(self) -> Connection:
         while self._idle:
