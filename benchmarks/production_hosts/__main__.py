@@ -1,0 +1,71 @@
+"""Installs three hosts under systemd by the manual, upgrades them under load, and injects faults.
+
+Usage, as root in a clone: python -m benchmarks.production_hosts DIRECTORY [--only outages|restores]
+It needs debootstrap, systemd-nspawn and 20 GB. DIRECTORY caches the image, and gets the hosts' journals.
+"""
+
+import argparse
+import asyncio
+import os
+import shutil
+import sys
+from pathlib import Path
+
+from benchmarks.production_hosts.containers import BRIDGE, BRIDGE_ADDRESS
+from benchmarks.production_hosts.image import build_image, run_shell
+from benchmarks.production_hosts.manual import Operator
+from benchmarks.production_hosts.outages import run_outages
+from benchmarks.production_hosts.restores import run_restores
+
+
+async def run_hosts(options):
+    run_shell(f"""
+        ip link set lo up; ip link add {BRIDGE} address 02:00:00:00:00:01 type bridge
+        ip address add {BRIDGE_ADDRESS}/24 dev {BRIDGE}; ip link set {BRIDGE} up
+    """)
+    shutil.rmtree(options.directory / "shared", ignore_errors=True)
+    operator = Operator(options.directory)
+    try:
+        for container in operator.containers:
+            container.replace_disk()
+            await container.power_on()
+        await operator.start_object_store()
+        await (
+            operator.install_everywhere()
+            if options.only == "restores"
+            else operator.install_previous_release()
+        )
+        os.environ["SSL_CERT_FILE"] = str(operator.output_directory / "public-authority.crt")
+        if options.only != "restores":
+            await run_outages(operator, f"--collars {options.collars} --rate {options.rate}")
+        await operator.wait_until_checks_pass()
+        if options.only != "outages":
+            await run_restores(operator)
+    finally:
+        for container in operator.containers:
+            await container.save_journal()
+            await container.cut_power()
+            for path in (container.disk, container.disk.with_suffix(".old")):
+                path.unlink(missing_ok=True)
+    print("passed")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=lambda text: Path(text).resolve())
+    parser.add_argument("--only", choices=["outages", "restores"])
+    parser.add_argument("--collars", type=int, default=20_000)
+    parser.add_argument("--rate", type=int, default=1100, help="webhooks per second")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.isolated:
+        asyncio.run(run_hosts(options))
+    else:
+        options.directory.mkdir(parents=True, exist_ok=True)
+        build_image(options.directory / "image")
+        # The bridge and the mounts exist only in these namespaces.
+        os.execvp("unshare", ["unshare", "--net", "--mount", *sys.orig_argv, "--isolated"])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,116 @@
+"""The commands of docs/deployment.md, and of the previous release's manual."""
+
+import json
+
+from benchmarks.production_hosts.containers import BRIDGE_ADDRESS, Container
+from cuesta.cluster.tasks import run_concurrently, wait_until
+from cuesta.deploy.credentials import TlsIdentity
+
+ADDRESSES = ["10.99.0.1", "10.99.0.2", "10.99.0.3"]
+QUEUE_URL = f"http://{BRIDGE_ADDRESS}:9000"
+SETTINGS = (
+    f"CUESTA_NETWORK_SERVER=tts\nCUESTA_NETWORK_SERVER_URL={QUEUE_URL}\nCUESTA_NETWORK_SERVER_KEY=test\n"
+)
+ARCHIVE_SETTINGS = f"""CUESTA_ARCHIVE_URL=s3://backups/test
+AWS_ENDPOINT_URL=http://{BRIDGE_ADDRESS}:5000
+AWS_ACCESS_KEY_ID=test
+AWS_SECRET_ACCESS_KEY=test
+AWS_EC2_METADATA_DISABLED=true
+"""
+RENDER_ARGUMENTS = f"deploy render {' '.join(ADDRESSES)} --output /mnt/deployment"
+# The containers share the kernel's clock, and the queue API exists only while the load runs.
+EXPECTED_PROBLEMS = ("this host's clock is not synchronized", f"cannot connect to {BRIDGE_ADDRESS}")
+
+
+class Operator:
+    """`workstation` is also the network server's host, and runs the object store."""
+
+    def __init__(self, directory):
+        self.hosts = [
+            Container(f"host{index}", address, directory) for index, address in enumerate(ADDRESSES)
+        ]
+        self.workstation = Container("workstation", BRIDGE_ADDRESS, directory)
+        self.containers = [*self.hosts, self.workstation]
+        self.output_directory = directory / "shared/deployment"
+        self.output_directory.mkdir(parents=True)
+        identity = TlsIdentity.generate(ADDRESSES)
+        for name, content in {
+            "public-authority.crt": identity.authority,
+            "public.crt": identity.certificate,
+            "public.key": identity.private_key,
+            "settings.env": SETTINGS,
+            "archive.env": ARCHIVE_SETTINGS,
+        }.items():
+            (self.output_directory / name).write_text(content)
+
+    def read_secrets(self):
+        return json.loads((self.output_directory / "secrets.json").read_text())
+
+    async def start_object_store(self):
+        await self.workstation.run(f"""
+            systemd-run /opt/s3/bin/moto_server --host {BRIDGE_ADDRESS} --port 5000
+            export $(cat /mnt/deployment/archive.env) AWS_MAX_ATTEMPTS=10
+            /opt/s3/bin/python -c 'import boto3; boto3.client("s3").create_bucket(Bucket="backups")'
+        """)
+
+    async def install_previous_release(self):
+        await self.workstation.run(f"cuesta {RENDER_ARGUMENTS}")
+        enable = """
+            systemd-sysusers /etc/sysusers.d/cuesta.conf
+            systemd-tmpfiles --create /etc/tmpfiles.d/cuesta.conf
+            systemctl daemon-reload; systemctl enable --now cuesta-nginx"""
+        for host in self.hosts:
+            await host.run(f"""
+                cd /mnt/deployment; cp -r {host.address}/etc /
+                cp public.crt public.key /etc/cuesta/nginx; cp settings.env /etc/cuesta/backend
+                {enable} cuesta-etcd cuesta-database cuesta-backend
+            """)
+        await self.workstation.run(f"cp -r /mnt/deployment/network-server/etc /; {enable}")
+
+        async def is_replicating():
+            return [member["State"] for member in await self._list_database_members()].count("streaming") == 2
+
+        await wait_until("both standbys are streaming", is_replicating)
+
+    async def install_everywhere(self):
+        await self.workstation.run(f"/opt/cuesta/releases/*/bin/cuesta {RENDER_ARGUMENTS}")
+        for host in self.hosts[:-1]:
+            await self.install_host(host)
+        await run_concurrently(map(self.install_host, [self.hosts[-1], self.workstation]))
+
+    async def install_host(self, host):
+        name = "network-server" if host is self.workstation else host.address
+        return await host.run(f"/srv/current/install.sh /mnt/deployment/{name} 2>&1")
+
+    async def restore_to_time(self, time):
+        for host in self.hosts:
+            await host.run("systemctl stop cuesta-backend cuesta-database cuesta-etcd")
+        for host in self.hosts:
+            await host.run(f"cuesta deploy restore --time {time.isoformat(timespec='seconds')}")
+
+    async def wait_until_checks_pass(self):
+        problems = []
+
+        async def has_passed():
+            results = json.loads(await self.hosts[0].run("cuesta deploy check --json", check=False))
+            problems[:] = [
+                problem
+                for found in results.values()
+                for problem in found
+                if not problem.startswith(EXPECTED_PROBLEMS)
+            ]
+            return not problems
+
+        try:
+            await wait_until("`cuesta deploy check` passes", has_passed)
+        finally:
+            for problem in problems:
+                print(problem)
+
+    async def find_primary(self):
+        [leader] = [member for member in await self._list_database_members() if member["Role"] == "Leader"]
+        return self.hosts[ADDRESSES.index(leader["Host"])]
+
+    async def _list_database_members(self):
+        command = "patronictl -c /etc/cuesta/database/patroni.yml list --format json"
+        return json.loads(await self.hosts[0].run(command, check=False) or "[]")

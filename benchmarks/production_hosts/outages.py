@@ -1,0 +1,109 @@
+"""An upgrade, a rotation and machine faults, under the load of `cuesta bench` and the promise probe."""
+
+import asyncio
+import itertools
+import json
+import time
+
+from benchmarks.production_hosts.manual import ADDRESSES, QUEUE_URL
+from cuesta.cluster.tasks import run_concurrently
+
+URLS = [f"https://{address}" for address in ADDRESSES]
+PYTHON_PATHS = {"previous": "/opt/cuesta/bin/python", "current": "/opt/cuesta/releases/*/bin/python"}
+PROBE_PROGRAM = """
+import asyncio, json, sys
+from benchmarks.promise_probe import run_probes
+probes = asyncio.run(run_probes(float(sys.argv[1]), sys.argv[2:]))
+print(json.dumps([[probe.save_times, probe.read_count, probe.violations] for probe in probes]))
+"""
+OUTAGE_DURATION_S = 35  # Above a failover.
+
+
+async def upgrade_hosts(operator):
+    await operator.install_everywhere()
+    await operator.wait_until_checks_pass()
+    assert "Restarting" not in await operator.install_host(operator.hosts[0])
+
+
+async def rotate_node_token_and_signing_key(operator):
+    await operator.workstation.run("cuesta deploy rotate signing-key --output /mnt/deployment")
+    for _ in range(3):
+        await operator.workstation.run("cuesta deploy rotate node-token --output /mnt/deployment")
+        await operator.install_everywhere()
+
+
+async def cut_power_of_the_primary(operator):
+    host = await operator.find_primary()
+    await host.cut_power()
+    await run_concurrently([asyncio.sleep(OUTAGE_DURATION_S), host.copy_disk(host.disk.with_suffix(".old"))])
+    await host.power_on()
+
+
+async def cut_all_power_and_return_one_old_disk(operator):
+    await run_concurrently(host.cut_power() for host in operator.hosts)
+    [rolled_back] = [host for host in operator.hosts if host.disk.with_suffix(".old").exists()]
+    rolled_back.disk.with_suffix(".old").replace(rolled_back.disk)
+    await run_concurrently(host.copy_disk(host.disk.with_suffix(".old")) for host in operator.hosts)
+    await run_concurrently(host.power_on() for host in operator.hosts)
+
+
+async def return_the_primary_with_an_old_disk(operator):
+    host = await operator.find_primary()
+    await host.cut_power()
+    host.disk.with_suffix(".old").replace(host.disk)
+    await host.power_on()
+
+
+async def replace_the_machine_of_the_primary(operator):
+    host = await operator.find_primary()
+    await host.cut_power()
+    host.replace_disk()
+    await host.power_on()
+    await operator.install_host(host)
+
+
+async def run_outages(operator, bench_options):
+    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 150, [upgrade_hosts])
+    steps = [
+        cut_power_of_the_primary,
+        cut_all_power_and_return_one_old_disk,
+        return_the_primary_with_an_old_disk,
+        replace_the_machine_of_the_primary,
+        rotate_node_token_and_signing_key,
+    ]
+    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 390, steps)
+
+
+async def _run_under_load(operator, client_release, bench_options, duration_s, steps):
+    secrets = operator.read_secrets()
+    python = f"""
+        export CUESTA_ADMIN_TOKEN={secrets["admin_token"]} CUESTA_WEBHOOK_TOKEN={secrets["webhook_token"]}
+        export CUESTA_NETWORK_SERVER_KEY=test SSL_CERT_FILE=/mnt/deployment/public-authority.crt
+        cd /srv/{client_release}; {PYTHON_PATHS[client_release]}"""
+    bench_options += f" --url http://127.0.0.1:8480 --queue-url {QUEUE_URL} --duration {duration_s}"
+    intervals, run = {}, operator.workstation.run
+    async with asyncio.TaskGroup() as tasks:
+        bench = tasks.create_task(run(f"{python} -m cuesta bench {bench_options}"))
+        probing = tasks.create_task(run(f"{python} -c '{PROBE_PROGRAM}' {duration_s} {' '.join(URLS)}"))
+        await asyncio.sleep(20)  # The benchmark registers its collars.
+        for step in steps:
+            print(time.strftime("%T"), step.__name__, flush=True)
+            started_at = time.time()
+            await step(operator)
+            await operator.wait_until_checks_pass()
+            await asyncio.sleep(3)
+            intervals[step.__name__] = started_at, time.time()
+            await run_concurrently(host.save_journal() for host in operator.hosts)
+            assert not probing.done(), f"the load ended during {step.__name__}"
+    print(bench.result())
+    _report_probes(intervals, *zip(*json.loads(probing.result()), strict=True))
+
+
+def _report_probes(intervals, save_times, read_counts, violations):
+    """The last three arguments have one item for each probe."""
+    gaps = [pair for times in save_times for pair in itertools.pairwise(times)]
+    for name, (started_at, ended_at) in intervals.items():
+        gap_s = max(later - earlier for earlier, later in gaps if later > started_at and earlier < ended_at)
+        print(f"{name}: healthy after {ended_at - started_at:.0f} s, longest write gap {gap_s:.1f} s")
+    assert not any(violations), violations
+    print(f"P1 and P3 held for {sum(map(len, save_times))} edits and {sum(read_counts)} reads", flush=True)
