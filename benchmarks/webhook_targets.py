@@ -1,67 +1,100 @@
 """Runs `cuesta bench` for the webhook targets of docs/performance.md. It needs 32 cores.
 
-Each line is one phase: webhooks offered and answered, uplinks of which a copy was answered, p99 of webhooks
-and of enqueues in milliseconds, node CPU per answered webhook, total cores, and node memory per collar.
+    python -m benchmarks.webhook_targets [--checkout DIRECTORY] CASE... [OPTION OF cuesta bench]...
+
+Each line is one phase: uplinks answered per second, failed webhooks, enqueues per uplink, p99 of webhooks and
+of enqueues, node CPU per uplink (and without the API), the busiest node's main process, and the cores of the
+nodes, the load balancers and the store. Collars speak protocol 1, which every checkout supports.
 """
 
 import argparse
-import json
-import subprocess
-import sys
+import os
+from pathlib import Path
 
-# Rates per node. The first phase of the ramp opens the connections.
-RAMP_RATES = [4000, 7000, 8000, 9000, 10_000, 11_000, 12_000]
-OVERLOAD_RATES = [22_000, 22_000, 7000]  # Twice the sustainable rate, and then the recovery.
-RECOVERY_WINDOW_S = 15
+import typer
+
+from benchmarks.checkouts import use_checkout
+from cuesta.cli.simulation import bench as bench_command
+
+RAMP_RATES = [2000, 3000, 4000, 5000, 6000, 7000]  # Per node.
+TIMELINE_S = 15
 
 
-def run_bench(rates, event_at_s, **options):
-    """Print the phases, and the p99 of each second from `event_at_s`."""
-    arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-    command = [sys.executable, "-m", "cuesta", "bench", "--json", *arguments]
-    result = subprocess.run([*command, *(f"--rate={rate}" for rate in rates)], capture_output=True, text=True)
-    print(*arguments)
-    if result.stdout:
-        report = json.loads(result.stdout)
-        for phase in report["phases"]:
-            print_phase(phase, options["duration"])
-        seconds = report["timeline"][event_at_s : event_at_s + RECOVERY_WINDOW_S]
-        print(f"p99 from {event_at_s} s:", *map(format_p99, seconds))
-        print(f"failures {report['failure_statuses']}, violations {len(report['violations'])}")
-    if result.returncode or "warning" in result.stderr:
-        print(result.stderr.splitlines()[-1])
+def list_rates(*rates):
+    return [f"--rate={rate}" for rate in rates]
+
+
+def build_ramp(node_count):
+    rates = list_rates(*(rate * node_count for rate in RAMP_RATES))
+    return [f"--nodes={node_count}", f"--collars={80_000 * node_count}", "--duration=6", *rates]
+
+
+HEAVY = ["--mix=enqueue-heavy", "--nodes=3", "--collars=180000", "--rate=3300", "--duration=25"]
+# A step from idle, a steady phase, and a phase that starts with the loss of a node.
+MILLION = ["--collars=1000000", "--nodes=12", "--cores=16", "--duration=25", "--kill-node-at=50"]
+CASES = {
+    "heavy-tts": HEAVY,
+    "heavy-chirpstack": [*HEAVY, "--dialect=chirpstack"],
+    "million": [*MILLION, *list_rates(18_000) * 3],
+    "million-copies": [*MILLION, "--no-deduplicate", *list_rates(54_000) * 3],
+    "ramp-2": build_ramp(2),
+    "ramp-8": build_ramp(8),
+    "default": [],
+}
+
+
+def print_report(report):
+    duration_s = len(report.timeline) // len(report.phases)
+    for phase in report.phases:
+        print_phase(phase, duration_s)
+    if len(report.phases[0].services) > len(report.phases[-1].services):
+        for name, start_s in [("start", 0), ("kill", len(report.timeline) - duration_s)]:
+            print(f" p99 from the {name}:", *map(format_p99, report.timeline[start_s : start_s + TIMELINE_S]))
+    print(
+        f" failures {report.failure_statuses}, slow path {report.slow_path_count},",
+        f"wrong {len(report.violations)},",
+        f"confirmed {report.confirmation_count}, queue calls {report.queue_request_count},",
+        f"generator {report.max_generator_cpu_cores:.2f}, {report.phases[-1].backend_bytes_per_collar:.0f} B",
+    )
 
 
 def print_phase(phase, duration_s):
-    operations = phase["operations"]
+    operations = phase.operations
+    uplink_count = operations["uplink"].success_count or 1
+    main_cores = [each.main_process_cpu_cores for name, each in phase.services.items() if "backend" in name]
+    nodes, balancers, total = (
+        sum(each.cpu_cores for name, each in phase.services.items() if kind in name)
+        for kind in ("backend", "balancer", "")
+    )
     print(
-        f"{phase['offered_rate']:.0f} -> {phase['webhooks_per_second']:.0f}/s",
-        f"{operations['uplink']['success_count'] // duration_s} uplinks/s",
-        f"p99 {format_p99(operations['webhook'])} {format_p99(operations['enqueue'])}",
-        f"{1e6 / (phase['webhooks_per_backend_cpu_second'] or 1):.0f} us",
-        f"{sum(service['cpu_cores'] for service in phase['services'].values()):.1f} cores",
-        f"{phase['backend_bytes_per_collar']:.0f} B",
-        sep=", ",
+        f" {uplink_count // duration_s}/s, {operations['webhook'].failure_count} failed,",
+        f"{operations['enqueue'].success_count / uplink_count:.2f} enq,",
+        f"p99 {format_p99(operations['webhook'])} {format_p99(operations['enqueue'])},",
+        f"{phase.backend_cpu_us_per_uplink or 0:.0f}",
+        f"({1e6 * sum(main_cores) * duration_s / uplink_count:.0f}) us,",
+        f"{max(main_cores):.2f}, {nodes:.1f}+{balancers:.1f}+{total - nodes - balancers:.1f} cores",
     )
 
 
 def format_p99(summary):
-    return "-" if summary["p99_ms"] is None else f"{summary['p99_ms']:.0f}"
+    return "-" if summary.p99_ms is None else f"{summary.p99_ms:.0f}"
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ramp", type=int, metavar="NODES", help="Saturate this many nodes.")
-    parser.add_argument("--overload", action="store_true", help="After the ramp, overload them.")
-    parser.add_argument("--million", type=int, metavar="MINUTES", help="Run this long, then kill a node.")
-    arguments = parser.parse_args()
-    if node_count := arguments.ramp:
-        rates = [rate * node_count for rate in RAMP_RATES + (OVERLOAD_RATES if arguments.overload else [])]
-        run_bench(rates, 10 * (len(rates) - 1), nodes=node_count, collars=80_000 * node_count, duration=10)
-    if minutes := arguments.million:
-        options = {"nodes": 12, "collars": 1_000_000, "cores": 16, "duration": 60}
-        kill_at_s = 60 * (minutes + 1)  # The first minute, at half the rate, opens the connections.
-        run_bench([27_500, *[55_000] * (minutes + 1)], kill_at_s, **options, kill_node_at=kill_at_s)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--checkout", type=Path, help="Run the nodes and the load balancer of this checkout.")
+    parser.add_argument("cases", nargs="+", choices=CASES)
+    arguments, options = parser.parse_known_args()
+    if arguments.checkout:
+        use_checkout(arguments.checkout)
+    bench_command._print_report = print_report
+    app = typer.Typer(pretty_exceptions_enable=False)
+    app.command()(bench_command.bench)
+    cpus = os.sched_getaffinity(0)
+    for case in arguments.cases:
+        print(case, *options)
+        os.sched_setaffinity(0, cpus)
+        app(["--protocol-1-fraction=1", *CASES[case], *options], standalone_mode=False)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import pytest
 
 from cuesta.bench.farmers import find_violation
 from cuesta.bench.fleet import Fleet
-from cuesta.bench.plan import plan_ranches
+from cuesta.bench.plan import Traffic, plan_ranches
 from cuesta.bench.samples import Samples, summarize_samples
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.simulation.bench import bench
@@ -20,8 +20,8 @@ from tests.support.fences import build_payloads, create_paddock
 
 
 async def run_bench(*options, **environment):
-    """Run about 15 minutes of a small fleet's time, and return the exit status and the output."""
-    arguments = ["bench", "--collars=20", "--rate=250", "--duration=4", "--json", *options]
+    """Run about 20 minutes of a small fleet's time, and return the exit status and the output."""
+    arguments = ["bench", "--collars=200", "--rate=250", "--duration=4", "--json", *options]
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-m", "cuesta", *arguments),
         env={**os.environ, **environment},
@@ -32,13 +32,15 @@ async def run_bench(*options, **environment):
     return process.returncode, stderr.decode() if process.returncode else json.loads(stdout)
 
 
-async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed():
-    status, report = await run_bench("--nodes=2", "--database-nodes=1", "--kill-node-at=1")
+@pytest.mark.parametrize("options", [(), ("--dialect=chirpstack", "--mix=enqueue-heavy", "--no-deduplicate")])
+async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed(options):
+    status, report = await run_bench(*options, "--nodes=2", "--database-nodes=1", "--kill-node-at=1")
     assert status == 0, report
     assert report["confirmation_count"] > 0
     assert report["violations"] == []
     assert [name for name in report["phases"][0]["services"] if "backend" in name] == ["backend-1"]
     assert len(report["timeline"]) == 4
+    assert report["slow_path_count"] == 0
 
 
 async def test_a_running_cluster_is_reached_although_one_of_its_urls_is_down(tmp_path):
@@ -73,7 +75,7 @@ async def test_a_running_cluster_is_reached_although_one_of_its_urls_is_down(tmp
     ],
 )
 def test_verification_finds_each_wrong_state(saved_seed, desired, confirmed, status, expected):
-    [device] = Fleet(plan_ranches(1, seed=1), Random(1)).devices.values()
+    [device] = Fleet(plan_ranches(1, seed=1), Traffic(protocol_1_fraction=1), Random(1)).devices.values()
     for payload in build_payloads(Assignment(3, create_paddock(1)), device.key, device.collar.dev_eui):
         device.collar.receive_downlink(payload, 0)
     device.herd.fences[3] = create_paddock(saved_seed)

@@ -1,32 +1,64 @@
-"""The API traffic of one load generator: registration, edits, status reads and the final verification."""
+"""The API traffic of one load generator: registration, edits, status reads and the final verification.
+
+It decodes only the fields that it needs. That is cheaper than the typed client, and works with every release.
+"""
 
 import math
 from random import Random
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
 
 from cuesta.bench.fleet import PROJECTION, Device, Fleet, Herd, SyntheticRanch
-from cuesta.bench.plan import PENDING_FRACTION
-from cuesta.client.api import CuestaClient
+from cuesta.client.transport import Request, Transport
 from cuesta.protocol.fence import Fence, convert_to_degrees, snap_point
-from cuesta.schema.collars import Collar, CollarRegistration
-from cuesta.schema.edits import EditRequest
-from cuesta.schema.ranches import RanchRequest
+from cuesta.schema.base import MAX_PAGE_SIZE
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.scenario import EditWave
 from cuesta.simulator.world.fence_shapes import draw_new_ring
 
+Reply = TypeVar("Reply")
+
+
+class CollarStatus(Struct):
+    dev_eui: str
+    status: str
+    desired_version: int
+    confirmed_version: int
+
+
+class _CollarPage(Struct):
+    items: list[CollarStatus]
+    next_cursor: str | None
+
+
+class _Registration(Struct):
+    created_count: int
+
+
+class _Polygon(Struct):
+    coordinates: list[list[tuple[float, float]]]
+
+
+class _SavedEdit(Struct):
+    id: str
+    version: int
+    geometry: _Polygon
+
 
 class Farmers:
-    def __init__(self, client: CuestaClient, fleet: Fleet, stream: Random) -> None:
-        self._client = client
+    def __init__(self, transport: Transport, fleet: Fleet, stream: Random) -> None:
+        self._transport = transport
         self._fleet = fleet
         self._stream = stream
 
-    async def register_fleet(self) -> None:
+    async def register_fleet(self, pending_fraction: float) -> None:
         """Register every collar, and save the edits that are pending at the peak."""
         for ranch in self._fleet.ranches:
             await self._register_ranch(ranch)
         herds = self._fleet.herds
-        for herd in self._stream.sample(herds, math.ceil(PENDING_FRACTION * len(herds))):
+        for herd in self._stream.sample(herds, math.ceil(pending_fraction * len(herds))):
             await self._save_edit(herd)
 
     async def edit_random_herd(self) -> None:
@@ -35,30 +67,52 @@ class Farmers:
     async def read_random_status(self) -> None:
         """Read an edit's progress, or one collar if the drawn herd has no edit."""
         herd = self._stream.choice(self._fleet.herds)
-        client = self._client.select_ranch(herd.ranch.ranch_id)
-        if herd.latest_edit_id:
-            await client.get_edit(herd.latest_edit_id)
-        else:
-            await client.get_collar(self._stream.choice(herd.ranch.devices).collar.dev_eui)
+        dev_eui = self._stream.choice(herd.ranch.devices).collar.dev_eui
+        path = f"/edits/{herd.latest_edit_id}" if herd.latest_edit_id else f"/collars/{dev_eui}"
+        await self._call_api("GET", herd.ranch, path, Struct)
 
     async def verify_fleet(self) -> list[str]:
         """Compare each collar with its status in the API, and describe each difference."""
         violations = []
         for ranch in self._fleet.ranches:
-            client = self._client.select_ranch(ranch.ranch_id)
-            statuses = {status.dev_eui: status async for status in client.list_collars()}
+            statuses = await self._fetch_statuses(ranch)
             for device in ranch.devices:
                 if violation := find_violation(device, statuses.get(device.collar.dev_eui)):
                     violations.append(f"collar {device.collar.dev_eui} {violation}")
         return violations
 
+    async def _call_api(
+        self,
+        method: str,
+        ranch: SyntheticRanch,
+        path: str,
+        reply_type: type[Reply],
+        body: object = None,
+        **query: str,
+    ) -> Reply:
+        content = None if body is None else msgspec.json.encode(body)
+        request = Request(method, f"/v1/ranches/{ranch.ranch_id}{path}", query, content)
+        return msgspec.json.decode(await self._transport.send_request(request), type=reply_type)
+
+    async def _fetch_statuses(self, ranch: SyntheticRanch) -> dict[str, CollarStatus]:
+        statuses: dict[str, CollarStatus] = {}
+        query = {"limit": str(MAX_PAGE_SIZE)}
+        while True:
+            page = await self._call_api("GET", ranch, "/collars", _CollarPage, None, **query)
+            statuses |= {status.dev_eui: status for status in page.items}
+            if page.next_cursor is None:
+                return statuses
+            query["cursor"] = page.next_cursor
+
     async def _register_ranch(self, ranch: SyntheticRanch) -> None:
-        client = self._client.select_ranch(ranch.ranch_id)
-        await client.put_ranch(RanchRequest(name=ranch.ranch_id, queue_limit=len(ranch.devices)))
-        result = await client.register_collars(
-            CollarRegistration(dev_eui=each.collar.dev_eui, herd_id=each.herd.herd_id, key=each.key.hex())
-            for each in ranch.devices
+        await self._call_api(
+            "PUT", ranch, "", Struct, {"name": ranch.ranch_id, "queue_limit": len(ranch.devices)}
         )
+        collars = [
+            {"dev_eui": each.collar.dev_eui, "herd_id": each.herd.herd_id, "key": each.key.hex()}
+            for each in ranch.devices
+        ]
+        result = await self._call_api("POST", ranch, "/collars", _Registration, {"collars": collars})
         if result.created_count != len(ranch.devices):
             raise SimulationError(
                 f"ranch {ranch.ranch_id} remains from an earlier run; choose another --seed"
@@ -67,14 +121,14 @@ class Farmers:
     async def _save_edit(self, herd: Herd) -> None:
         ring = draw_new_ring(EditWave(), herd.center, PROJECTION, self._stream)
         geometry = {"type": "Polygon", "coordinates": [list(map(convert_to_degrees, (*ring, ring[0])))]}
-        request = EditRequest(herd_id=herd.herd_id, geometry=geometry)
-        edit = await self._client.select_ranch(herd.ranch.ranch_id).save_edit(request)
-        rings = edit.geometry["coordinates"] if edit.geometry else []
+        body = {"herd_id": herd.herd_id, "geometry": geometry}
+        edit = await self._call_api("POST", herd.ranch, "/edits", _SavedEdit, body)
+        rings = edit.geometry.coordinates
         herd.fences[edit.version] = Fence(tuple(tuple(snap_point(*c) for c in each[:-1]) for each in rings))
         herd.latest_edit_id = edit.id
 
 
-def find_violation(device: Device, status: Collar | None) -> str | None:
+def find_violation(device: Device, status: CollarStatus | None) -> str | None:
     active, fences = device.collar.flash.active, device.herd.fences
     if status is None:
         return "is missing from the API"

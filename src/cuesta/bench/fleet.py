@@ -1,40 +1,39 @@
-"""The collars of one load generator, and the network server between them and the backend.
+"""The collars of one load generator. They run the reference state machine, and report when it says so."""
 
-Collars run the reference state machine. The radio loses nothing, but a gateway sends only six downlinks a
-minute. As in The Things Stack, an item that cannot be sent stays queued until the collar's next uplink.
-"""
-
+import heapq
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import count
 from random import Random
 
 from cuesta.bench import plan
-from cuesta.bench.plan import RanchPlan
-from cuesta.bench.tts_bodies import encode_downlink_sent, encode_uplink_copies
+from cuesta.bench.plan import Mix, RanchPlan, Traffic
 from cuesta.lorawan.duty_cycle import TransmitBudget
-from cuesta.lorawan.regions import EU868
+from cuesta.lorawan.regions import EU868, Channel
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import KEY_BYTES
+from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.projection import Position, Projection
 
 PROJECTION = Projection.from_degrees(-4.5, 40.2)
 RANCH_RADIUS_M = 3000
 HERD_RADIUS_M = 40  # Inside the smallest paddock.
-MAX_DOWNLINKS_PER_MINUTE = 6
-RX2_FREQUENCY_HZ = 869_525_000
-RX2_AIRTIME_S = 0.37  # A 51-byte payload at SF9.
-RSSI_DBM = (-98, -104, -110)  # At the collar's nearest gateway and the next two.
 SPREADING_FACTORS = (7, 7, 7, 8, 8, 9)
+INTERVAL_JITTER = 0.1
+
+
+@dataclass(slots=True, eq=False)
+class Gateway:
+    eui: str
+    budget: TransmitBudget
 
 
 @dataclass(slots=True, eq=False)
 class SyntheticRanch:
     ranch_id: str
-    gateways: list[tuple[str, TransmitBudget]]
+    gateways: list[Gateway]
     devices: list["Device"] = field(default_factory=list)
 
 
@@ -43,7 +42,7 @@ class Herd:
     herd_id: str
     ranch: SyntheticRanch
     center: Position
-    gateways: list[tuple[str, TransmitBudget]]  # Those that hear the herd, the nearest first.
+    gateways: list[Gateway]  # Those that hear the herd, the nearest first.
     spreading_factor: int
     fences: dict[int, Fence] = field(default_factory=lambda: {0: NO_FENCE})  # Of saved edits, by version.
     latest_edit_id: str | None = None
@@ -55,79 +54,77 @@ class Device:
     key: bytes
     herd: Herd
     frame_counter: int = 0
-    queued_payload: bytes | None = None
-    is_window_open: bool = False
+    downlink_counter: int = 0
+    reported_at_s: float = 0.0  # These two are on the fleet's clock.
+    next_report_s: float = 0.0
+    queue: tuple[QueueItem, ...] = ()  # At the network server.
+    open_window: Channel | None = None  # Of the latest uplink, until a downlink is attempted.
     uplink_scheduled_at: float = 0.0  # On the generator's monotonic clock.
-    reported_version: int = (
-        0  # Of the latest uplink's receipt; at most `acknowledged_version` if it had none.
-    )
     acknowledged_version: int = 0  # The highest in an uplink that the backend answered with 2xx.
 
-    @property
-    def is_pending(self) -> bool:
-        return self.acknowledged_version < max(self.herd.fences)
-
-    def transmit_uplink(self, now: float, stream: Random) -> list[bytes]:
-        """Open a receive window, and return each gateway's webhook body."""
-        herd = self.herd
-        x, y = (center + HERD_RADIUS_M * (stream.random() - 0.5) for center in herd.center)
+    def build_report(self, now: float, stream: Random) -> tuple[bytes, int]:
+        """Return the next uplink's payload, and the version of its new receipt or else 0."""
+        x, y = (center + HERD_RADIUS_M * (stream.random() - 0.5) for center in self.herd.center)
         self.collar.advance_time(now)
         payload = self.collar.build_report(PROJECTION.to_point((x, y)), 100 - self.frame_counter % 50)
-        if self.collar.flash.active.version > self.acknowledged_version:
-            active = decode_report(payload).active
-            self.reported_version = active.receipt.version if active and active.receipt.tag else 0
         self.frame_counter += 1
-        self.is_window_open = True
-        return encode_uplink_copies(
-            herd.ranch.ranch_id,
-            self.collar.dev_eui,
-            now,
-            self.frame_counter,
-            payload,
-            herd.spreading_factor,
-            [(gateway[0], rssi) for gateway, rssi in zip(herd.gateways, RSSI_DBM, strict=True)],
-        )
-
-    def transmit_downlink(self, now: float) -> bytes | None:
-        """Offer the queued item to the open receive window. Return the sent event if a gateway sends it."""
-        payload = self.queued_payload
-        if payload is None or not self.is_window_open:
-            return None
-        self.is_window_open = False
-        for _, budget in self.herd.gateways:
-            if budget.get_remaining_frame_count(now):
-                budget.record_transmission(now, RX2_AIRTIME_S, RX2_FREQUENCY_HZ)
-                self.queued_payload = None
-                self.collar.receive_downlink(payload, now)
-                return encode_downlink_sent(self.herd.ranch.ranch_id, self.collar.dev_eui, now, payload)
-        return None
+        if self.collar.flash.active.version == self.acknowledged_version:
+            return payload, 0
+        active = decode_report(payload).active
+        return payload, active.receipt.version if active and active.receipt.tag else 0
 
 
 class Fleet:
-    def __init__(self, ranch_plans: list[RanchPlan], stream: Random) -> None:
+    def __init__(self, ranch_plans: list[RanchPlan], traffic: Traffic, stream: Random) -> None:
+        self.time_s = 0.0
         self.ranches: list[SyntheticRanch] = []
         self.herds: list[Herd] = []
         self.devices: dict[str, Device] = {}
+        self._traffic = traffic
         self._stream = stream
+        self._reports: list[tuple[float, str]] = []  # A heap of times and DevEUIs, with outdated entries.
         for ranch_plan in ranch_plans:
             self._add_ranch(ranch_plan)
 
+    def start_reports(self) -> None:
+        for device in self.devices.values():
+            self._push_report(device, self._stream.random() * self._get_interval_s(device))
+
     def iterate_transmitters(self) -> Iterator[Device]:
-        """Yield devices in the order of their uplinks, for ever."""
-        devices = self._stream.sample(list(self.devices.values()), len(self.devices))
-        idle_ratio = plan.IDLE_INTERVAL_S // plan.TRANSFER_INTERVAL_S
-        return (
-            device
-            for cycle in count()
-            for index, device in enumerate(devices, cycle)
-            if index % idle_ratio == 0 or device.is_pending
-        )
+        """Yield devices in the order of their uplinks, for ever, and advance `time_s` to each uplink."""
+        while True:
+            time_s, dev_eui = heapq.heappop(self._reports)
+            device = self.devices[dev_eui]
+            if time_s == device.next_report_s:
+                device.reported_at_s = self.time_s = max(self.time_s, time_s)
+                yield device
+                self.schedule_report(device)
+
+    def schedule_report(self, device: Device) -> None:
+        """Call after each downlink, which may change the interval."""
+        jitter = 0.0 if device.collar.is_next_report_timed else INTERVAL_JITTER
+        factor = self._stream.uniform(1 - jitter, 1 + jitter)
+        time_s = device.reported_at_s + factor * self._get_interval_s(device)
+        if time_s != device.next_report_s:
+            self._push_report(device, time_s)
+
+    def _push_report(self, device: Device, time_s: float) -> None:
+        device.next_report_s = time_s
+        heapq.heappush(self._reports, (time_s, device.collar.dev_eui))
+
+    def _get_interval_s(self, device: Device) -> float:
+        if self._traffic.mix == Mix.ENQUEUE_HEAVY and device.collar.flash.active.version < max(
+            device.herd.fences
+        ):
+            return plan.TRANSFER_INTERVAL_S
+        return device.collar.get_report_interval(plan.IDLE_INTERVAL_S, plan.TRANSFER_INTERVAL_S)
 
     def _add_ranch(self, ranch_plan: RanchPlan) -> None:
+        traffic = self._traffic
         gateways = [
-            (
-                f"{ranch_plan.ranch_id}-{index}",
-                TransmitBudget(EU868, "sliding_hour", MAX_DOWNLINKS_PER_MINUTE),
+            Gateway(
+                f"{ranch_plan.first_dev_eui + index:016x}",
+                TransmitBudget(EU868, "sliding_hour", traffic.max_downlinks_per_minute),
             )
             for index in range(max(1, round(ranch_plan.collar_count / plan.COLLARS_PER_GATEWAY)))
         ]
@@ -136,7 +133,8 @@ class Fleet:
         herds = [self._create_herd(ranch, index) for index in range(herd_count)]
         for index in range(ranch_plan.collar_count):
             dev_eui, key = f"{ranch_plan.first_dev_eui + index:016X}", self._stream.randbytes(KEY_BYTES)
-            capabilities = REFERENCE_CAPABILITIES if index // herd_count % 2 else None
+            is_protocol_1 = self._stream.random() < traffic.protocol_1_fraction
+            capabilities = None if is_protocol_1 else REFERENCE_CAPABILITIES
             self.devices[dev_eui] = Device(Collar(dev_eui, key, capabilities), key, herds[index % herd_count])
             ranch.devices.append(self.devices[dev_eui])
         self.ranches.append(ranch)
@@ -144,5 +142,8 @@ class Fleet:
 
     def _create_herd(self, ranch: SyntheticRanch, index: int) -> Herd:
         x, y = (self._stream.uniform(-RANCH_RADIUS_M, RANCH_RADIUS_M) for _ in range(2))
-        gateways = [ranch.gateways[(index + rank) % len(ranch.gateways)] for rank in range(plan.COPY_COUNT)]
+        # In a ranch with fewer gateways, one reports several receptions, as it would with several antennas.
+        gateways = [
+            ranch.gateways[(index + rank) % len(ranch.gateways)] for rank in range(plan.RECEPTION_COUNT)
+        ]
         return Herd(f"herd-{index}", ranch, (x, y), gateways, self._stream.choice(SPREADING_FACTORS))

@@ -15,13 +15,12 @@ from random import Random
 
 from cuesta.bench import plan
 from cuesta.bench.farmers import Farmers
-from cuesta.bench.fleet import MAX_DOWNLINKS_PER_MINUTE, Device, Fleet
+from cuesta.bench.fleet import Device, Fleet
 from cuesta.bench.http_pool import HttpPool
-from cuesta.bench.plan import LoadPlan, RanchPlan, Target
+from cuesta.bench.network_server import NetworkServer
+from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
 from cuesta.bench.samples import OPERATIONS, Operation, Samples
-from cuesta.client.api import CuestaClient
-from cuesta.client.transport import ClientError
-from cuesta.lorawan.duty_cycle import MINUTE_S
+from cuesta.client.transport import ClientError, RetryPolicy, Transport
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.shared_clock import SharedClock
@@ -33,9 +32,6 @@ EXPIRY_INTERVAL_S = 0.25
 FINAL_REPORT_ATTEMPTS = 30
 # Of all generators. Opening a connection becomes slow once half of Linux's 28,000 ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
-_EDITS_PER_UPLINK = (plan.PENDING_FRACTION / plan.EDIT_PERIOD_S / plan.HERD_SIZE) / (
-    plan.WEBHOOKS_PER_COLLAR_SECOND / plan.COPY_COUNT
-)
 
 
 @dataclass
@@ -43,78 +39,72 @@ class GeneratorResult:
     samples: dict[Operation, Samples]
     failure_statuses: Counter[int]  # Of webhooks; 0 means no response.
     confirmation_count: int = 0
-    cpu_time_s: float = 0.0
+    queue_request_count: int = 0
+    max_cpu_cores: float = 0.0  # Of any phase.
 
 
 @dataclass(slots=True)
 class _Uplink:
     device: Device
-    version: int  # The active one that it reports.
+    version: int  # The one that it acknowledges.
     is_answered: bool = False
     failure_count: int = 0
 
 
-def _create_result(started_at: float) -> GeneratorResult:
-    return GeneratorResult({operation: Samples(started_at) for operation in OPERATIONS}, Counter())
-
-
 class Generator:
     def __init__(
-        self, ranch_plans: list[RanchPlan], total_collar_count: int, node_clock: SharedClock | None
+        self,
+        ranch_plans: list[RanchPlan],
+        total_collar_count: int,
+        traffic: Traffic,
+        node_clock: SharedClock | None,
     ) -> None:
-        """`node_clock` is None for a cluster on its system clock. The fleet then runs in real time."""
-        self._node_clock = node_clock
+        """`node_clock` is None for a cluster on its system clock."""
         gc.disable()  # A collection of the fleet's objects would be measured as the backend's latency.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        self._node_clock = node_clock
+        self._traffic = traffic
         self._stream = Random(ranch_plans[0].ranch_id)
-        self._fleet = Fleet(ranch_plans, self._stream)
+        self._fleet = Fleet(ranch_plans, traffic, self._stream)
+        self._server = NetworkServer(traffic, self._stream)
         self._transmitters = self._fleet.iterate_transmitters()
-        self._total_collar_count = total_collar_count
+        self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
-        self._result = _create_result(0.0)
-        self._fleet_time = 0.0
+        self._next_api_call_s = 0.0  # On the fleet's clock.
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
         try:
-            server = serve_queue_api("tts", key, self._update_queue, address)
+            server = serve_queue_api(self._traffic.dialect, key, self._update_queue, address)
             return await self._cleanup.enter_async_context(server)
         except OSError as error:
             raise SimulationError(f"cannot serve the queue API: {error.strerror}") from None
 
     async def register_fleet(self, target: Target) -> None:
-        share = len(self._fleet.devices) / self._total_collar_count
-        self._pool = HttpPool(target.urls, target.webhook_token, math.ceil(share * MAX_CONNECTION_COUNT))
-        self._farmers = Farmers(CuestaClient(target.urls, target.admin_token), self._fleet, self._stream)
-        await self._farmers.register_fleet()
-
-    async def start_transfers(self, load: LoadPlan) -> None:
-        """Fill each ranch's gateways at its own time within one minute, unmeasured.
-
-        Otherwise all gateways would send their six downlinks at the start, and again together every minute.
-        """
-        self._paths = {
-            ranch: b"/v1/webhooks/tts" + (f"/{ranch.ranch_id}".encode() if load.has_ranch_in_url else b"")
-            for ranch in self._fleet.ranches
-        }
-        self._fleet_time = time.time() - (0 if self._node_clock else MINUTE_S)
-        self._expiry_task = asyncio.create_task(self._expire_requests())
-        for ranch in self._stream.sample(self._fleet.ranches, len(self._fleet.ranches)):
-            self._fleet_time += MINUTE_S / len(self._fleet.ranches)
-            pending = [device for device in ranch.devices if device.is_pending]
-            for device in pending[: MAX_DOWNLINKS_PER_MINUTE * len(ranch.gateways)]:
-                self._send_uplink(device, time.monotonic())
-                await asyncio.sleep(3 * TICK_S)
-        await self._wait_for_responses()
+        self._pool = HttpPool(
+            target.urls, target.webhook_token, math.ceil(self._share * MAX_CONNECTION_COUNT)
+        )
+        transport = Transport(target.urls, target.admin_token, RetryPolicy(wait_for_queue=True), None)
+        self._farmers = Farmers(transport, self._fleet, self._stream)
+        await self._farmers.register_fleet(self._traffic.pending_fraction)
+        self._fleet.start_reports()
 
     async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
         """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
-        self._result = _create_result(started_at)
-        initial_cpu_time_s = time.process_time()
+        self._result = GeneratorResult(
+            {operation: Samples(started_at) for operation in OPERATIONS}, Counter()
+        )
+        self._epoch = time.time() + started_at - time.monotonic()
+        self._expiry_task = asyncio.create_task(self._expire_requests())
         async with asyncio.TaskGroup() as self._api_calls:
             for index, rate in enumerate(load.rates):
-                phase_start = started_at + index * load.phase_duration_s
-                await self._run_phase(rate, phase_start, phase_start + load.phase_duration_s)
-            self._result.cpu_time_s = time.process_time() - initial_cpu_time_s
+                initial_cpu_time_s, phase_start = (
+                    time.process_time(),
+                    started_at + index * load.phase_duration_s,
+                )
+                if rate:
+                    await self._run_phase(rate, phase_start, phase_start + load.phase_duration_s)
+                cpu_cores = (time.process_time() - initial_cpu_time_s) / load.phase_duration_s
+                self._result.max_cpu_cores = max(self._result.max_cpu_cores, cpu_cores)
         await self._wait_for_responses()
         return self._result
 
@@ -125,19 +115,17 @@ class Generator:
             unacknowledged = [d for d in devices if d.acknowledged_version < d.collar.flash.active.version]
             if not unacknowledged:
                 break
-            self._fleet_time += plan.TRANSFER_INTERVAL_S
+            self._fleet.time_s += plan.IDLE_INTERVAL_S
             for device in unacknowledged:
-                device.collar.reboot()  # Its next report is then a full one.
+                device.collar.reboot()  # Its next report then has the receipt.
                 self._send_uplink(device, time.monotonic())
-                device.is_window_open = False
+                device.open_window = None
                 await asyncio.sleep(TICK_S)
             await self._wait_for_responses()
         return await self._farmers.verify_fleet()
 
     async def _run_phase(self, rate: float, scheduled_at: float, end_time: float) -> None:
-        rate_per_collar = rate / self._total_collar_count
-        uplink_rate = rate_per_collar * len(self._fleet.devices) / plan.COPY_COUNT
-        time_scale = rate_per_collar / plan.WEBHOOKS_PER_COLLAR_SECOND if self._node_clock else 1.0
+        uplink_rate = rate * self._share / self._traffic.copy_count
         while scheduled_at < end_time:
             await asyncio.sleep(TICK_S if scheduled_at > time.monotonic() else 0)
             due_time = min(time.monotonic(), end_time)
@@ -146,34 +134,43 @@ class Generator:
                     break
                 device = next(self._transmitters)
                 self._send_uplink(device, scheduled_at)
-                self._send_downlink(device, scheduled_at)
-                self._draw_api_call(scheduled_at)
-                interval_s = self._stream.expovariate(uplink_rate)
-                scheduled_at += interval_s
-                self._fleet_time += interval_s * time_scale
+                if device.queue:
+                    self._send_downlink(device, scheduled_at)
+                if self._fleet.time_s >= self._next_api_call_s:
+                    self._start_api_call(scheduled_at)
+                scheduled_at += self._stream.expovariate(uplink_rate)
+
+    def _publish_time(self, device: Device) -> float:
+        """Return the time of an event of `device`, after setting its ranch's clock on the nodes to it."""
+        now = self._epoch + self._fleet.time_s
+        if self._node_clock:
+            self._node_clock.set_time(device.herd.ranch.ranch_id, now, is_running=False)
+        return now
 
     def _send_uplink(self, device: Device, scheduled_at: float) -> None:
-        device.uplink_scheduled_at = scheduled_at
-        if self._node_clock:
-            self._node_clock.set_time(device.herd.ranch.ranch_id, self._fleet_time, is_running=False)
-        bodies = device.transmit_uplink(self._fleet_time, self._stream)
-        on_end = partial(self._record_copy, _Uplink(device, device.reported_version))
+        device.uplink_scheduled_at, now = scheduled_at, self._publish_time(device)
+        payload, version = device.build_report(now, self._stream)
+        on_end = partial(self._record_copy, _Uplink(device, version))
+        target, bodies = self._server.receive_uplink(device, payload, now)
         for body in bodies:
-            self._pool.post(self._paths[device.herd.ranch], body, scheduled_at, on_end)
+            self._pool.post(target, body, scheduled_at, on_end)
 
     def _send_downlink(self, device: Device, scheduled_at: float) -> None:
-        if body := device.transmit_downlink(self._fleet_time):
-            self._pool.post(self._paths[device.herd.ranch], body, scheduled_at, self._record_webhook)
+        if sent_event := self._server.transmit_downlink(device, self._publish_time(device)):
+            target, (body,) = sent_event
+            self._pool.post(target, body, scheduled_at, self._record_webhook)
+            self._fleet.schedule_report(device)
 
     def _update_queue(self, request: QueueRequest) -> QueueResponse:
         device = self._fleet.devices.get(request.dev_eui)
         if device is None:
             return QueueResponse(404)
-        device.queued_payload = request.items[0].payload if request.items else None
+        response = self._server.update_queue(device, request)
+        self._result.queue_request_count += 1
         if request.items:
             self._result.samples["enqueue"].record_success(device.uplink_scheduled_at, time.monotonic())
             self._send_downlink(device, time.monotonic())
-        return QueueResponse(200)
+        return response
 
     def _record_webhook(self, status: int, scheduled_at: float) -> None:
         if status == HTTPStatus.NO_CONTENT:
@@ -186,7 +183,7 @@ class Generator:
         self._record_webhook(status, scheduled_at)
         if status != HTTPStatus.NO_CONTENT:
             uplink.failure_count += 1
-            if uplink.failure_count == plan.COPY_COUNT:
+            if uplink.failure_count == self._traffic.copy_count:
                 self._result.samples["uplink"].record_failure(scheduled_at)
         elif not uplink.is_answered:
             uplink.is_answered = True
@@ -195,14 +192,15 @@ class Generator:
                 uplink.device.acknowledged_version = uplink.version
                 self._result.confirmation_count += 1
 
-    def _draw_api_call(self, scheduled_at: float) -> None:
-        draw = self._stream.random() / _EDITS_PER_UPLINK
-        if draw < 1:
-            self._api_calls.create_task(self._time_call("edit", self._farmers.edit_random_herd, scheduled_at))
-        elif draw < 1 + plan.READS_PER_EDIT:
-            self._api_calls.create_task(
-                self._time_call("read", self._farmers.read_random_status, scheduled_at)
-            )
+    def _start_api_call(self, scheduled_at: float) -> None:
+        calls_per_edit = 1 + plan.READS_PER_EDIT
+        call_rate = calls_per_edit * plan.EDITS_PER_HERD_SECOND * len(self._fleet.herds)
+        self._next_api_call_s += self._stream.expovariate(call_rate)
+        if self._stream.randrange(calls_per_edit):
+            call = self._time_call("read", self._farmers.read_random_status, scheduled_at)
+        else:
+            call = self._time_call("edit", self._farmers.edit_random_herd, scheduled_at)
+        self._api_calls.create_task(call)
 
     async def _time_call(
         self, operation: Operation, call: Callable[[], Awaitable[None]], scheduled_at: float
@@ -223,4 +221,4 @@ class Generator:
         while not self._pool.is_idle:  # noqa: ASYNC110 - An event would add work to every response.
             await asyncio.sleep(EXPIRY_INTERVAL_S)
         for device in self._fleet.devices.values():
-            device.is_window_open = False
+            device.open_window = None

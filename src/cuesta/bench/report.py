@@ -14,6 +14,7 @@ _BACKEND_PREFIX = "backend-"
 @dataclass
 class ServiceReport:
     cpu_cores: float
+    main_process_cpu_cores: float
     private_mib: float
 
 
@@ -21,12 +22,13 @@ class ServiceReport:
 class PhaseReport:
     """Figures about processes are empty or None for a cluster that the benchmark did not start."""
 
-    offered_rate: float  # Uplink webhooks. Downlink events add about 1%.
+    offered_rate: float  # Uplink webhooks. Each downlink adds a sent event.
     webhooks_per_second: float  # Those scheduled in the phase and answered with 2xx within the timeout.
     operations: dict[Operation, Summary]
     services: dict[str, ServiceReport]
     webhooks_per_backend_cpu_second: float | None
-    backend_bytes_per_collar: float | None  # Growth since the nodes were empty, standby copies included.
+    backend_cpu_us_per_uplink: float | None  # With its copies, enqueue, sent event and share of the API.
+    backend_bytes_per_collar: float | None  # Growth of the nodes' main processes, standby copies included.
 
 
 @dataclass
@@ -34,7 +36,10 @@ class BenchReport:
     collar_count: int
     phases: list[PhaseReport]
     timeline: list[Summary]  # Webhooks, for each second of scheduled time.
+    enqueue_timeline: list[Summary]
     failure_statuses: dict[int, int]
+    slow_path_count: int | None  # Webhooks that missed the nodes' fast path.
+    queue_request_count: int
     confirmation_count: int
     max_generator_cpu_cores: float  # Near 1, the generator limited the run.
     violations: list[str]
@@ -45,6 +50,7 @@ def build_report(
     load: LoadPlan,
     results: list[GeneratorResult],
     usages: list[dict[str, Usage]],
+    slow_path_count: int | None,
     violations: list[str],
 ) -> BenchReport:
     """`usages` were measured on the empty cluster, before the first phase, and after each phase."""
@@ -61,18 +67,29 @@ def build_report(
         empty, before, after = usages[0], usages[index + 1], usages[index + 2]
         cpu_times_s = {name: after[name].cpu_time_s - before[name].cpu_time_s for name in sorted(after)}
         backends = [name for name in after if name.startswith(_BACKEND_PREFIX)]
-        growth_bytes = sum(after[name].private_bytes - empty[name].private_bytes for name in backends)
+        growth_bytes = sum(
+            after[name].main_private_bytes - empty[name].main_private_bytes for name in backends
+        )
+        backend_cpu_s, uplink_count = (
+            sum(cpu_times_s[name] for name in backends),
+            operations["uplink"].success_count,
+        )
         return PhaseReport(
             offered_rate=load.rates[index],
             webhooks_per_second=webhook_count / duration_s,
             operations=operations,
             services={
-                name: ServiceReport(cpu_time_s / duration_s, after[name].private_bytes / 2**20)
+                name: ServiceReport(
+                    cpu_time_s / duration_s,
+                    (after[name].main_cpu_time_s - before[name].main_cpu_time_s) / duration_s,
+                    after[name].private_bytes / 2**20,
+                )
                 for name, cpu_time_s in cpu_times_s.items()
             },
-            webhooks_per_backend_cpu_second=(
-                webhook_count / cpu_s if (cpu_s := sum(cpu_times_s[name] for name in backends)) else None
-            ),
+            webhooks_per_backend_cpu_second=webhook_count / backend_cpu_s if backend_cpu_s else None,
+            backend_cpu_us_per_uplink=1e6 * backend_cpu_s / uplink_count
+            if backends and uplink_count
+            else None,
             backend_bytes_per_collar=growth_bytes / collar_count if backends else None,
         )
 
@@ -80,8 +97,11 @@ def build_report(
         collar_count=collar_count,
         phases=[build_phase(index) for index in range(len(load.rates))],
         timeline=[summarize("webhook", second, 1) for second in range(total_duration_s)],
+        enqueue_timeline=[summarize("enqueue", second, 1) for second in range(total_duration_s)],
+        slow_path_count=slow_path_count,
+        queue_request_count=sum(result.queue_request_count for result in results),
         failure_statuses=dict(sum((result.failure_statuses for result in results), Counter[int]())),
         confirmation_count=sum(result.confirmation_count for result in results),
-        max_generator_cpu_cores=max(result.cpu_time_s for result in results) / total_duration_s,
+        max_generator_cpu_cores=max(result.max_cpu_cores for result in results),
         violations=violations,
     )

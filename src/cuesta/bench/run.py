@@ -13,11 +13,10 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
-from cuesta.bench.fleet import MAX_DOWNLINKS_PER_MINUTE
 from cuesta.bench.generator import Generator
-from cuesta.bench.plan import LoadPlan, Target, plan_ranches
+from cuesta.bench.plan import LoadPlan, Target, Traffic, plan_ranches
 from cuesta.bench.report import BenchReport, build_report
-from cuesta.bench.usage import Usage, measure_usage
+from cuesta.bench.usage import Usage, count_slow_path_webhooks, measure_usage
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.errors import translate_errors
@@ -54,6 +53,7 @@ class BenchOptions:
     seed: int
     generator_count: int
     load: LoadPlan
+    traffic: Traffic
     setup: LocalSetup | RemoteSetup
 
 
@@ -71,7 +71,9 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cuesta-bench-")))
         clock = SharedClock(directory / "clock")
         node_clock = clock if isinstance(setup, LocalSetup) else None
-        factories = [partial(Generator, share, options.collar_count, node_clock) for share in shares]
+        factories = [
+            partial(Generator, share, options.collar_count, options.traffic, node_clock) for share in shares
+        ]
         pool = await stack.enter_async_context(start_worker_pool(list(factories)))
         if isinstance(setup, RemoteSetup):
             await pool.call_all(Generator.start_queue_api, setup.queue_key, setup.queue_address)
@@ -84,7 +86,7 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
             }
             os.sched_setaffinity(0, cpus[:core_count])
             cluster = await stack.enter_async_context(
-                _create_cluster(setup, options.load, directory, key, ranch_urls, clock)
+                _create_cluster(setup, options, directory, key, ranch_urls, clock)
             )
             os.sched_setaffinity(0, cpus[core_count:])
             target = Target(cluster.urls, cluster.secrets.admin_token, cluster.secrets.webhook_token)
@@ -93,19 +95,20 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
 
 def _create_cluster(
     setup: LocalSetup,
-    load: LoadPlan,
+    options: BenchOptions,
     directory: Path,
     key: str,
     ranch_urls: dict[str, str],
     clock: SharedClock,
 ) -> LocalCluster:
     environment = {
-        "CUESTA_MAX_DOWNLINKS_PER_MINUTE": str(MAX_DOWNLINKS_PER_MINUTE),
+        "CUESTA_NETWORK_SERVER": options.traffic.dialect.value,
+        "CUESTA_MAX_DOWNLINKS_PER_MINUTE": str(options.traffic.max_downlinks_per_minute),
         "CUESTA_NETWORK_SERVER_KEY": key,
         "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
     }
     config = ClusterConfig(directory, setup.node_count, setup.database_node_count, environment)
-    worker_count = math.ceil(max(load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
+    worker_count = math.ceil(max(options.load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
     return LocalCluster(replace(clock.configure_nodes(config), load_balancer_worker_count=worker_count))
 
 
@@ -122,7 +125,6 @@ async def _measure_cluster(
     usages: list[dict[str, Usage]] = [measure_usage(cluster)]
     show_progress(f"Registering {options.collar_count:,} collars", 0)
     await pool.call_all(Generator.register_fleet, target)
-    await pool.call_all(Generator.start_transfers, load)
     started_at = time.monotonic() + START_DELAY_S
     async with asyncio.TaskGroup() as tasks:
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))
@@ -135,4 +137,5 @@ async def _measure_cluster(
             show_progress("Sending webhooks", elapsed_s)
     show_progress("Verifying every collar", duration_s)
     violations = [each for part in await pool.call_all(Generator.verify_fleet) for each in part]
-    return build_report(options.collar_count, load, generation.result(), usages, violations)
+    slow_path_count = await count_slow_path_webhooks(cluster)
+    return build_report(options.collar_count, load, generation.result(), usages, slow_path_count, violations)

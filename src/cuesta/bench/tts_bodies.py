@@ -21,6 +21,26 @@ _GATEWAY_EUI = "0200000000000003"
 _LOCATION = Raw(b'{"latitude":40.20173,"longitude":-4.50312,"altitude":612,"source":"SOURCE_REGISTRY"}')
 _NOISE_FLOOR_DBM = -110
 
+ReceptionGroups = list[list[tuple[str, int, float]]]  # For each webhook: gateway ids, RSSI and SNR.
+
+
+def encode_uplink_bodies(
+    application_id: str,
+    dev_eui: str,
+    time: float,
+    frame: DataFrame,
+    channel: Channel,
+    groups: ReceptionGroups,
+) -> list[bytes]:
+    metadata = [
+        [
+            RxMetadata({"gateway_id": gateway_id, "eui": _GATEWAY_EUI}, rssi_dbm, rssi_dbm, snr_db, _LOCATION)
+            for gateway_id, rssi_dbm, snr_db in receptions
+        ]
+        for receptions in groups
+    ]
+    return encode_uplinks(Device(application_id, dev_eui), frame, channel, time, _AIRTIME_S, metadata)
+
 
 def encode_uplink_copies(
     application_id: str,
@@ -33,19 +53,12 @@ def encode_uplink_copies(
 ) -> list[bytes]:
     """Return one body for each of `receptions`, which are pairs of gateway id and RSSI."""
     frequency_hz = _FREQUENCIES_HZ[hash(time) % len(_FREQUENCIES_HZ)]
-    return encode_uplinks(
-        Device(application_id, dev_eui),
-        DataFrame(0, frame_counter, ApplicationPayload(PORT, payload)),
-        Channel(frequency_hz, DataRate(spreading_factor, _BANDWIDTH_HZ)),
-        time,
-        _AIRTIME_S,
-        [[_build_rx_metadata(gateway_id, rssi)] for gateway_id, rssi in receptions],
-    )
-
-
-def _build_rx_metadata(gateway_id: str, rssi_dbm: int) -> RxMetadata:
-    gateway_ids = {"gateway_id": gateway_id, "eui": _GATEWAY_EUI}
-    return RxMetadata(gateway_ids, rssi_dbm, rssi_dbm, rssi_dbm - _NOISE_FLOOR_DBM, _LOCATION)
+    frame = DataFrame(0, frame_counter, ApplicationPayload(PORT, payload))
+    channel = Channel(frequency_hz, DataRate(spreading_factor, _BANDWIDTH_HZ))
+    groups: ReceptionGroups = [
+        [(gateway_id, rssi, rssi - _NOISE_FLOOR_DBM)] for gateway_id, rssi in receptions
+    ]
+    return encode_uplink_bodies(application_id, dev_eui, time, frame, channel, groups)
 
 
 def encode_downlink_sent(application_id: str, dev_eui: str, time: float, payload: bytes) -> bytes:

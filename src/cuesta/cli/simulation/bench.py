@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import typer
 import uvloop
 
-from cuesta.bench.plan import LoadPlan, Target
+from cuesta.bench.plan import LoadPlan, Mix, Target, Traffic
 from cuesta.bench.report import BenchReport, PhaseReport
 from cuesta.bench.run import BenchOptions, LocalSetup, RemoteSetup, run_bench
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
@@ -22,12 +22,12 @@ from cuesta.cli.common.output import (
 )
 from cuesta.cluster.local import MAX_NODE_COUNT
 from cuesta.deploy.configuration import REPLICATED_NODE_COUNT
-from cuesta.integrations.dialect import validate_base_url
+from cuesta.integrations.dialect import Dialect, validate_base_url
 from cuesta.simulator.run.errors import SimulationError
 
-DEFAULT_RATE = 3300
+DEFAULT_UPLINK_RATE = 1100
 MAX_COLLAR_COUNT = 1_200_000  # The nodes get every ranch's queue URL in one variable, limited to 128 KiB.
-RATE_PER_GENERATOR = 6000
+UPLINK_RATE_PER_GENERATOR = {Mix.DAWN: 1000, Mix.ENQUEUE_HEAVY: 400}
 SATURATED_GENERATOR_CORES = 0.9
 LISTED_VIOLATION_COUNT = 10
 
@@ -39,9 +39,22 @@ def bench(
     collars: Annotated[int, typer.Option(min=1, max=MAX_COLLAR_COUNT, help="The fleet's size.")] = 60_000,
     rate: Annotated[
         list[int] | None,
-        typer.Option(min=1, max=10**6, help=f"Webhooks per second (default {DEFAULT_RATE}); one per phase."),
+        typer.Option(
+            min=0,
+            max=10**6,
+            help=f"Uplink webhooks per second (default {DEFAULT_UPLINK_RATE} uplinks); one per phase.",
+        ),
     ] = None,
     duration: Annotated[int, typer.Option(min=1, max=86_400, help="Seconds per phase.")] = 30,
+    mix: Annotated[Mix, typer.Option(help="The proportions of the traffic.")] = Mix.DAWN,
+    dialect: Annotated[Dialect, typer.Option(help="The network server to imitate.")] = Dialect.TTS,
+    deduplicate: Annotated[bool, typer.Option(help="Otherwise each uplink is three webhooks.")] = True,
+    max_downlinks_per_minute: Annotated[
+        int | None, typer.Option(min=0, help="Per gateway; 0 for none. Default: 6 in the dawn mix, else 0.")
+    ] = None,
+    protocol_1_fraction: Annotated[
+        float, typer.Option(min=0, max=1, help="The share of collars with the older firmware.")
+    ] = Traffic.protocol_1_fraction,
     ranch_in_url: Annotated[
         bool, typer.Option(help="Let the load balancer route to owners, so that nodes do not forward.")
     ] = True,
@@ -73,7 +86,12 @@ def bench(
 
     With --url, set CUESTA_ADMIN_TOKEN, CUESTA_WEBHOOK_TOKEN and CUESTA_NETWORK_SERVER_KEY as on the nodes.
     """
-    load = LoadPlan(list(rate or [DEFAULT_RATE]), duration, ranch_in_url)
+    if max_downlinks_per_minute is None:
+        max_downlinks_per_minute = Traffic.max_downlinks_per_minute if mix == Mix.DAWN else 0
+    traffic = Traffic(mix, dialect, deduplicate, max_downlinks_per_minute, protocol_1_fraction, ranch_in_url)
+    load = LoadPlan(list(rate or [DEFAULT_UPLINK_RATE * traffic.copy_count]), duration)
+    if not any(load.rates):
+        raise CommandError("at least one --rate must be above 0")
     setup: LocalSetup | RemoteSetup
     if url or queue_url:
         if cores is not None or kill_node_at is not None:
@@ -82,8 +100,11 @@ def bench(
     else:
         setup = LocalSetup(nodes, database_nodes, cores, kill_node_at)
         _validate_local_setup(setup, load)
-        generator_count = min(math.ceil(max(load.rates) / RATE_PER_GENERATOR), _count_spare_cpus(setup))
-    report = _run_with_progress(BenchOptions(collars, seed, generator_count, load, setup))
+        uplink_rate = max(load.rates) / traffic.copy_count
+        generator_count = min(
+            math.ceil(uplink_rate / UPLINK_RATE_PER_GENERATOR[mix]), _count_spare_cpus(setup)
+        )
+    report = _run_with_progress(BenchOptions(collars, seed, generator_count, load, traffic, setup))
     if as_json:
         print_json(report)
     else:
@@ -143,6 +164,8 @@ def _print_report(report: BenchReport) -> None:
         _print_phase(phase)
     for status, count in sorted(report.failure_statuses.items()):
         stdout.print(f"{count:,} webhooks got {f'status {status}' if status else 'no response'}.")
+    if report.slow_path_count is not None:
+        stdout.print(f"{report.slow_path_count:,} webhooks missed the nodes' fast path.")
     correct_count = report.collar_count - len(report.violations)
     stdout.print(
         f"{report.confirmation_count:,} fences confirmed. "
@@ -167,7 +190,7 @@ def _print_phase(phase: PhaseReport) -> None:
             for name, each in phase.operations.items()
         ],
     )
-    if phase.webhooks_per_backend_cpu_second:
+    if phase.backend_cpu_us_per_uplink:
         print_table(
             ["Service", "CPU cores", "Private MiB"],
             [
@@ -176,7 +199,7 @@ def _print_phase(phase: PhaseReport) -> None:
             ],
         )
         stdout.print(
-            f"Backend: {phase.webhooks_per_backend_cpu_second:,.0f} webhooks per CPU second, "
+            f"Backend: {phase.backend_cpu_us_per_uplink:,.0f} µs of CPU per uplink, "
             f"{phase.backend_bytes_per_collar:,.0f} bytes per collar"
         )
     stdout.print()

@@ -74,7 +74,7 @@ class ChirpStackEncoder:
             "confirmed": False,
             "data": frame.payload.data if frame.payload else b"",
             "rxInfo": [self._build_rx_info(reception, received_at) for reception in receptions],
-            "txInfo": {"frequency": signal.frequency_hz, "modulation": _build_modulation(signal.data_rate)},
+            "txInfo": {"frequency": signal.frequency_hz, "modulation": build_modulation(signal.data_rate)},
             "regionConfigId": self._region.name.lower(),
         }
         return self._encode_event("up", session, fields)
@@ -94,7 +94,7 @@ class ChirpStackEncoder:
             "txInfo": {
                 "frequency": channel.frequency_hz,
                 "power": round(self._region.get_sub_band(channel.frequency_hz).gateway_eirp_dbm),
-                "modulation": _build_modulation(channel.data_rate, polarizationInversion=True),
+                "modulation": build_modulation(channel.data_rate, polarizationInversion=True),
                 "timing": {"delay": {"delay": f"{delay_s}s"}},
             },
         }
@@ -145,7 +145,7 @@ class ChirpStackEncoder:
         return datetime.fromtimestamp(self._get_server_time(time_s), UTC).isoformat()
 
 
-def _build_modulation(data_rate: DataRate, **extra_fields: bool) -> dict[str, Any]:
+def build_modulation(data_rate: DataRate, **extra_fields: bool) -> dict[str, Any]:
     spreading_factor, bandwidth_hz = data_rate
     return {
         "lora": {
