@@ -9,6 +9,7 @@ EventType = Literal[
     "collar_overdue",
     "move_at_risk",
     "hazard_conflict",
+    "animal_straggling",
     "animal_not_entered",
     "collar_silent",
     "battery_low",

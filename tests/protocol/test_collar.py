@@ -1,6 +1,7 @@
 import pytest
 
-from cuesta.protocol.collar import HELD_FENCE_COUNT, Collar
+from cuesta.protocol.capabilities import MIN_LIBRARY_SIZE
+from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PollHint
 from cuesta.protocol.report import Containment, TransferState, decode_report
@@ -53,7 +54,7 @@ def test_no_downlink_contains_a_receipt_tag():
 
 
 def test_reference_to_an_evicted_fence_fails(collar):
-    for version in range(1, HELD_FENCE_COUNT + 2):
+    for version in range(1, MIN_LIBRARY_SIZE + 2):
         deliver(collar, Assignment(version, create_paddock(version)))
     deliver(collar, Assignment(20, FIRST), held_fences=(FIRST,))
     assert read_report(collar).progress.state is TransferState.DELTA_FAILED

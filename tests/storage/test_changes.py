@@ -1,6 +1,5 @@
 import asyncio
 
-from cuesta.protocol.records import KNOWN_FENCE_COUNT
 from cuesta.storage.collars.changes import list_revisions
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.registration import (
@@ -42,7 +41,7 @@ async def test_held_fences_are_the_latest_distinct_ones(ranch):
         await ranch.save("cows", build_fence(size))
         await ranch.acknowledge(COW_1)
     await ranch.save("cows", FENCE_A)
-    expected = tuple(map(build_fence, (4, 5, 3, 2, 1)))[:KNOWN_FENCE_COUNT]
+    expected = tuple(map(build_fence, (4, 5, 3, 2, 1)))
     assert (await ranch.load_record(COW_1)).held_fences == expected
     assert (await ranch.load_record(COW_2)).held_fences == ()
 

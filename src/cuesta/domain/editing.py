@@ -93,12 +93,13 @@ def replace_plan(state: PlanState, herd: Herd, drafts: Sequence[EditDraft]) -> P
     if times and min(times) <= state.now:
         raise InvalidInputError("every move of a plan must be in the future", "activation_in_past")
     pending = {
-        (move.starts_at, move.fence_digest): move for move in list_pending_moves(herd.moves, state.now)
+        (move.starts_at, move.fence_digest, move.handover): move
+        for move in list_pending_moves(herd.moves, state.now)
     }
     transits = {move.fence_digest: move.transit for move in pending.values() if move.transit}
     state, drafted_moves = _create_moves(state, drafts, herd.key)
     moves = [
-        pending.get((move.starts_at, move.fence_digest))
+        pending.get((move.starts_at, move.fence_digest, move.handover))
         or structs.replace(move, transit=transits.get(move.fence_digest))
         for move in drafted_moves
     ]
@@ -131,7 +132,16 @@ def _create_moves(
     moves, edits = [], []
     for key, draft in enumerate(drafts, state.last_version + 1):
         edit_id, starts_at = state.derive_id(f"move {key}"), max(draft.activate_at or 0, state.now)
-        moves.append(Move(key, edit_id, starts_at, digest_fence(draft.fence), starts_at > state.now))
+        moves.append(
+            Move(
+                key,
+                edit_id,
+                starts_at,
+                digest_fence(draft.fence),
+                starts_at > state.now,
+                handover=draft.handover,
+            )
+        )
         edits.append(NewEdit(edit_id, draft, starts_at, herd_key))
     return replace(state, new_edits=tuple(edits)), moves
 

@@ -5,9 +5,10 @@ else can withdraw one. So a collar keeps the versions of the steps before the fi
 new ones from there on. The version that is due is always the highest one whose time has come.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from typing import NamedTuple
 
 from cuesta.domain.schedules import Schedule
@@ -44,6 +45,9 @@ class Issue:
     edit_versions: Mapping[str, int]  # Of `edits`.
     herds: Sequence[Herd]
     cohorts: Sequence[IssuedCohort]
+    preceding_versions: Mapping[
+        int, int
+    ]  # For each new version, the one that most of its collars have before.
 
 
 @dataclass
@@ -87,7 +91,19 @@ def issue_versions(before: PlanState, after: PlanState, version_floor: int) -> I
     herds = [_set_version(before, herd, edit_versions, spare_version) for herd in after.herds.values()]
     last_version = max([spare_version - 1, *(herd.version for herd in herds)])
     activation_times = {edit_versions[edit.edit_id]: edit.draft.activate_at for edit in edits}
-    return Issue(last_version, edits, edit_versions, herds, _merge_parts(before, parts, activation_times))
+    cohorts = _merge_parts(before, parts, activation_times)
+    return Issue(last_version, edits, edit_versions, herds, cohorts, _find_preceding_versions(before, parts))
+
+
+def _find_preceding_versions(before: PlanState, parts: Sequence[_Part]) -> dict[int, int]:
+    collar_counts: Counter[tuple[int, int]] = Counter()
+    for part in parts:
+        # The versions of a collar that is entering service may be another ranch's.
+        due_version = before.get_origin(part.cohort).schedule.versions[0] if part.cohort.cohort_id else 0
+        for preceding, version in pairwise([due_version, *part.versions]):
+            if preceding and version > before.last_version:
+                collar_counts[version, preceding] += len(part.cohort.dev_euis)
+    return dict(pair for pair, _ in reversed(collar_counts.most_common()))
 
 
 def _start_part(state: PlanState, cohort: Cohort, version_floor: int, removal_id: str) -> _Part:

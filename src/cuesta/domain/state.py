@@ -21,6 +21,7 @@ class EditDraft:
     submitted_geometry: Any = None  # JSON.
     activate_at: int | None = None
     urgent: bool = False
+    handover: bool | None = None  # None selects the default.
     warnings: Sequence[Any] = ()  # JSON.
     paddock_name: str | None = None
     reverted_edit_id: str | None = None

@@ -22,6 +22,7 @@ CollarFlag = Literal[
     "malformed_report",
     "storage_lost",
     "wrong_clock",
+    "no_valid_time",
 ]
 AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
 Readiness = Literal["ready", "waiting", "needs_attention", "no_fence"]
@@ -40,6 +41,7 @@ class CollarFacts(NamedTuple):
     condition: CollarFlag | None
     has_lost_storage: bool
     has_wrong_clock: bool
+    lacks_valid_time: bool = False
 
     @property
     def is_unreachable(self) -> bool:
@@ -83,6 +85,7 @@ def list_flags(facts: CollarFacts) -> list[CollarFlag]:
         facts.condition,
         "storage_lost" if facts.has_lost_storage else None,
         "wrong_clock" if facts.has_wrong_clock else None,
+        "no_valid_time" if facts.lacks_valid_time else None,
     ]
     return [flag for flag in flags if flag]
 

@@ -38,6 +38,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.
     ends_at: float | None = None
     ends_after: float | None = None
+    handover: bool | None = None
 
 
 NO_MOVE = Move(0, "", 0.0)

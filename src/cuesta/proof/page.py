@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
 from cuesta.protocol.fence import Point, convert_to_degrees, subtract_points
-from cuesta.schema.proof import Proof
+from cuesta.schema.proof import Proof, ProofHandover
 
 _OUTLINE_SIZE = 100
 
@@ -36,16 +36,26 @@ def render_page(proof: Proof) -> str:
     )
 
 
-def _build_outline(rings: list[list[Point]]) -> str:
-    """Return SVG path data of the fence in true proportions, north up, within a square of _OUTLINE_SIZE."""
+def _build_outline(rings: list[list[Point]], handovers: list[ProofHandover]) -> list[str]:
+    """Return SVG path data of the fence and of each previous one, north up, in a square of _OUTLINE_SIZE."""
     origin = rings[0][0]
     longitude_scale = math.cos(math.radians(convert_to_degrees(origin)[1]))
-    offset_rings = [[subtract_points(corner, origin) for corner in ring] for ring in rings]
-    projected_rings = [[(x * longitude_scale, -y) for x, y in ring] for ring in offset_rings]
-    xs, ys = zip(*projected_rings[0], strict=True)
+
+    def project_corner(corner: Point) -> tuple[float, float]:
+        x, y = subtract_points(corner, origin)
+        return x * longitude_scale, -y
+
+    fences = [
+        [list(map(project_corner, ring)) for ring in fence]
+        for fence in (rings, *(each.rings for each in handovers))
+    ]
+    xs, ys = zip(*(corner for fence in fences for corner in fence[0]), strict=True)
     left, top = min(xs), min(ys)
     scale = _OUTLINE_SIZE / max(max(xs) - left, max(ys) - top)
-    return " ".join(
-        "M" + " ".join(f"{(x - left) * scale:.2f},{(y - top) * scale:.2f}" for x, y in ring) + "Z"
-        for ring in projected_rings
-    )
+    return [
+        " ".join(
+            "M" + " ".join(f"{(x - left) * scale:.2f},{(y - top) * scale:.2f}" for x, y in ring) + "Z"
+            for ring in fence
+        )
+        for fence in fences
+    ]

@@ -46,16 +46,24 @@ def verify_receipts(statement: Statement, collar_keys: Mapping[str, bytes]) -> i
     receipt_count = 0
     for edit in statement.edits:
         fence = Fence(tuple(tuple(ring) for ring in edit.rings))
+        fingerprints = {
+            each.version: Fence(tuple(map(tuple, each.rings))).fingerprint for each in edit.handovers
+        }
         for assignment in edit.assignments:
-            _verify_assignment(assignment, fence, collar_keys.get(assignment.dev_eui))
+            _verify_assignment(
+                assignment, fence, fingerprints.get(assignment.version), collar_keys.get(assignment.dev_eui)
+            )
             receipt_count += len(assignment.receipts)
     return receipt_count
 
 
-def _verify_assignment(entry: ProofAssignment, fence: Fence, key: bytes | None) -> None:
+def _verify_assignment(
+    entry: ProofAssignment, fence: Fence, previous_fingerprint: int | None, key: bytes | None
+) -> None:
     activate_at = None if entry.activate_at is None else int(entry.activate_at.timestamp())
-    assignment = Assignment(entry.version, fence, activate_at)
+    move = Assignment(entry.version, fence, activate_at, previous_fingerprint=previous_fingerprint)
     for receipt in entry.receipts:
+        assignment = move if receipt.has_handover else move.remove_handover()
         if key is None:
             raise InvalidProofError(f"no key was given for collar {entry.dev_eui}")
         tag = bytes.fromhex(receipt.tag)

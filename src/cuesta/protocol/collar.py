@@ -12,7 +12,7 @@ Each `now` is a reading of a monotonic timer. Adding `clock_offset_s` gives Unix
 from dataclasses import replace
 
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, MIN_LIBRARY_SIZE, NO_CAPABILITIES, Capabilities
+from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.encoding import decode_fence, is_delta
 from cuesta.protocol.fence import Assignment, Point
 from cuesta.protocol.flash import Flash
@@ -49,7 +49,6 @@ from cuesta.protocol.tags import (
     compute_receipt_tag,
 )
 
-HELD_FENCE_COUNT = MIN_LIBRARY_SIZE
 # Ends fast polling when the backend is gone, and clears a partial transfer with a corrupt version.
 TRANSFER_TIMEOUT_S = 12 * 3600
 

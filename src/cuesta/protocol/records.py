@@ -8,13 +8,9 @@ from enum import Enum
 from msgspec import Struct
 
 from cuesta.protocol.capabilities import Capabilities
-from cuesta.protocol.collar import HELD_FENCE_COUNT
 from cuesta.protocol.fence import Assignment, Fence, Point
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.protocol.tags import ReceiptKind
-
-# The backend relies on half of a collar's fences, so that unacknowledged ones do not evict a delta's base.
-KNOWN_FENCE_COUNT = HELD_FENCE_COUNT // 2
 
 
 class CollarRecord(Struct, frozen=True, gc=False):
@@ -28,7 +24,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     last_seen_at: float = 0.0
     # Above `confirmed_version` and neither superseded nor cancelled, in ascending version order.
     assignments: tuple[Assignment, ...] = ()
-    # The last `KNOWN_FENCE_COUNT` distinct fences with a receipt. Needed only if there are assignments.
+    # The distinct fences with a receipt, the latest first. Needed only if there are assignments.
     held_fences: tuple[Fence, ...] = ()
     has_wrong_clock: bool = False  # It has activated a move at the wrong time, so it must not store one.
     is_escaped: bool = False

@@ -28,6 +28,7 @@ ProbableCause = Literal[
     "malformed_report",
     "storage_lost",
     "wrong_clock",
+    "no_valid_time",
     "awaiting_report",
     "awaiting_downlink",
     "awaiting_activation",
@@ -117,6 +118,10 @@ class Collar(CollarContact):
     containment: Literal["no_fence", "not_entered", "contained", "escaped"] | None
     gateway_id: str | None = Field(description="The gateway with the strongest signal in the last uplink.")
     battery_percent: int | None
+    protocol: Literal[1, 2] | None = Field(default=None, description="Null until the collar is heard.")
+    handover: Literal["none", "open", "straggling"] = Field(
+        default="none", description="Whether one earlier fence is still open for the animal, or several are."
+    )
     flags: list[str]
     retired_at: datetime | None
 

@@ -22,6 +22,13 @@ from cuesta.schema.collars import CollarContact
 Instant = Annotated[AwareDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
 LocalTime = Annotated[NaiveDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
 Version = Annotated[int, Field(strict=True, ge=0, lt=2**31)]
+HandoverChoice = Annotated[
+    StrictBool | None,
+    Field(
+        description="Whether the previous fence stays open until the animal has entered this one. "
+        "By default it does where the fences join and the edit is not urgent."
+    ),
+]
 
 EditKind = Literal["fence", "removal", "undo", "cancellation", "transit", "rejoin", "release"]
 ScheduledMovePolicy = Literal["cancel", "keep"]
@@ -48,6 +55,7 @@ class EditRequest(RequestModel):
     paddock_name: Name | None = Field(default=None, description="A name for `geometry`.")
     expected_version: Version | None = None
     urgent: StrictBool = False
+    handover: HandoverChoice = None
     activate_at: Instant | None = None
     activate_at_local: LocalTime | None = Field(
         default=None, description="`activate_at` without an offset, in the ranch's time zone."
@@ -125,6 +133,10 @@ class EditPreview(ResponseModel):
     """What saving an edit would do."""
 
     geometry: Geometry | None = Field(description="Exactly what collars enforce; null for no fence.")
+    handover: bool | None = Field(default=None, description="As requested.")
+    previous_geometry: Geometry | None = Field(
+        default=None, description="The fence that protocol 2 collars keep open; null without a handover."
+    )
     area_ha: float | None
     activate_at: datetime | None
     collar_count: int

@@ -8,7 +8,7 @@ from pydantic import Field, StrictBool, model_validator
 from cuesta.schema.base import CollarNames, Geometry, Name, RequestModel, ResourceId, ResponseModel
 from cuesta.schema.changes import Change, ChangeResult
 from cuesta.schema.collars import HerdChoice, RemovalConsent
-from cuesta.schema.edits import Edit, Instant, LocalTime, SavedEdit, Version
+from cuesta.schema.edits import Edit, HandoverChoice, Instant, LocalTime, SavedEdit, Version
 
 MAX_PLAN_MOVES = 1000
 _STORED_UNTIL = "The time of the last move up to which all collars have stored the plan."
@@ -82,6 +82,7 @@ class PlanMove(RequestModel):
     activate_at: Instant | None = None
     activate_at_local: LocalTime | None = None
     urgent: StrictBool = False
+    handover: HandoverChoice = None
 
     @model_validator(mode="before")
     @classmethod

@@ -14,6 +14,14 @@ class ProofReceipt(ResponseModel):
     tag: str = Field(description="The collar's AES-CMAC tag, in hexadecimal.")
     received_at: dt.datetime
     gateway_ids: list[str]
+    has_handover: bool = Field(default=False, description="Whether the tag covers the version's handover.")
+
+
+class ProofHandover(ResponseModel):
+    """The previous fence that a version keeps open until the animal has entered the new one."""
+
+    version: int
+    rings: list[list[tuple[int, int]]]
 
 
 class ProofAssignment(ResponseModel):
@@ -45,6 +53,7 @@ class ProofEdit(ResponseModel):
     created_at: dt.datetime
     activate_at: dt.datetime | None
     rings: list[list[tuple[int, int]]] = Field(description="(longitude, latitude) in units of 1e-5 degrees.")
+    handovers: list[ProofHandover] = Field(default=[])
     assignments: list[ProofAssignment]
 
     @property

@@ -51,6 +51,13 @@ async def move_animals(
         bool, typer.Option("--replace-individual-fences", help="Move the herd's penned animals too.")
     ] = False,
     urgent: Annotated[bool, typer.Option("--urgent", help="Deliver before other edits.")] = False,
+    handover: Annotated[
+        bool | None,
+        typer.Option(
+            "--handover/--no-handover",
+            help="Keep the previous fence open until each animal has entered. By default, where they join.",
+        ),
+    ] = None,
     scheduled_moves: ScheduledMovesOption = None,
     expected_version: Annotated[int | None, typer.Option(help="Fail if the latest edit has another.")] = None,
     confirm_far_fence: Annotated[
@@ -78,6 +85,7 @@ async def move_animals(
             "herd_id": herd,
             "dev_euis": collars,
             "urgent": urgent,
+            "handover": handover,
             "scheduled_moves": scheduled_moves,
             "expected_version": expected_version,
             "confirm_far_fence": confirm_far_fence,

@@ -58,6 +58,8 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
     if edit.activate_at is not None:
         activation = f" from {format_value(edit.activate_at, await get_time_zone(ranch))}"
     print(f"{subject}: {fence} for {edit.collar_count} collars{activation}.", flush=True)
+    if edit.previous_geometry is not None:
+        print("Protocol 2 collars keep the previous fence open until their animal has entered.", flush=True)
     for warning in edit.warnings:
         print_warning(warning.message)
     if edit.changes is not None and not isinstance(edit, Edit):

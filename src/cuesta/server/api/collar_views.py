@@ -4,7 +4,7 @@ from typing import Any
 
 from cuesta.domain.status import get_status, list_flags
 from cuesta.protocol.fence import convert_to_degrees
-from cuesta.protocol.report import Containment
+from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.collars import Collar, ProbableCause
 from cuesta.schema.edits import CollarProgress
 from cuesta.storage.collars import collar_states
@@ -14,6 +14,7 @@ from cuesta.storage.edits import progress
 _LOW_BATTERY_PERCENT = 10
 
 _CONTAINMENT_NAMES: dict[int | None, str] = {member: member.name.lower() for member in Containment}
+_HANDOVER_NAMES = [member.name.lower() for member in HandoverState]
 
 
 def convert_collar(collar: collar_states.Collar) -> Collar:
@@ -39,6 +40,8 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             "containment": containment,
             "gateway_id": collar.gateway_id,
             "battery_percent": collar.battery_percent,
+            "protocol": None if collar.seen_at is None else 2 if collar.capabilities else 1,
+            "handover": _HANDOVER_NAMES[collar.handover or 0],
             "flags": flags,
             "retired_at": collar.retired_at,
             **_describe_contact(collar, is_waiting=status not in ("unassigned", "synced")),

@@ -71,6 +71,7 @@ class _Drafter:
             submitted_geometry=geometry,
             activate_at=self.resolve_time(request.activate_at or request.activate_at_local),
             urgent=request.urgent,
+            handover=request.handover,
             paddock_name=paddock_name,
         )
         return self.add_warnings(draft)

@@ -58,6 +58,7 @@ def _describe_edit(edit: edit_records.Edit, change: ChangeRecord | None) -> dict
     return {
         **vars(edit),
         **describe_fence(edit.fence),
+        "previous_geometry": edit.previous_fence and describe_fence(edit.previous_fence)["geometry"],
         "id": edit.edit_id,
         "created_at": edit.saved_at,
         "changes": change and convert_change(change),

@@ -8,7 +8,7 @@ from cuesta.server.api.context import ApiContext
 from cuesta.server.api.edit_views import convert_edit, fetch_estimates
 from cuesta.server.ranches.live_view import RanchView
 from cuesta.storage.edits.edit_records import fetch_edits
-from cuesta.storage.edits.progress import EditStatus
+from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
 from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
 
@@ -30,10 +30,17 @@ async def read_herds(
         move_lists = [status.moves[: None if move_limit is None else move_limit + 1] for status in statuses]
         edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
         changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
-    edit_lists = [
-        [EditStatus(edits[move.edit_id], progress) if move.edit_id else None for move, progress in moves]
-        for moves in move_lists
-    ]
+        edit_statuses = await update_previous_fences(
+            ranch,
+            [
+                EditStatus(edits[move.edit_id], progress)
+                for moves in move_lists
+                for move, progress in moves
+                if move.edit_id
+            ],
+        )
+    remaining = iter(edit_statuses)
+    edit_lists = [[next(remaining) if move.edit_id else None for move, _ in moves] for moves in move_lists]
     # Only the due fence and the next move can be in delivery.
     delivered = (each for edit_list in edit_lists for each in edit_list[:2] if each)
     view = await fetch_estimates(context.live_view, ranch_id, delivered)

@@ -12,7 +12,10 @@ def build_statement(
     ranch: RanchRecord, subject: ProofSubject, evidence: Evidence, start: float | None, end: float, now: float
 ) -> Statement:
     assignments = defaultdict(list)
+    previous_rings: defaultdict[str, dict[int, object]] = defaultdict(dict)
     for each in evidence.assignments:
+        if each.previous_fence:
+            previous_rings[each.interval.edit_id][each.interval.version] = each.previous_fence.rings
         assignments[each.interval.edit_id].append(_describe_assignment(each, now))
     periods = [
         period._asdict() | {"started_at": period.started_at, "ended_at": _omit_future(period.ended_at, now)}
@@ -21,6 +24,11 @@ def build_statement(
     edits = [
         vars(edit)
         | {"id": edit.edit_id, "created_at": edit.saved_at, "rings": edit.fence.rings}
+        | {
+            "handovers": [
+                {"version": key, "rings": rings} for key, rings in previous_rings[edit.edit_id].items()
+            ]
+        }
         | {"assignments": assignments[edit.edit_id]}
         for edit in evidence.edits
     ]
@@ -41,7 +49,7 @@ def build_statement(
 
 
 def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str, Any]:
-    period, interval, receipts, replaced_at = assignment
+    period, interval, receipts, replaced_at, _ = assignment
     was_due = interval.was_due(0, now)
     return {
         **period._asdict(),

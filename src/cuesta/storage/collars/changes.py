@@ -13,8 +13,9 @@ from sys import intern
 
 from asyncpg import Record
 
+from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Assignment, Fence
-from cuesta.protocol.records import KNOWN_FENCE_COUNT, CollarRecord
+from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans, resolve_key
 from cuesta.storage.connection.batches import iterate_batches
@@ -28,7 +29,10 @@ _Versions = tuple[int, ...]
 
 _SELECT_COLLARS = """
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
-        held_versions, has_wrong_clock, containment, uplink_order, gateway_id
+        held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
+        capabilities IS NOT NULL AND (SELECT ranch_id = $1 FROM receipts r
+            WHERE r.dev_eui = collars.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
+        has_wrong_clock, containment, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
 """
 
@@ -76,6 +80,7 @@ async def load_ranch(
         ]
         version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
         keys = {(ranch_id, version) for versions in version_lists for version in versions}
+        keys.update((ranch_id, version) for version in {row["confirmed_version"] for row in rows})
         assignments = {each.version: each for each in (await fetch_assignments(connection, keys)).values()}
 
     collars = await _build_records(selected, assignments, fleet_key)
@@ -107,7 +112,13 @@ async def _build_records(
     def get_held_fences(versions: _Versions) -> tuple[Fence, ...]:
         # Data retention can have deleted a version.
         fences = dict.fromkeys(assignments[version].fence for version in versions if version in assignments)
-        return tuple(fence for fence in fences if fence.rings)[:KNOWN_FENCE_COUNT]
+        return tuple(fence for fence in fences if fence.rings)
+
+    decode_capabilities = cache(Capabilities.from_int)
+
+    def get_confirmed_fence(row: Record) -> Fence | None:
+        assignment = assignments.get(row["confirmed_version"])
+        return assignment.fence if assignment and row["is_confirmed_here"] else None
 
     return [
         CollarRecord(
@@ -119,6 +130,8 @@ async def _build_records(
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
             held_fences=get_held_fences(held),
+            capabilities=row["capabilities"] and decode_capabilities(row["capabilities"]),
+            confirmed_fence=get_confirmed_fence(row),
             has_wrong_clock=row["has_wrong_clock"],
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",

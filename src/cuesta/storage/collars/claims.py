@@ -3,8 +3,10 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
+from msgspec import structs
+
 from cuesta.domain.status import EARLY_ACTIVATION_S
-from cuesta.protocol.collar import HELD_FENCE_COUNT
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.records import ClaimResult, ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
 from cuesta.storage.collars.collar_states import resolve_key
@@ -13,29 +15,41 @@ from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.transactions import lock_ranch
 
+_TRACKED_FENCE_COUNT = REFERENCE_CAPABILITIES.known_fence_count
+
 _INSERT_RECEIPTS = f"""
-    WITH inserted AS (
+    WITH claims AS (
+        SELECT * FROM json_to_recordset($1) AS claims (
+            dev_eui text, version integer, kind text, tag text, received_at float8, gateway_ids text[],
+            has_handover boolean, fingerprint integer
+        )
+    ), inserted AS (
         INSERT INTO receipts
-        SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids
-        FROM json_to_recordset($1) AS claims (
-            dev_eui text, version integer, kind text, tag text, received_at float8, gateway_ids text[]
-        ), LATERAL (SELECT ranch_id FROM find_assignment(dev_eui, claims.version)) AS assigned
+        SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids, has_handover
+        FROM claims, LATERAL (SELECT ranch_id FROM find_assignment(dev_eui, claims.version)) AS assigned
         ORDER BY received_at
         ON CONFLICT DO NOTHING RETURNING *
     ), latest AS (
-        SELECT dev_eui, max(received_at) AS received_at,
+        SELECT dev_eui, max(i.received_at) AS received_at,
             array_agg(version) FILTER (WHERE i.ranch_id = c.ranch_id) AS versions,
+            array_agg(fingerprint) FILTER (WHERE i.ranch_id = c.ranch_id) AS fingerprints,
             max(version) FILTER (WHERE kind = 'stored') AS stored,
             max(version) FILTER (WHERE kind = 'confirmed') AS confirmed,
-            (array_agg(received_at ORDER BY version DESC) FILTER (WHERE kind = 'confirmed'))[1] AS latest_at
-        FROM inserted i JOIN collars c USING (dev_eui) GROUP BY dev_eui
+            (array_agg(i.received_at ORDER BY version DESC) FILTER (WHERE kind = 'confirmed'))[1] AS latest_at
+        FROM inserted i JOIN claims USING (dev_eui, version, kind) JOIN collars c USING (dev_eui)
+        GROUP BY dev_eui
     )
     UPDATE collars c SET
         stored_version = greatest(stored_version, stored),
         confirmed_version = greatest(confirmed_version, confirmed),
         confirmed_at = CASE WHEN confirmed > confirmed_version THEN latest_at ELSE confirmed_at END,
-        held_versions = ARRAY(
-            SELECT DISTINCT unnest(held_versions || versions) ORDER BY 1 DESC LIMIT {HELD_FENCE_COUNT}
+        (held_versions, held_fingerprints) = (
+            SELECT coalesce(array_agg(version), '{{}}'), coalesce(array_agg(key), '{{}}') FROM (
+                SELECT max(version) AS version, coalesce(fingerprint, -version) AS key
+                FROM unnest(versions || held_versions, fingerprints || held_fingerprints)
+                    AS held (version, fingerprint)
+                WHERE version IS NOT NULL GROUP BY key ORDER BY 1 DESC LIMIT {_TRACKED_FENCE_COUNT}
+            ) AS library
         ),
         queued_at = CASE
             WHEN greatest(stored, confirmed) = desired_version OR queued_at IS NULL THEN NULL
@@ -48,15 +62,17 @@ _INSERT_RECEIPTS = f"""
 """
 
 
+class _ValidClaim(ReceiptClaim, frozen=True):
+    has_handover: bool
+    fingerprint: int  # The fence's, reduced to fit an SQL integer.
+
+
 async def record_claims(
     database: Database, claims: Sequence[ReceiptClaim], fleet_key: bytes
 ) -> list[ClaimResult]:
     """Verify the claims of any number of ranches, and store the valid ones in one transaction."""
     async with database.write() as connection:
-        results, early_claims = await _verify_claims(connection, claims, fleet_key)
-        valid = [
-            claim for claim, result in zip(claims, results, strict=True) if result is ClaimResult.RECORDED
-        ]
+        results, valid, early_claims = await _verify_claims(connection, claims, fleet_key)
         ranches = [
             await lock_ranch(connection, ranch_id, max(claim.received_at for claim in ranch_claims))
             for ranch_id, ranch_claims in sorted(early_claims.items())
@@ -74,8 +90,8 @@ async def record_claims(
 
 async def _verify_claims(
     connection: Connection, claims: Sequence[ReceiptClaim], fleet_key: bytes
-) -> tuple[list[ClaimResult], dict[str, list[ReceiptClaim]]]:
-    """Return the results and, by ranch id, the valid claims that first confirm a move before its time."""
+) -> tuple[list[ClaimResult], list[_ValidClaim], dict[str, list[ReceiptClaim]]]:
+    """Return the results, the valid claims and, by ranch id, those that confirm a move before its time."""
     rows = await connection.fetch(
         """
         SELECT dev_eui, a.version, a.ranch_id, key, confirmed_version,
@@ -88,7 +104,7 @@ async def _verify_claims(
     )
     assigned = {(row["dev_eui"], row["version"]): row for row in rows}
     assignments = await fetch_assignments(connection, {(row["ranch_id"], row["version"]) for row in rows})
-    early_claims = defaultdict(list)
+    valid, early_claims = [], defaultdict(list)
 
     def verify_claim(claim: ReceiptClaim) -> ClaimResult:
         if (row := assigned.get((claim.dev_eui, claim.version))) is None:
@@ -96,11 +112,17 @@ async def _verify_claims(
         key = resolve_key(row["key"], fleet_key, claim.dev_eui)
         assignment = assignments[row["ranch_id"], claim.version]
         if not verify_receipt_tag(claim.kind, key, claim.dev_eui, assignment, claim.tag):
-            return ClaimResult.INVALID_TAG
+            assignment = assignment.remove_handover()
+            if not verify_receipt_tag(claim.kind, key, claim.dev_eui, assignment, claim.tag):
+                return ClaimResult.INVALID_TAG
+        has_handover, fingerprint = assignment.previous_fingerprint is not None, assignment.fence.fingerprint
+        valid.append(
+            _ValidClaim(**structs.asdict(claim), has_handover=has_handover, fingerprint=fingerprint >> 1)
+        )
         is_new = claim.kind is ReceiptKind.CONFIRMED and claim.version > row["confirmed_version"]
         now = max(claim.received_at, row["plan_time"] or 0)
         if is_new and (assignment.activate_at or 0) > now + EARLY_ACTIVATION_S:
             early_claims[row["ranch_id"]].append(claim)
         return ClaimResult.RECORDED
 
-    return [verify_claim(claim) for claim in claims], early_claims
+    return [verify_claim(claim) for claim in claims], valid, early_claims

@@ -26,7 +26,8 @@ FACT_COLUMNS = f"""
         ELSE 0
     END AS unknown_version, (SELECT version_floor FROM installation), seen_at IS NOT NULL AS is_heard,
     coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
-    lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock
+    lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
+    has_valid_time IS FALSE AS lacks_valid_time
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
@@ -52,6 +53,8 @@ class Collar(Struct, frozen=True, gc=False):
     reported_version: int | None
     gateway_id: str | None
     fragment_count: int | None
+    capabilities: int | None
+    handover: int | None  # A `HandoverState` value.
 
     @property
     def position(self) -> Point | None:

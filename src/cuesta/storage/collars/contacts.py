@@ -3,23 +3,28 @@
 from collections.abc import Iterable
 from operator import attrgetter
 
+from cuesta.event_types import EventType
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import Contact
-from cuesta.protocol.report import Containment
+from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.connection.database import Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
+_COLUMNS = """
+    dev_eui, seen_at, containment, longitude, latitude, battery_percent, reported_version, gateway_id,
+    rssi_dbm, received_fragment_count, fragment_count, condition, reported_stored_version, position_at,
+    uplink_order, capabilities, has_valid_time, handover
+"""
 _UPSERT_CONTACTS = f"""
     WITH written AS (
-        INSERT INTO contacts AS stored (
-            dev_eui, seen_at, containment, longitude, latitude, battery_percent, reported_version, gateway_id,
-            rssi_dbm, received_fragment_count, fragment_count, condition, reported_stored_version,
-            position_at, uplink_order, escaped_at
-        )
-        SELECT *, CASE WHEN containment = {Containment.ESCAPED} THEN seen_at END FROM unnest(
+        INSERT INTO contacts AS stored ({_COLUMNS}, escaped_at, straggling_at)
+        SELECT *, CASE WHEN containment = {Containment.ESCAPED} THEN seen_at END,
+            CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END
+        FROM unnest(
             $1::text[], $2::float8[], $3::int2[], $4::int4[], $5::int4[], $6::int2[], $7::int4[], $8::text[],
-            $9::float8[], $10::int2[], $11::int2[], $12::text[], $13::int4[], $14::float8[], $15::bytea[]
-        ) AS batch (dev_eui, seen_at, containment)
+            $9::float8[], $10::int2[], $11::int2[], $12::text[], $13::int4[], $14::float8[], $15::bytea[],
+            $16::int4[], $17::bool[], $18::int2[]
+        ) AS batch ({_COLUMNS})
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
             containment = coalesce(excluded.containment, stored.containment),
@@ -37,34 +42,48 @@ _UPSERT_CONTACTS = f"""
             received_fragment_count = excluded.received_fragment_count,
             fragment_count = excluded.fragment_count,
             condition = excluded.condition,
+            capabilities = excluded.capabilities,
+            has_valid_time = coalesce(
+                excluded.has_valid_time, stored.has_valid_time OR excluded.capabilities IS NULL
+            ),
+            handover = coalesce(
+                excluded.handover, CASE WHEN excluded.capabilities IS NOT NULL THEN stored.handover END
+            ),
+            straggling_at = CASE
+                WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at
+                ELSE excluded.straggling_at
+            END,
             escaped_at = CASE
                 WHEN stored.containment = {Containment.ESCAPED} THEN stored.escaped_at
                 ELSE excluded.escaped_at
             END
         WHERE excluded.seen_at > stored.seen_at
-        RETURNING dev_eui, seen_at, escaped_at, longitude, latitude
+        RETURNING dev_eui, seen_at, escaped_at, straggling_at, longitude, latitude
     )
-    SELECT ranch_id, seen_at, dev_eui, longitude, latitude
-    FROM written JOIN collars USING (dev_eui) WHERE escaped_at = seen_at
+    SELECT ranch_id, event_type, seen_at, dev_eui, longitude, latitude
+    FROM written JOIN collars USING (dev_eui), LATERAL (
+        VALUES ('animal_outside', escaped_at), ('animal_straggling', straggling_at)
+    ) AS event (event_type, started_at)
+    WHERE seen_at IN (escaped_at, straggling_at) AND started_at = seen_at
 """
 
 
 async def write_contacts(database: Database, contacts: Iterable[Contact]) -> None:
-    """Store the contacts of any number of ranches, with an event for each animal that has just escaped."""
+    """Store the contacts of any number of ranches, with an event for each new escape or straggler."""
     latest = {each.dev_eui: each for each in sorted(contacts, key=attrgetter("dev_eui", "seen_at"))}
     if not latest:
         return
     columns = list(zip(*map(_build_row, latest.values()), strict=True))
     async with database.write() as connection:
-        escapes = await connection.fetch(_UPSERT_CONTACTS, *columns)
-        await append_events(connection, [_build_escape_event(*row) for row in escapes])
+        rows = await connection.fetch(_UPSERT_CONTACTS, *columns)
+        await append_events(connection, [_build_event(*row) for row in rows])
 
 
-def _build_escape_event(
-    ranch_id: str, time: float, dev_eui: str, longitude: int | None, latitude: int
+def _build_event(
+    ranch_id: str, event_type: EventType, time: float, dev_eui: str, longitude: int | None, latitude: int
 ) -> NewEvent:
     details = {} if longitude is None else {"position": convert_to_degrees((longitude, latitude))}
-    return NewEvent(ranch_id, "animal_outside", time, dev_eui, details=details)
+    return NewEvent(ranch_id, event_type, time, dev_eui, details=details)
 
 
 def _build_row(contact: Contact) -> tuple[object, ...]:
@@ -83,4 +102,7 @@ def _build_row(contact: Contact) -> tuple[object, ...]:
         contact.reported_stored_version,
         contact.position_at,
         contact.uplink_order,
+        contact.capabilities,
+        contact.has_valid_time,
+        contact.handover,
     )

@@ -37,7 +37,8 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
     async with write_ranch(database, ranch_id, loss.received_at) as ranch:
         spent_version = await ranch.connection.fetchval(
             """
-            UPDATE collars SET lost_version = $3, held_versions = '{}', revision = $4
+            UPDATE collars
+            SET lost_version = $3, held_versions = '{}', held_fingerprints = '{}', revision = $4
             WHERE ranch_id = $1 AND dev_eui = $2 AND retired_at IS NULL AND confirmed_version = $3
                 AND lost_version IS DISTINCT FROM $3
             RETURNING greatest(stored_version, confirmed_version)

@@ -75,7 +75,10 @@ async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, he
         ), contact AS (
             UPDATE contacts SET (longitude, latitude, position_at, gateway_id) = (NULL, NULL, NULL, NULL)
             WHERE dev_eui = $1
-        ), collar AS (UPDATE collars SET ranch_id = $4, held_versions = '{}' WHERE dev_eui = $1)
+        ), collar AS (
+            UPDATE collars SET ranch_id = $4, held_versions = '{}', held_fingerprints = '{}'
+            WHERE dev_eui = $1
+        )
         UPDATE ranches SET last_version = greatest(last_version, $5) WHERE ranch_id = $4
         """,
         *(dev_eui, ranch.ranch_id, ranch.revision, new_ranch.ranch_id, row["desired_version"]),

@@ -25,10 +25,14 @@ class Edit(EditDraft):
     saved_at: float
     collar_count: int  # When it was saved.
     is_copy: bool = False
+    previous_fence: Fence | None = None  # Of the handover of `version`.
 
 
-_FIELD_NAMES = [field.name for field in fields(Edit)]
-EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name != "submitted_geometry")
+_FIELD_NAMES = [field.name for field in fields(Edit) if field.name != "previous_fence"]
+EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name != "submitted_geometry") + (
+    ", (SELECT previous_fence FROM versions v"
+    " WHERE v.ranch_id = edits.ranch_id AND v.version = edits.version LIMIT 1)"
+)
 _INSERT_EDIT = "INSERT INTO edits (ranch_id, {}) VALUES ($1, {})".format(
     ", ".join(_FIELD_NAMES), ", ".join(f"${index + 2}" for index in range(len(_FIELD_NAMES)))
 )
@@ -46,7 +50,8 @@ decode_fence = lru_cache(maxsize=2048)(Fence.from_bytes)
 
 def parse_edit(row: Record) -> Edit:
     """Convert a row of `EDIT_COLUMNS`."""
-    return Edit(**{**row, "fence": decode_fence(row["fence"])})
+    previous_fence = row["previous_fence"] and decode_fence(row["previous_fence"])
+    return Edit(**{**row, "fence": decode_fence(row["fence"]), "previous_fence": previous_fence})
 
 
 async def fetch_edits(ranch: RanchSnapshot, edit_ids: Collection[str]) -> dict[str, Edit]:

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from cuesta.domain import status
@@ -15,6 +15,7 @@ from cuesta.storage.collars.collar_states import (
     select_collars,
 )
 from cuesta.storage.edits.edit_records import EDIT_COLUMNS, Edit, fetch_edit, parse_edit
+from cuesta.storage.plans.handovers import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # For each edit, the collars that were assigned it, with the highest version that each was assigned and the
@@ -167,4 +168,20 @@ async def _fetch_statuses(ranch: RanchSnapshot, edits: Sequence[Edit]) -> list[E
     statuses = {edit.edit_id: EditStatus(edit, Progress()) for edit in edits}
     for group in await fetch_assignment_groups(ranch, list(statuses), with_dev_euis=False):
         statuses[group.edit_id].progress.add(group.state, group.version, group.collar_count)
-    return list(statuses.values())
+    return await update_previous_fences(ranch, statuses.values())
+
+
+async def update_previous_fences(ranch: RanchSnapshot, statuses: Collection[EditStatus]) -> list[EditStatus]:
+    """Give each edit the handover that it has now. A reissued move can follow another fence than at first."""
+    versions = [min(progress.versions, default=edit.version) for edit, progress in statuses]
+    reissued = {
+        version for version, (edit, _) in zip(versions, statuses, strict=True) if version != edit.version
+    }
+    fences = await fetch_version_fences(ranch, reissued) if reissued else {}
+    return [
+        EditStatus(
+            replace(edit, previous_fence=fences[version].previous_fence) if version in fences else edit,
+            progress,
+        )
+        for version, (edit, progress) in zip(versions, statuses, strict=True)
+    ]

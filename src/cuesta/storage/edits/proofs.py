@@ -17,10 +17,12 @@ from cuesta.domain.history import (
     list_intervals,
     merge_periods,
 )
+from cuesta.protocol.fence import Fence
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
 from cuesta.storage.errors import InvalidInputError, NotFoundError
+from cuesta.storage.plans.handovers import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 MAX_ASSIGNMENT_COUNT = 50_000
@@ -39,7 +41,7 @@ _SELECT_HELD_VERSIONS = """
 
 _SELECT_RECEIPTS = """
     SELECT ARRAY(
-        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids) FROM receipts
+        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids, has_handover) FROM receipts
         WHERE dev_eui = a.dev_eui AND version = a.version ORDER BY received_at, kind DESC
     ), (
         SELECT CASE WHEN ranch_id = $1 THEN received_at END FROM receipts
@@ -53,6 +55,7 @@ class ReceiptEvidence(NamedTuple):
     tag: str
     received_at: float
     gateway_ids: list[str]
+    has_handover: bool
 
 
 class AssignmentEvidence(NamedTuple):
@@ -60,6 +63,7 @@ class AssignmentEvidence(NamedTuple):
     interval: Interval
     receipts: list[ReceiptEvidence]
     replaced_at: float | None
+    previous_fence: Fence | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -202,8 +206,15 @@ async def _add_receipts(
 ) -> list[AssignmentEvidence]:
     dev_euis, versions = [each.dev_eui for each, _ in selected], [each.version for _, each in selected]
     rows = await ranch.connection.fetch(_SELECT_RECEIPTS, ranch.ranch_id, dev_euis, versions)
+    fences = await fetch_version_fences(ranch, set(versions))
     return [
-        AssignmentEvidence(period, interval, [ReceiptEvidence(*each) for each in receipts], replaced_at)
+        AssignmentEvidence(
+            period,
+            interval,
+            [ReceiptEvidence(*each) for each in receipts],
+            replaced_at,
+            fences[interval.version].previous_fence,
+        )
         for (period, interval), (receipts, replaced_at) in zip(selected, rows, strict=True)
     ]
 

@@ -12,6 +12,7 @@ from cuesta.domain.issuing import Issue, issue_versions
 from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
+from cuesta.protocol.fence import Fence
 from cuesta.storage.edits.edit_records import Edit, copy_edits, fetch_edits, insert_edits
 from cuesta.storage.plans.activation import start_rollouts
 from cuesta.storage.plans.change_records import (
@@ -22,6 +23,7 @@ from cuesta.storage.plans.change_records import (
     build_conflict,
     insert_change,
 )
+from cuesta.storage.plans.handovers import write_handovers
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
 from cuesta.storage.plans.versions import allocate_versions
@@ -59,7 +61,8 @@ async def save_change(
         await check_queue(ranch, before, issue, is_urgent)
 
     dropped_ids = {move.edit_id for move in change_set.dropped_moves}
-    await _write_issue(ranch, before, issue, edits, dropped_ids)
+    previous_fences = await _write_issue(ranch, before, issue, edits, dropped_ids)
+    edits = [replace(edit, previous_fence=previous_fences.get(edit.version)) for edit in edits]
     summary = structs.replace(
         details or ChangeSummary(),
         change_set=change_set,
@@ -88,7 +91,8 @@ async def _issue_versions(ranch: LockedRanch, before: PlanState, after: PlanStat
 
 async def _write_issue(
     ranch: LockedRanch, before: PlanState, issue: Issue, edits: list[Edit], dropped_edit_ids: set[str]
-) -> None:
+) -> dict[int, Fence]:
+    """Return the previous fence of each new version that has a handover."""
     await insert_edits(ranch, edits)
     await write_plans(ranch, before, issue)
     if issue.last_version > before.last_version:
@@ -97,6 +101,7 @@ async def _write_issue(
     edit_ids = dropped_edit_ids.difference(*(cohort.edit_ids for cohort in issue.cohorts))
     edit_ids.update(cohort.edit_ids[0] for cohort in issue.cohorts if cohort.has_new_due_version)
     await start_rollouts(ranch.connection, edit_ids, before.now)
+    return await write_handovers(ranch, issue.preceding_versions)
 
 
 def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[str, Edit]) -> list[Edit]:

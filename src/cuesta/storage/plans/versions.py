@@ -48,7 +48,7 @@ async def fetch_assignments(
         return {}
     rows = await connection.fetch(
         """
-        SELECT keys.*, fence, v.activate_at, urgent, assigned_at
+        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence
         FROM unnest($1::text[], $2::integer[]) AS keys (ranch_id, version), LATERAL (
             SELECT * FROM versions WHERE ranch_id = keys.ranch_id AND version = keys.version LIMIT 1
         ) v JOIN edits USING (edit_id)
@@ -56,6 +56,13 @@ async def fetch_assignments(
         *zip(*keys, strict=True),
     )
     return {
-        (ranch_id, version): Assignment(version, decode_fence(fence), activate_at, urgent, assigned_at)
-        for ranch_id, version, fence, activate_at, urgent, assigned_at in rows
+        (ranch_id, version): Assignment(
+            version,
+            decode_fence(fence),
+            activate_at,
+            urgent,
+            assigned_at,
+            previous and decode_fence(previous).fingerprint,
+        )
+        for ranch_id, version, fence, activate_at, urgent, assigned_at, previous in rows
     }

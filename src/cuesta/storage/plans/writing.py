@@ -18,10 +18,10 @@ _UPSERT_COHORT = """
     WITH withdrawn AS (
         UPDATE versions SET withdrawn_at = $8 WHERE cohort_id = $2 AND version = ANY ($9)
     ), assigned AS (
-        INSERT INTO versions (ranch_id, cohort_id, version, edit_id, activate_at, assigned_at)
+        INSERT INTO versions (ranch_id, cohort_id, version, edit_id, activate_at, assigned_at, previous_fence)
         SELECT $1, $2, new.version, coalesce(nullif(new.edit_id, ''), old.edit_id),
             CASE WHEN old.version IS NULL THEN new.activate_at ELSE old.activate_at END,
-            coalesce(old.assigned_at, $8)
+            coalesce(old.assigned_at, $8), old.previous_fence
         FROM unnest($10::integer[], $11::text[], $12::bigint[]) AS new (version, edit_id, activate_at)
         LEFT JOIN LATERAL (
             SELECT * FROM versions WHERE ranch_id = $1 AND version = new.version LIMIT 1
