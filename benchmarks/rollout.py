@@ -62,6 +62,10 @@ VARIATIONS = {
     "slow-rx2": {"radio.rx2_spreading_factor": 12, "radio.min_spreading_factor": 9},
 }
 STEPS = ("baseline", "greedy-compact", "greedy", "window", "no-hints", "default", "large")
+PROTOCOL_1 = {"collar.protocol_1_fraction": 1}
+POOR_CLOCKS = {"collar.clock_error_s": 0.1, "collar.invalid_clock_fraction": 0.1}
+# From an hour before the plan's first move until an hour after its last.
+WEEK_OUTAGE = {"faults": '[{at_s=244800, duration_s=72000, action="kill", target="gateway", count=12}]'}
 SUITES = {
     "dawn": [Case("dawn", "dawn", {})],
     "field": [Case("field", "field", {})],
@@ -78,6 +82,29 @@ SUITES = {
     "urgent-shared": [
         Case("urgent-shared-busy", "dawn", {**SHARED_CELLS, **URGENT, "edits.1.start_s": 0}, ("default",)),
         Case("urgent-shared-idle", "dawn", SHARED_CELLS | URGENT, ("default",)),
+    ],
+    "season": [
+        Case(f"season{name}", "season", overrides, ("default",))
+        for name, overrides in {
+            "": {},
+            "-protocol-1": PROTOCOL_1,
+            "-gps-error": {"collar.gps_error_m": 5},
+        }.items()
+    ],
+    "week": [Case("week", "week", {}, ("default",)), Case("week-outage", "week", WEEK_OUTAGE, ("default",))],
+    "poor-clocks": [Case("storm-poor-clocks", "storm", POOR_CLOCKS, ("default",))],
+    "large-downlinks": [
+        Case("dawn-242", "dawn", {"collar.max_downlink_bytes": 242}, ("default",)),
+        Case(
+            "dawn-242-duty-cycle",
+            "dawn",
+            {"collar.max_downlink_bytes": 242} | VARIATIONS["no-rate-limit"],
+            ("default",),
+        ),
+    ],
+    "mixed": [
+        Case(f"{name}-mixed", name, {"collar.protocol_1_fraction": 0.5}, ("default",))
+        for name in ("dawn", "season", "week", "storm", "field", "rotation")
     ],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],

@@ -3,13 +3,18 @@
 All cells stop at the time of a fault. They then run in real time until every fault that has started has
 recovered: its target is back, unless it has no duration, and all probes succeed again. Acceleration therefore
 shortens no outage, and does not move a fault into the recovery from an earlier one.
+
+A gateway exists only in simulated time. So only the start and the end of its long outage run in real time.
 """
 
 import asyncio
 import contextlib
 import time
 from collections import deque
-from dataclasses import dataclass
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, NamedTuple
 
 from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.report.model import FaultResult
@@ -22,6 +27,12 @@ from cuesta.simulator.run.worker_process import WorkerPool
 from cuesta.simulator.scenario import Fault, Scenario
 
 _HANDOVER_S = 3.0  # The gaps include the return of ranches to a recovered node, which follows its readiness.
+_MAX_REAL_TIME_GATEWAY_OUTAGE_S = 600.0
+
+
+class _Step(NamedTuple):
+    at_s: float
+    run: Callable[[], Coroutine[Any, Any, None]]
 
 
 @dataclass
@@ -33,59 +44,69 @@ class Timeline:
     injector: FaultInjector
     probes: Probes
     observer: RunObserver
+    _results: dict[int, FaultResult] = field(default_factory=dict)
+    _recoveries: dict[int, list[Callable[[], Coroutine[Any, Any, None]]]] = field(default_factory=dict)
 
     async def run_to_end(self) -> list[FaultResult]:
         """Return the result of each fault, in the scenario's order."""
-        pending = deque(sorted(enumerate(self.scenario.faults), key=lambda entry: entry[1].at_s))
-        results: dict[int, FaultResult] = {}
+        steps = []
+        for index, fault in enumerate(self.scenario.faults):
+            real_time_s = fault.duration_s
+            if fault.target == "gateway" and real_time_s and real_time_s > _MAX_REAL_TIME_GATEWAY_OUTAGE_S:
+                if fault.at_s + real_time_s < self.scenario.max_duration_s:
+                    steps.append(_Step(fault.at_s + real_time_s, partial(self._revert_fault, index)))
+                real_time_s = None
+            steps.append(_Step(fault.at_s, partial(self._run_fault, index, fault, real_time_s)))
+        pending = deque(sorted(steps, key=lambda step: step.at_s))
         while pending:
-            await self._advance_cells(pending[0][1].at_s, self.is_accelerated)
-            results |= await self._run_overlapping_faults(pending)
+            await self._advance_cells(pending[0].at_s, self.is_accelerated)
+            await self._run_overlapping_steps(pending)
         await self._advance_cells(self.scenario.max_duration_s, self.is_accelerated)
-        return [results[index] for index in sorted(results)]
+        return [self._results[index] for index in sorted(self._results)]
 
     async def _advance_cells(self, until_s: float, is_accelerated: bool) -> None:
         await self.workers.call_all(Worker.run_until, until_s, is_accelerated=is_accelerated)
 
-    async def _run_overlapping_faults(self, pending: deque[tuple[int, Fault]]) -> dict[int, FaultResult]:
-        """Remove and run the first pending fault, and each one that is due before all have recovered."""
-        runs: dict[int, asyncio.Task[FaultResult]] = {}
+    async def _run_overlapping_steps(self, pending: deque[_Step]) -> None:
+        """Remove and run the first pending step, and each one that is due before all have recovered."""
+        runs = []
         async with asyncio.TaskGroup() as tasks:
             probing = tasks.create_task(self.probes.send_probes(self.access))
             await self.probes.wait_for_success()
             pacing = tasks.create_task(
                 self._advance_cells(self.scenario.max_duration_s, is_accelerated=False)
             )
-            wall_origin = time.monotonic() - pending[0][1].at_s
+            wall_origin = time.monotonic() - pending[0].at_s
             while True:
-                index, fault = pending.popleft()
-                runs[index] = tasks.create_task(self._run_fault(fault))
-                timeout_s = wall_origin + pending[0][1].at_s - time.monotonic() if pending else None
+                runs.append(tasks.create_task(pending.popleft().run()))
+                timeout_s = wall_origin + pending[0].at_s - time.monotonic() if pending else None
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(timeout_s):
-                        await asyncio.wait(runs.values())
+                        await asyncio.wait(runs)
                         await self.injector.wait_for_redundancy()
                         break
             probing.cancel()
             pacing.cancel()
-        return {index: run.result() for index, run in runs.items()}
 
-    async def _run_fault(self, fault: Fault) -> FaultResult:
+    async def _revert_fault(self, index: int) -> None:
+        await run_concurrently(recover() for recover in self._recoveries.pop(index))
+
+    async def _run_fault(self, index: int, fault: Fault, duration_s: float | None) -> None:
         description = f"{fault.action} {fault.target}" + (f" x{fault.count}" if fault.count > 1 else "")
         self.observer.show_message(f"Fault at {fault.at_s:g} s: {description}")
         started_at = time.monotonic()
-        recoveries = [await self.injector.inject_fault(fault) for _ in range(fault.count)]
-        if fault.duration_s is not None:
+        self._recoveries[index] = [await self.injector.inject_fault(fault) for _ in range(fault.count)]
+        if duration_s is not None:
             self.probes.temporary_fault_count += 1
-            await asyncio.sleep(fault.duration_s)
-            await run_concurrently(recover() for recover in recoveries)
+            await asyncio.sleep(duration_s)
+            await self._revert_fault(index)
             self.probes.temporary_fault_count -= 1
             await asyncio.sleep(_HANDOVER_S)
         await self.probes.wait_for_success()
         self.observer.show_message(
             f"Recovered from {description} after {time.monotonic() - started_at:.0f} s"
         )
-        return FaultResult(
+        self._results[index] = FaultResult(
             fault.action,
             fault.target,
             self.probes.get_delivery_gap(started_at),
