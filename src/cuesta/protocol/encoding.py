@@ -5,6 +5,7 @@ of corners from a fence that the collar holds; a reference to that fence is a de
 """
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from heapq import nlargest
 from itertools import islice, pairwise
 
@@ -52,7 +53,7 @@ def encode_fence(
     writer.write(activate_at is not None, 1)
     if activate_at is not None:
         writer.write(activate_at, TIME_BITS)
-    write_fence(writer, fence, is_raw, base)
+    writer.extend(encode_shape(fence, is_raw, base))
     return writer.to_bytes()
 
 
@@ -65,7 +66,7 @@ def decode_fence(encoded: bytes, is_raw: bool, library: Iterable[Fence]) -> tupl
     reader = BitReader(encoded)
     has_base = reader.read(1)
     activate_at = reader.read(TIME_BITS) if reader.read(1) else None
-    fence = read_fence(reader, is_raw, library if has_base else None)
+    fence = read_shape(reader, is_raw, library if has_base else None)
     reader.read_padding()
     return fence, activate_at
 
@@ -79,7 +80,10 @@ def list_delta_bases(fence: Fence, library: Sequence[Fence]) -> list[Fence]:
     return nlargest(_MAX_BASE_COUNT, bases, key=lambda base: len(corners.intersection(base.corners)))
 
 
-def write_fence(writer: BitWriter, fence: Fence, is_raw: bool, base: Fence | None) -> None:
+@lru_cache(8192)  # Planning a move list tries each shape many times.
+def encode_shape(fence: Fence, is_raw: bool, base: Fence | None) -> BitWriter:
+    """Return the rings and corners. The result is shared, so it must not be written to."""
+    writer = BitWriter()
     writer.write(len(fence.rings), _RING_COUNT_BITS)
     for ring in fence.rings:
         writer.write(len(ring) - MIN_RING_CORNERS, _CORNER_INDEX_BITS)
@@ -90,9 +94,10 @@ def write_fence(writer: BitWriter, fence: Fence, is_raw: bool, base: Fence | Non
             write_point(writer, corner)
     else:
         _write_compact_corners(writer, fence.corners)
+    return writer
 
 
-def read_fence(reader: BitReader, is_raw: bool, library: Iterable[Fence] | None) -> Fence:
+def read_shape(reader: BitReader, is_raw: bool, library: Iterable[Fence] | None) -> Fence:
     """With a `library`, read a delta."""
     ring_count = reader.read(_RING_COUNT_BITS)
     ring_sizes = [reader.read(_CORNER_INDEX_BITS) + MIN_RING_CORNERS for _ in range(ring_count)]

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
-from cuesta.protocol.encoding import FINGERPRINT_BITS, TIME_BITS, list_delta_bases, read_fence, write_fence
+from cuesta.protocol.encoding import FINGERPRINT_BITS, TIME_BITS, encode_shape, list_delta_bases, read_shape
 from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
 
 # These follow a body's first bit. In a fence body they would mean more rings than 32 corners can form.
@@ -135,10 +135,8 @@ def _write_shortest_fence(writer: BitWriter, fence: Fence, is_raw: bool, library
         writer.write(_REFERENCE, 2)
         writer.write(reference, _REFERENCE_BITS)
         return _REFERENCE
-    candidates = []
-    for base in (None, *list_delta_bases(fence, library)):
-        write_fence(candidate := BitWriter(), fence, is_raw, base)
-        candidates.append((_DELTA if base else _FULL, candidate))
+    bases = None, *list_delta_bases(fence, library)
+    candidates = [(_DELTA if base else _FULL, encode_shape(fence, is_raw, base)) for base in bases]
     kind, shortest = min(candidates, key=lambda item: item[1].bit_count)
     writer.write(kind, 2)
     writer.extend(shortest)
@@ -150,7 +148,7 @@ def _read_any_fence(reader: BitReader, is_raw: bool, library: Sequence[Fence]) -
     if kind > _REFERENCE:
         raise DecodeError(f"fence kind {kind} is reserved")
     if kind != _REFERENCE:
-        return read_fence(reader, is_raw, library if kind == _DELTA else None)
+        return read_shape(reader, is_raw, library if kind == _DELTA else None)
     reference = reader.read(_REFERENCE_BITS)
     if (fence := _find_reference(library, reference)) is None:
         raise DecodeError(f"no fence in the library matches reference {reference:04x}")
