@@ -32,7 +32,9 @@ def build_edit_patch(state: PlanState, edit_id: str) -> Patch:
     """Return the patch of a change that added only the move of `edit_id`."""
 
     def find_move(timeline: Timeline) -> TimelinePatch:
-        return TimelinePatch(frozenset(move.key for move in timeline if move.edit_id == edit_id))
+        return TimelinePatch(
+            frozenset(move.key for move in timeline if edit_id in (move.edit_id, move.original_edit_id))
+        )
 
     return Patch(
         {key: patch for key, herd in state.herds.items() if (patch := find_move(herd.moves))},

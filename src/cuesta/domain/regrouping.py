@@ -129,7 +129,10 @@ def copy_moves(moves: Timeline, herd_key: str) -> tuple[Timeline, list[EditCopy]
         if not move.release_id
     }
     return (
-        tuple(structs.replace(move, edit_id=edit_ids.get(move.edit_id, move.edit_id)) for move in moves),
+        tuple(
+            structs.replace(move, edit_id=edit_ids.get(move.edit_id, move.edit_id), original_edit_id="")
+            for move in moves
+        ),
         [EditCopy(edit_id, source_edit_id, herd_key) for source_edit_id, edit_id in edit_ids.items()],
     )
 

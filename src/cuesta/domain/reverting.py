@@ -117,7 +117,11 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
     for herd in sorted(after.herds.values(), key=lambda herd: herd.herd_id):
         if list_live_keys(herd.moves, now) != list_live_keys(before.herds[herd.key].moves, now):
             due_move = get_due_move(herd.moves, now)
-            restated = structs.replace(due_move, edit_id=create_edit(herd.key, due_move.edit_id))
+            restated = structs.replace(
+                due_move,
+                edit_id=create_edit(herd.key, due_move.edit_id),
+                original_edit_id=due_move.original_edit_id or due_move.edit_id,
+            )
             moves = sort_moves([restated, *(move for move in herd.moves if move is not due_move)])
             herds.append(replace(herd, moves=moves))
     after, restated_keys = after.put_herds(herds), {herd.key for herd in herds}

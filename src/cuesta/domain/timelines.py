@@ -33,6 +33,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     fence_digest: str = ""  # Empty for no fence.
     is_scheduled: bool = False
     is_oldest: bool = False  # The moves before it are forgotten.
+    original_edit_id: str = ""  # If `edit_id` is a later edit that assigned the same move again.
     transit: Transit | None = None
     release_id: str | None = None  # The change that released the ranch.
     # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.

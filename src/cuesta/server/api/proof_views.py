@@ -51,12 +51,14 @@ def build_statement(
 def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str, Any]:
     period, interval, receipts, replaced_at, _ = assignment
     was_due = interval.was_due(0, now)
+    has_left = not was_due and period.end_reason in ("retired", "replaced", "transferred")
+    withdrawn_at = min(interval.withdrawn_at, period.ended_at) if has_left else interval.withdrawn_at
     return {
         **period._asdict(),
         **interval._asdict(),
         "due_from": interval.due_from if was_due else None,
         "due_until": _omit_future(interval.due_until, now) if was_due else None,
-        "withdrawn_at": _omit_future(interval.withdrawn_at, now),
+        "withdrawn_at": _omit_future(withdrawn_at, now),
         "replaced_at": replaced_at,
         "receipts": [receipt._asdict() for receipt in receipts],
     }

@@ -1,0 +1,110 @@
+"""Times requests on a herd of 1,000 collars with 365 different moves, after 100 edits that kept them.
+
+It runs through the load balancer on the replicated store. Each node's first edit follows a restart.
+
+Usage, in the repository root: python -m benchmarks.long_plan [SAMPLE_COUNT]
+"""
+
+import asyncio
+import sys
+import tempfile
+import time
+from contextlib import asynccontextmanager
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from benchmarks.edit_api import generate_polygon, generator, measure_time, print_durations
+from cuesta.client.api import CuestaClient
+from cuesta.cluster.local import ClusterConfig, LocalCluster
+from cuesta.schema.collars import CollarRegistration
+from cuesta.schema.edits import EditRequest
+from cuesta.schema.herds import HerdCreation, HerdMerge, PlanMove, PlanRequest
+from cuesta.schema.proof import ProofSubject
+from cuesta.schema.ranches import RanchRequest
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.database import Database
+from tests.support.storage import build_contact
+
+RANCH_ID, HERD_ID = "measured", "cows"
+DEV_EUIS = [generator.randbytes(8).hex().upper() for _ in range(1000)]
+MOVE_COUNT = 365
+EARLIER_EDIT_COUNT = 100
+
+
+@asynccontextmanager
+async def start_cluster(directory):
+    async with (
+        LocalCluster(ClusterConfig(directory)) as cluster,
+        CuestaClient(cluster.urls, cluster.secrets.admin_token) as client,
+    ):
+        yield cluster, client.select_ranch(RANCH_ID)
+
+
+async def keep_plan(ranch, name):
+    request = EditRequest(herd_id=HERD_ID, geometry=generate_polygon(), scheduled_moves="keep")
+    with measure_time(name):
+        assert (await ranch.save_edit(request)).collar_count == len(DEV_EUIS)
+
+
+async def create_plan(cluster, ranch):
+    await ranch.put_ranch(RanchRequest())
+    await ranch.register_collars(
+        CollarRegistration(dev_eui=dev_eui, herd_id=HERD_ID, animal_id=f"ES {index}")
+        for index, dev_eui in enumerate(DEV_EUIS)
+    )
+    async with Database(cluster.database.url) as database:
+        await write_contacts(
+            database, [build_contact(each, time.time(), position=(1, 2)) for each in DEV_EUIS]
+        )
+    times = [datetime.now(UTC) + timedelta(day + 1) for day in range(MOVE_COUNT)]
+    request = PlanRequest(moves=[PlanMove(geometry=generate_polygon(), activate_at=each) for each in times])
+    with measure_time("save the whole plan"):
+        await ranch.put_plan(HERD_ID, request)
+    for _ in range(EARLIER_EDIT_COUNT):
+        await keep_plan(ranch, "earlier edits")
+
+
+async def measure_other_operations(ranch):
+    plan = await ranch.get_plan(HERD_ID)
+    moves = [PlanMove(id=move.id, activate_at=move.activate_at + timedelta(1)) for move in plan.moves]
+    operations = {
+        "postpone the whole plan": lambda: ranch.put_plan(HERD_ID, PlanRequest(moves=moves)),
+        "read an edit": lambda: ranch.get_edit(plan.current_edit.id),
+        "read a collar by ear tag": lambda: ranch.get_collar("es7"),
+        "pen one animal": lambda: ranch.save_edit(
+            EditRequest(dev_euis=["es7"], geometry=generate_polygon(), scheduled_moves="cancel")
+        ),
+        "rejoin": lambda: ranch.rejoin_herds(["es7"]),
+        "split off 500": lambda: ranch.create_herd(HerdCreation(id="half", dev_euis=DEV_EUIS[:500])),
+        "merge": lambda: ranch.merge_herds(HERD_ID, HerdMerge(herd_ids=["half"])),
+        "release": ranch.release_ranch,
+        "undo the release": ranch.undo_release,
+        "prove an animal": lambda: ranch.export_proof(ProofSubject(animal_id="es7")),
+        "prove the herd": lambda: ranch.export_proof(ProofSubject(herd_id=HERD_ID)),
+    }
+    for name, operate in operations.items():
+        with measure_time(name):
+            await operate()
+
+
+async def main():
+    with tempfile.TemporaryDirectory() as directory:
+        async with start_cluster(Path(directory)) as (cluster, ranch):
+            await create_plan(cluster, ranch)
+            for _ in range(int(sys.argv[1]) if len(sys.argv) > 1 else 300):
+                await keep_plan(ranch, "edit that keeps the plan")
+                for name, move_limit in [("list herds", None), ("list herds, move_limit=1", 1)]:
+                    with measure_time(name):
+                        [herd] = [herd async for herd in ranch.list_herds(move_limit=move_limit)]
+                    assert len(herd.scheduled_edits) == (move_limit or MOVE_COUNT)
+            for _ in range(3):
+                await measure_other_operations(ranch)
+        async with start_cluster(Path(directory)) as (cluster, _):
+            for node in cluster.nodes:
+                async with CuestaClient(node.direct_url, cluster.secrets.admin_token) as client:
+                    await keep_plan(client.select_ranch(RANCH_ID), "a node's first edit")
+    print_durations(f"{len(DEV_EUIS):,} collars, {MOVE_COUNT} moves")
+
+
+if __name__ == "__main__":
+    asyncio.run(main())
