@@ -7,6 +7,7 @@ import pytest
 
 from cuesta.protocol.report import Containment
 from cuesta.schema.features import COLLECTION_PATHS, FeatureRequest
+from cuesta.schema.notifications import DestinationRequest
 from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, assert_problem, collect_items
 from tests.support.paddock_files import make_geojson
 
@@ -17,6 +18,8 @@ ADMINISTRATOR_OPERATIONS = {
     "list_ranches",
     "list_gateways",
     "put_gateway",
+    "put_destination",
+    "delete_destination",
     "list_nodes",
     "list_collar_keys",
     "transfer_collar",
@@ -42,6 +45,7 @@ async def other_ids(other_ranch):
         await other_ranch.client.put_feature(
             kind, "f", FeatureRequest(name=PRIVATE_NAME, geometry=WEST_PADDOCK)
         )
+    await other_ranch.admin.notifications.put_destination("d", DestinationRequest(url="http://127.0.0.1/a"))
     (token,) = await collect_items(other_ranch.admin.list_tokens())
     return {
         "ranch_id": other_ranch.id,
@@ -50,6 +54,7 @@ async def other_ids(other_ranch):
         "dev_eui": dev_eui,
         "herd_id": HERD_ID,
         "feature_id": "f",
+        "destination_id": "d",
         "gateway_id": "hill",
         "token_id": token.id,
         "file_format": "kml",
@@ -78,6 +83,8 @@ def build_requests(operation, template, ids, is_stream_read=False):
         bodies = {
             "RanchRequest": [{"name": "changed"}],
             "GatewayRequest": [{"name": "changed"}],
+            "DestinationRequest": [{"url": "http://127.0.0.1/b"}],
+            "Subscription": [{"event_types": []}],
             "TokenRequest": [{"name": "changed"}],
             "FeatureRequest": [{"name": "changed", "geometry": EAST_PADDOCK}],
             "CollarUpdate": [{"herd_id": "taken"}],

@@ -35,11 +35,11 @@ class Harness:
         self.queue_requests.append(request)
         return self.queue_response
 
-    async def create_collar(self):
+    async def create_collar(self, **fields):
         """Register one collar in a new ranch."""
         collar = ScriptedCollar(self, next(self._ranch_numbers))
         await collar.ranch.put_ranch(RanchRequest(name=collar.ranch_id))
-        registration = CollarRegistration(dev_eui=collar.dev_eui, herd_id="herd", key=KEY.hex())
+        registration = CollarRegistration(dev_eui=collar.dev_eui, herd_id="herd", key=KEY.hex(), **fields)
         await collar.ranch.register_collars([registration])
         return collar
 
@@ -82,6 +82,7 @@ class ScriptedCollar:
         self.path = f"/v1/webhooks/tts/{self.ranch_id}"
         self.firmware = Collar(self.dev_eui, KEY)
         self.gateway_id = f"gateway-{number}"
+        self.center = CENTER
         self.sent_bodies = []
         self._harness = harness
         self.timestamp = time.time()
@@ -104,7 +105,7 @@ class ScriptedCollar:
     def build_uplink(self):
         self.timestamp += UPLINK_INTERVAL_S
         frame_counter = len(self.sent_bodies) + 1
-        payload = self.firmware.build_report((CENTER[0] + frame_counter % 10, CENTER[1]), 90)
+        payload = self.firmware.build_report((self.center[0] + frame_counter % 10, self.center[1]), 90)
         [body] = encode_uplink_copies(
             self.ranch_id, self.dev_eui, self.timestamp, frame_counter, payload, 7, [(self.gateway_id, -90)]
         )

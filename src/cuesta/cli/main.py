@@ -44,6 +44,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("hazards", "ranch.features:hazards_app", RANCH, "Record roads and other hazards."),
     CommandEntry("water-points", "ranch.features:water_points_app", RANCH, "Record water points."),
     CommandEntry("proof", "ranch.proof:app", RANCH, "Export and verify proofs of arrival."),
+    CommandEntry("notifications", "ranch.notifications:app", RANCH, "Send events by email, push or chat."),
     CommandEntry("events", "ranch.events:print_events", RANCH, "Print or follow the ranch's events."),
     CommandEntry("ranch", "ranch.settings:app", RANCH, "Show the ranch's settings and gateways."),
     CommandEntry("tokens", "ranch.tokens:app", RANCH, "Invite people, and create and revoke tokens."),

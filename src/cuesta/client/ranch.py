@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from dataclasses import replace
 from datetime import datetime
 
+from cuesta.client.destinations import DestinationClient
 from cuesta.client.operations import PlanOperations
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
 from cuesta.schema.changes import ChangeSet
@@ -45,6 +46,10 @@ POLL_INTERVAL_S = 1.0
 
 
 class RanchClient(PlanOperations):
+    @property
+    def notifications(self) -> DestinationClient:
+        return DestinationClient(self._root / "destinations")
+
     def select_dry_run(self) -> PlanOperations:
         """Return the operations on plans as dry runs, which save nothing."""
         return PlanOperations(replace(self._root, write_query={"dry_run": True}))

@@ -118,6 +118,7 @@ class Node:
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
+            (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
             (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
             (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
             (self._links.poll_store, links.POLL_INTERVAL_S),

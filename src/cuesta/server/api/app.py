@@ -15,6 +15,7 @@ from cuesta.schema.features import COLLECTION_PATHS
 from cuesta.server.api import (
     changes,
     collars,
+    destinations,
     edits,
     events,
     exports,
@@ -69,6 +70,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     modules = (
         ranches,
         tokens,
+        destinations,
         collars,
         registration,
         herds,

@@ -89,7 +89,7 @@ class NodeServer(uvicorn.Server):
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets)
-        self._workers.start_health_checks()
+        self._workers.start_periodic_calls()
         await self._node.join_cluster()
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:

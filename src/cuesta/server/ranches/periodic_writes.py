@@ -1,4 +1,4 @@
-"""Periodic writes of data that may be late: contacts and rollout events.
+"""Periodic writes of data that may be late: contacts and events.
 
 A write that fails is repeated by the next call. A reconciler keeps only each collar's latest contact, so the
 backlog during an outage or an overload is bounded by the number of collars.
@@ -15,9 +15,12 @@ from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.notifications.conditions import announce_conditions
 
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
+CONDITION_INTERVAL_S = 60.0
+CONDITION_BATCH_SIZE = 20  # Ranches per transaction.
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
 MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
 
@@ -51,6 +54,12 @@ class PeriodicWrites:
             }
             for ranch_id in await list_ranches_to_check(self._database, times):
                 await check_rollouts(self._database, ranch_id, self._clock.get_time(ranch_id))
+
+    async def write_condition_events(self) -> None:
+        ranch_ids = [ranch.ranch_id for ranch in self._ranches.list_owned()]
+        for index in range(0, len(ranch_ids), CONDITION_BATCH_SIZE):
+            batch = ranch_ids[index : index + CONDITION_BATCH_SIZE]
+            await announce_conditions(self._database, {each: self._clock.get_time(each) for each in batch})
 
     async def _write_contact_batches(self, min_batch_size: int) -> None:
         contacts = self._ranches.unwritten_contacts

@@ -21,6 +21,7 @@ from cuesta.server import overload
 from cuesta.server.http.asgi import HttpError, send_problem
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import logger
+from cuesta.server.workers import notifier
 from cuesta.server.workers.channel import Channel, ChannelError
 from cuesta.server.workers.fork_server import ForkServer
 
@@ -87,6 +88,9 @@ class _Worker:
             raise
         self._node.database.disk_full_at = max(self._node.database.disk_full_at, disk_full_at)
 
+    async def send_notifications(self) -> None:
+        await (await self._open_channel()).call("send_notifications")
+
     async def receive_message(self, request_id: int) -> Message:
         request = self._requests.get(request_id)
         return await request[0]() if request else {"type": "http.disconnect"}
@@ -129,7 +133,8 @@ class WorkerPool:
             _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
         ]
 
-    def start_health_checks(self) -> None:
+    def start_periodic_calls(self) -> None:
+        self._node.tasks.start_periodic(self._bulk_worker.send_notifications, notifier.POLL_INTERVAL_S)
         for worker in (self._bulk_worker, *self._interactive_workers):
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, cast
 
@@ -15,9 +16,12 @@ from cuesta.server.observability.logs import logger
 from cuesta.server.overload import MAX_RELAYED_CHUNK_BYTES, WORKER_POOL_SIZE
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.runtime.clock import VerifiedClock
+from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.server.workers.channel import Channel
+from cuesta.server.workers.notifier import Notifier
 from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import StoreUnavailableError
 
 
 class _RemoteLiveView:
@@ -37,8 +41,9 @@ class ApiWorker:
 
     def __init__(self, settings: NodeSettings, clock: VerifiedClock) -> None:
         self._clock = clock
-        self._channel = Channel([self.handle_request, self.get_health])
+        self._channel = Channel([self.handle_request, self.get_health, self.send_notifications])
         self._database = Database(settings.database_url, WORKER_POOL_SIZE)
+        self._notifier = Notifier(self._database, BackgroundTasks())
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
         self._app = create_app(self._database, settings, live_view, clock)
 
@@ -52,6 +57,10 @@ class ApiWorker:
     async def get_health(self) -> tuple[int, float]:
         """Return the pid, and the monotonic time at which the database last reported a full disk."""
         return os.getpid(), self._database.disk_full_at
+
+    async def send_notifications(self) -> None:
+        with suppress(StoreUnavailableError):  # The node reports an outage.
+            await self._notifier.start_deliveries()
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

@@ -1,0 +1,26 @@
+"""One notification. Its JSON form is the body of a signed webhook."""
+
+from datetime import datetime
+from typing import Any
+
+from msgspec import Struct
+
+from cuesta.event_types import EventType
+
+
+class NotifiedEvent(Struct, frozen=True):
+    sequence: int
+    type: EventType
+    occurred_at: datetime
+    dev_eui: str | None
+    animal_id: str | None
+    herd_id: str | None
+    edit_id: str | None
+    details: dict[str, Any]
+
+
+class Notification(Struct, frozen=True):
+    ranch_id: str
+    ranch_name: str
+    time_zone: str
+    events: list[NotifiedEvent]  # Empty in a test.

@@ -1,0 +1,64 @@
+"""Sends each ranch's events to its destinations. Every node runs one, and they share the work by leases."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from cuesta.notifications.errors import DeliveryError
+from cuesta.notifications.model import Notification, NotifiedEvent
+from cuesta.notifications.services import send_message
+from cuesta.notifications.signed_webhook import post_notification
+from cuesta.notifications.wording import compose_message
+from cuesta.server.observability.logs import logger
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.storage.connection.database import Database
+from cuesta.storage.notifications import outbox
+
+POLL_INTERVAL_S = 1.0
+MAX_CONCURRENT_DELIVERIES = 32
+SEND_TIMEOUT_S = 0.75 * outbox.LEASE.total_seconds()
+
+
+class Notifier:
+    def __init__(self, database: Database, tasks: BackgroundTasks) -> None:
+        self._database = database
+        self._tasks = tasks
+        self._deliveries: set[asyncio.Task[None]] = set()
+        self._threads = ThreadPoolExecutor(MAX_CONCURRENT_DELIVERIES)
+
+    async def start_deliveries(self) -> None:
+        """Each delivery is a task of its own, so a slow destination delays no other."""
+        free_count = MAX_CONCURRENT_DELIVERIES - len(self._deliveries)
+        for lease in await outbox.lease_destinations(self._database, free_count):
+            delivery = self._tasks.start(self._deliver_events(lease))
+            self._deliveries.add(delivery)
+            delivery.add_done_callback(self._deliveries.remove)
+
+    async def _deliver_events(self, lease: outbox.Lease) -> None:
+        rows, cursor = await outbox.read_undelivered_events(self._database, lease)
+        if has_message := bool(rows) or lease.is_test_pending:
+            events = msgspec.convert(rows, list[NotifiedEvent])
+            try:
+                await self._send_notification(
+                    lease, Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events)
+                )
+            except DeliveryError as error:
+                logger.warning(
+                    "notification_failed",
+                    ranch_id=lease.ranch_id,
+                    destination_id=lease.destination_id,
+                    reason=str(error),
+                )
+                await outbox.record_failure(self._database, lease)
+                return
+        await outbox.record_delivery(self._database, lease, cursor, has_message)
+
+    async def _send_notification(self, lease: outbox.Lease, notification: Notification) -> None:
+        if lease.webhook_secret:
+            await post_notification(lease.url, lease.webhook_secret, notification, SEND_TIMEOUT_S)
+        else:
+            message = compose_message(notification, lease.language)
+            await asyncio.get_running_loop().run_in_executor(
+                self._threads, send_message, lease.url, message, SEND_TIMEOUT_S
+            )

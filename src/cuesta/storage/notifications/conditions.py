@@ -1,0 +1,64 @@
+"""Events for the states of a collar that matter only when they last.
+
+A state has a row for as long as it holds, and yields one event after it has held for its delay.
+"""
+
+from collections.abc import Mapping
+
+from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
+from cuesta.protocol.report import Containment
+from cuesta.storage.connection.database import Database
+from cuesta.storage.gateways import links
+from cuesta.storage.ranches.event_log import NewEvent, append_events
+
+ENTRY_TIMEOUT_S = 7200
+LOW_BATTERY_PERCENT = 15
+RECHARGED_BATTERY_PERCENT = 25  # A solar collar's charge varies during a day.
+
+# A collar's silence starts to count at the age at which a gateway is announced as silent, and only while its
+# gateway is not. So neither a gateway's failure nor its recovery yields an event for each collar.
+_UPDATE_CONDITIONS = f"""
+    WITH present AS (
+        SELECT ranch_id, dev_eui, type, now + delay_s AS due_at, may_start
+        FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
+        JOIN collars USING (ranch_id) JOIN contacts USING (dev_eui) LEFT JOIN gateways g USING (gateway_id),
+        LATERAL (SELECT seen_at < now - {links.SILENCE_S} AS is_unheard) AS silence,
+        LATERAL (VALUES
+            ('collar_silent', {SILENCE_S - links.SILENCE_S}, is_unheard,
+                (g.last_seen_at < now - {links.SILENCE_S}) IS NOT TRUE),
+            ('animal_not_entered', {ENTRY_TIMEOUT_S},
+                containment = {Containment.NOT_ENTERED} AND NOT is_unheard, true),
+            ('battery_low', 0, battery_percent <= {RECHARGED_BATTERY_PERCENT},
+                battery_percent <= {LOW_BATTERY_PERCENT})
+        ) AS states (type, delay_s, holds, may_start)
+        WHERE retired_at IS NULL AND holds
+    ), ended AS (
+        DELETE FROM collar_conditions c WHERE ranch_id = ANY ($1) AND NOT EXISTS (
+            SELECT FROM present p WHERE (p.ranch_id, p.dev_eui, p.type) = (c.ranch_id, c.dev_eui, c.type)
+        )
+    )
+    INSERT INTO collar_conditions SELECT ranch_id, dev_eui, type, due_at FROM present WHERE may_start
+    ORDER BY 1, 2, 3 ON CONFLICT DO NOTHING
+"""
+
+_CLAIM_DUE_CONDITIONS = f"""
+    UPDATE collar_conditions c SET due_at = NULL
+    FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now), contacts
+    WHERE c.ranch_id = times.ranch_id AND contacts.dev_eui = c.dev_eui AND due_at <= now
+    RETURNING c.ranch_id, type, now, c.dev_eui, NULL, jsonb_strip_nulls(jsonb_build_object(
+        'battery_percent', battery_percent,
+        'position', CASE WHEN longitude IS NOT NULL THEN ARRAY[
+            longitude::float8 / {GRID_UNITS_PER_DEGREE}, latitude::float8 / {GRID_UNITS_PER_DEGREE}
+        ] END
+    ))
+"""
+
+
+async def announce_conditions(database: Database, times: Mapping[str, float]) -> None:
+    """Append the events that are due at `times`, by ranch id."""
+    arguments = list(times), list(times.values())
+    async with database.write() as connection:
+        await connection.execute(_UPDATE_CONDITIONS, *arguments)
+        rows = await connection.fetch(_CLAIM_DUE_CONDITIONS, *arguments)
+        await append_events(connection, [NewEvent(*row) for row in rows])

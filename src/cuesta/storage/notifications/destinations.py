@@ -1,0 +1,106 @@
+"""The destinations of a ranch's notifications. A new one receives the events after its creation."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import NamedTuple
+
+import asyncpg
+
+from cuesta.event_types import EventType
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import NotFoundError
+from cuesta.storage.ranches.ranch_records import fetch_ranch
+
+_COLUMNS = """destination_id, service, webhook_secret, language, event_types, is_test_pending,
+    last_delivered_at, failure_count"""
+
+
+class NewDestination(NamedTuple):
+    ranch_id: str
+    destination_id: str
+    url: str
+    service: str
+    webhook_secret: str | None
+    language: str
+    event_types: list[EventType]
+
+
+@dataclass(frozen=True, slots=True)
+class DestinationRecord:
+    id: str
+    service: str
+    webhook_secret: str | None
+    language: str
+    event_types: list[EventType]
+    is_test_pending: bool
+    last_delivered_at: datetime | None
+    failure_count: int
+
+
+async def put_destination(database: Database, destination: NewDestination) -> DestinationRecord:
+    """An existing destination keeps its undelivered events and, if its URL is unchanged, its secret."""
+    async with database.write() as connection:
+        await fetch_ranch(connection, destination.ranch_id)
+        (row,) = await connection.fetch(
+            f"""
+            INSERT INTO destinations AS d (
+                ranch_id, destination_id, url, service, webhook_secret, language, event_types,
+                delivered_sequence
+            )
+            SELECT $1, $2, $3, $4, $5, $6, $7, coalesce(max(last_sequence), 0)
+            FROM event_counters WHERE ranch_id = $1
+            ON CONFLICT (ranch_id, destination_id) DO UPDATE SET
+                url = $3, service = $4, language = $6, event_types = $7, failure_count = 0,
+                webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
+                next_attempt_at = now()
+            RETURNING {_COLUMNS}
+            """,
+            *destination,
+        )
+    return DestinationRecord(*row)
+
+
+async def update_destination(
+    database: Database,
+    ranch_id: str,
+    destination_id: str,
+    *,
+    language: str | None = None,
+    event_types: list[EventType] | None = None,
+    is_test_requested: bool = False,
+) -> DestinationRecord:
+    async with database.write() as connection:
+        rows = await connection.fetch(
+            f"""
+            UPDATE destinations SET language = coalesce($3, language),
+                event_types = coalesce($4, event_types), is_test_pending = is_test_pending OR $5
+            WHERE ranch_id = $1 AND destination_id = $2 RETURNING {_COLUMNS}
+            """,
+            *(ranch_id, destination_id, language, event_types, is_test_requested),
+        )
+        return _require_record(rows, ranch_id, destination_id)
+
+
+async def delete_destination(database: Database, ranch_id: str, destination_id: str) -> None:
+    query = f"DELETE FROM destinations WHERE ranch_id = $1 AND destination_id = $2 RETURNING {_COLUMNS}"
+    async with database.write() as connection:
+        _require_record(await connection.fetch(query, ranch_id, destination_id), ranch_id, destination_id)
+
+
+async def list_destinations(
+    database: Database, ranch_id: str, after: str, limit: int
+) -> list[DestinationRecord]:
+    async with database.read() as connection:
+        await fetch_ranch(connection, ranch_id)
+        rows = await connection.fetch(
+            f"""SELECT {_COLUMNS} FROM destinations
+            WHERE ranch_id = $1 AND destination_id > $2 ORDER BY destination_id LIMIT $3""",
+            *(ranch_id, after, limit),
+        )
+    return [DestinationRecord(*row) for row in rows]
+
+
+def _require_record(rows: list[asyncpg.Record], ranch_id: str, destination_id: str) -> DestinationRecord:
+    if not rows:
+        raise NotFoundError(f"destination {destination_id!r} does not exist in ranch {ranch_id!r}")
+    return DestinationRecord(*rows[0])

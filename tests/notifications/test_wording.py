@@ -1,0 +1,39 @@
+from datetime import UTC, datetime
+from typing import get_args
+
+import pytest
+
+from cuesta.event_types import EventType
+from cuesta.notifications.model import Notification, NotifiedEvent
+from cuesta.notifications.wording import compose_message
+from cuesta.schema.notifications import Language
+
+
+def compose(event_types, language="en", animal_id="ES 17", **details):
+    time = datetime(2030, 5, 1, 4, 30, tzinfo=UTC)
+    events = [
+        NotifiedEvent(sequence, event_type, time, "02AB", animal_id, "heifers", "edit", details)
+        for sequence, event_type in enumerate(event_types)
+    ]
+    return compose_message(Notification("la-loma", "La Loma", "Europe/Madrid", events), language)
+
+
+@pytest.mark.parametrize("language", get_args(Language))
+def test_every_event_type_has_a_section(language):
+    message = compose(get_args(EventType), language, gateway_id="hill", hazard_name="N-5", battery_percent=9)
+    assert len(message.body.split("\n\n")) == len(get_args(EventType))
+    assert "None" not in message.body and "_" not in message.body
+
+
+def test_an_escape_comes_first_with_its_local_time_and_position():
+    message = compose(["herd_ready", "animal_outside"], animal_id="{herd}", position=[-4.5, 40.2])
+    assert message.title == "La Loma: Animal escaped"
+    assert message.body.splitlines()[1].startswith(
+        "- 2030-05-01 06:30: {herd} of herd heifers has left its fence. Last position: 40.20000, -4.50000 "
+    )
+
+
+def test_a_late_herd_is_one_line_and_a_long_section_counts_what_it_omits():
+    late, silent = compose(["collar_overdue", "collar_silent"] * 110).body.split("\n\n")
+    assert late.count("\n") == 1 and late.endswith("Collars without the new fence: 110.")
+    assert silent.endswith("- 90 more are shown in the console.")
