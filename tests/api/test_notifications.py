@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from cuesta.protocol.report import Containment
+from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.notifications import DestinationRequest, Subscription
 from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
 from cuesta.storage.maintenance.retention import prune_history
@@ -62,10 +62,13 @@ async def test_a_low_battery_is_reported_again_only_after_it_has_recharged(ranch
     assert reported_levels == [15, 12]
 
 
-async def test_an_animal_that_stays_out_of_its_new_fence_for_two_hours_is_reported(ranch):
+@pytest.mark.parametrize(
+    "fields", [{"containment": Containment.NOT_ENTERED}, {"handover": HandoverState.OPEN}]
+)
+async def test_an_animal_that_stays_out_of_its_new_fence_for_two_hours_is_reported(ranch, fields):
     timeline, dev_eui = Timeline(ranch), ranch.dev_euis[0]
-    assert await timeline.advance(6900, [dev_eui], containment=Containment.NOT_ENTERED) == []
-    events = await timeline.advance(1200, [dev_eui], containment=Containment.NOT_ENTERED)
+    assert await timeline.advance(6900, [dev_eui], **fields) == []
+    events = await timeline.advance(1200, [dev_eui], **fields)
     assert events == [("animal_not_entered", dev_eui)]
 
 

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
-from cuesta.protocol.report import Containment
+from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways import links
 from cuesta.storage.ranches.event_log import NewEvent, append_events
@@ -28,7 +28,8 @@ _UPDATE_CONDITIONS = f"""
             ('collar_silent', {SILENCE_S - links.SILENCE_S}, is_unheard,
                 (g.last_seen_at < now - {links.SILENCE_S}) IS NOT TRUE),
             ('animal_not_entered', {ENTRY_TIMEOUT_S},
-                containment = {Containment.NOT_ENTERED} AND NOT is_unheard, true),
+                (containment = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})
+                    AND NOT is_unheard, true),
             ('battery_low', 0, battery_percent <= {RECHARGED_BATTERY_PERCENT},
                 battery_percent <= {LOW_BATTERY_PERCENT})
         ) AS states (type, delay_s, holds, may_start)
