@@ -28,9 +28,13 @@ async def test_skewed_node_refuses_requests_and_its_peer_delivers(tmp_path):
         assert (await harness.get_metrics(owner))["cuesta_clock_skew_seconds",] == pytest.approx(3600, abs=10)
         await harness.wait_for_metric(peer, ("cuesta_peer_up", owner.endpoint.address), 0)
         await collar.receive_version(version)
+        release_url = f"{harness.cluster.url}/v1/ranches/{collar.ranch_id}/release?dry_run=true"
+        for _ in range(4):  # The load balancer passes these on to the peer.
+            assert (await harness.post(release_url, b"", harness.cluster.secrets.admin_token)).status < 300
 
         (tmp_path / peer.endpoint.address).touch()
         assert await collar.send_uplink() == 503
+        assert (await harness.post(release_url, b"", harness.cluster.secrets.admin_token)).status == 503
 
         for node in (owner, peer):
             (tmp_path / node.endpoint.address).unlink()

@@ -134,6 +134,10 @@ async def test_killed_workers_are_replaced(node, collar):
     await collar.confirm_new_edit()
 
 
+async def test_a_worker_reads_the_state_of_its_node(harness, node):
+    assert [each.address async for each in harness.client.list_nodes()] == [node.endpoint.address]
+
+
 async def test_large_bodies_are_relayed_whole(collar):
     dev_euis = [f"AA{index:014X}" for index in range(6000)]
     await collar.ranch.register_collars(

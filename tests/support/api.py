@@ -59,7 +59,7 @@ class ConstantLiveView:
     async def wait_for_version(self, ranch_id, version):
         pass
 
-    def get_nodes(self):
+    async def get_nodes(self):
         return [NodeView("node:1", True, 1, 3)]
 
 

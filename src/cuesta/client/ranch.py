@@ -8,6 +8,7 @@ from datetime import datetime
 from cuesta.client.destinations import DestinationClient
 from cuesta.client.operations import PlanOperations
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
+from cuesta.schema.change_feed import CollarChanges
 from cuesta.schema.changes import ChangeSet
 from cuesta.schema.collars import (
     Collar,
@@ -99,6 +100,9 @@ class RanchClient(PlanOperations):
 
     async def get_collar(self, dev_eui: str) -> Collar:
         return await (await self._locate_collar(dev_eui)).get(Collar)
+
+    async def get_collar_changes(self, cursor: str | None = None, limit: int | None = None) -> CollarChanges:
+        return await (self._root / "collar-changes").get(CollarChanges, cursor=cursor, limit=limit)
 
     def list_collars(
         self,

@@ -15,9 +15,10 @@ from cuesta.server.membership.peers import NodeStatus, Peers
 from cuesta.server.observability.gauges import StateCollector
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
+from cuesta.server.overload import DELIVERY_POOL_SIZE
 from cuesta.server.ranches import periodic_writes
 from cuesta.server.ranches.owner_view import OwnerView
-from cuesta.server.ranches.registry import MAX_CONCURRENT_LOADS, POLL_INTERVAL_S, Ranches
+from cuesta.server.ranches.registry import POLL_INTERVAL_S, Ranches
 from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
 from cuesta.server.runtime.loop_monitor import TICK_INTERVAL_S, LoopMonitor
 from cuesta.server.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
@@ -39,8 +40,6 @@ REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this lon
 STANDBY_POLL_INTERVAL_S = 5.0
 STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
-# Delivery has its own connections, so that API load cannot delay a receipt. Loads leave three of them free.
-DELIVERY_POOL_SIZE = MAX_CONCURRENT_LOADS + 3
 
 
 class Node:
@@ -62,7 +61,9 @@ class Node:
         self.directory = Directory(database, ranches, peers, tasks)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
         self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
-        self._writes = periodic_writes.PeriodicWrites(database, ranches, self._loop_monitor, self.clock)
+        self._writes = periodic_writes.PeriodicWrites(
+            database, ranches, tasks, self._loop_monitor, self.clock
+        )
         receipts = Receipts(database, settings.fleet_key, tasks, metrics)
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self.clock)
@@ -133,7 +134,7 @@ class Node:
     async def leave_cluster(self) -> None:
         """Hand over all ranches. Until its port closes, this node forwards the webhooks that it receives."""
         logger.info("node_draining")
-        with suppress(TimeoutError):
+        with suppress(StoreUnavailableError, TimeoutError):
             # The successors load these contacts, and so recognise copies of uplinks that were handled here.
             await asyncio.wait_for(self._writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
         self.is_serving, self._is_draining = False, True

@@ -32,6 +32,7 @@ MAX_WAITING_WEBHOOKS_PER_RANCH = 256
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
 MAX_AWAITED_QUEUE_UPDATES = 64
 MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
+DELIVERY_POOL_SIZE = 8  # Database connections. Loads and rollout checks each use at most three.
 
 # The public API.
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one at a time.

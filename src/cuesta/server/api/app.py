@@ -13,6 +13,7 @@ from cuesta.domain.clock import Clock
 from cuesta.schema.base import Problem
 from cuesta.schema.features import COLLECTION_PATHS
 from cuesta.server.api import (
+    change_feed,
     changes,
     collars,
     destinations,
@@ -72,6 +73,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         tokens,
         destinations,
         collars,
+        change_feed,
         registration,
         herds,
         edits,

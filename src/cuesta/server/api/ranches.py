@@ -55,7 +55,9 @@ async def list_ranches(
 
 @router.get("/nodes", dependencies=ADMINISTRATOR_ONLY)
 async def list_nodes(context: Context) -> Page[Node]:
-    return Page(items=[Node.model_validate(node) for node in context.live_view.get_nodes()], next_cursor=None)
+    return Page(
+        items=[Node.model_validate(node) for node in await context.live_view.get_nodes()], next_cursor=None
+    )
 
 
 def _convert_ranch(summary: RanchSummary) -> Ranch:

@@ -18,6 +18,7 @@ from cuesta.server.webhooks.directory import LOOKUP_PATH
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, build_clock_error
 
 MAX_PEER_MESSAGE_BYTES = 2**20
+MAX_REROUTE_COUNT = 5  # A node with a wrong clock has nginx try another, in turn. nginx allows 10 redirects.
 
 Message = TypeVar("Message")
 
@@ -49,10 +50,8 @@ class NodeApp:
                 await response(scope, receive, send)
         elif path.startswith("/v1/") and (fault := self._node.clock.find_fault()):
             refusal = build_clock_error(fault)
-            refusal.headers = [
-                *refusal.headers,
-                (b"x-accel-redirect", b"@reroute"),
-            ]  # nginx tries another node.
+            if dict(scope["headers"]).get(b"x-earlier-statuses", b"").count(b"503") < MAX_REROUTE_COUNT:
+                refusal.headers = [*refusal.headers, (b"x-accel-redirect", b"@reroute")]
             await send_problem(send, refusal)
         else:
             await self._api(scope, receive, send)

@@ -1,7 +1,8 @@
 """What the public API may ask about the in-memory state of the nodes.
 
 Every call returns within `LIVE_VIEW_TIMEOUT_S` and never raises: an owner that does not answer in time
-gives None, so that no edit depends on another node.
+gives None, so that no edit depends on another node. Calls come from a worker process, so every method is a
+coroutine with picklable arguments and results.
 """
 
 from collections.abc import Sequence
@@ -38,4 +39,4 @@ class LiveView(Protocol):
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
         """Wait until the ranch's owner has loaded `version`."""
 
-    def get_nodes(self) -> list[NodeView]: ...
+    async def get_nodes(self) -> list[NodeView]: ...

@@ -51,7 +51,7 @@ class OwnerView:
         except PeerError:
             return None
 
-    def get_nodes(self) -> list[NodeView]:
+    async def get_nodes(self) -> list[NodeView]:
         statuses = {**self._peers.get_statuses(), self._ownership.own_address: self._get_own_status()}
         return [
             NodeView(address, status.is_serving, status.ranch_count, status.collar_count)

@@ -6,11 +6,13 @@ backlog during an outage or an overload is bounded by the number of collars.
 
 import asyncio
 import time
-from contextlib import suppress
 
 from cuesta.domain.clock import Clock
+from cuesta.server import overload
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
+from cuesta.server.runtime.ranch_slots import RanchSlots
+from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
@@ -22,38 +24,52 @@ ROLLOUT_INTERVAL_S = 2.0
 CONDITION_INTERVAL_S = 60.0
 CONDITION_BATCH_SIZE = 20  # Ranches per transaction.
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
-MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
 
 
 class PeriodicWrites:
-    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor, clock: Clock) -> None:
+    def __init__(
+        self,
+        database: Database,
+        ranches: Ranches,
+        tasks: BackgroundTasks,
+        loop_monitor: LoopMonitor,
+        clock: Clock,
+    ) -> None:
         self._clock = clock
         self._database = database
         self._ranches = ranches
+        self._tasks = tasks
         self._loop_monitor = loop_monitor
         self._contacts_written_at = time.monotonic()
+        self._check_slots = RanchSlots()
+        self._checked_ranch_ids: set[str] = set()  # Those with a check in progress.
 
     async def write_contacts_unless_overloaded(self) -> None:
-        """Writing its contact is the only cost of an idle report that a node can shed."""
         deferral_s = time.monotonic() - self._contacts_written_at
-        if not self._loop_monitor.is_overloaded or deferral_s > MAX_CONTACT_DEFERRAL_S:
+        if not overload.should_defer_contacts(self._loop_monitor.is_overloaded, deferral_s):
             await self.write_contacts()
 
     async def write_contacts(self) -> None:
-        with suppress(StoreUnavailableError):
-            for ranch in self._ranches.list_all():
-                self._ranches.drain_contacts(ranch)
-                await self._write_contact_batches(CONTACT_BATCH_SIZE)
-            await self._write_contact_batches(1)
-            self._contacts_written_at = time.monotonic()
+        for ranch in self._ranches.list_all():
+            self._ranches.drain_contacts(ranch)
+            await self._write_contact_batches(CONTACT_BATCH_SIZE)
+        await self._write_contact_batches(1)
+        self._contacts_written_at = time.monotonic()
 
     async def write_rollout_events(self) -> None:
-        with suppress(StoreUnavailableError):
-            times = {
-                ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()
-            }
-            for ranch_id in await list_ranches_to_check(self._database, times):
+        times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
+        for ranch_id in set(await list_ranches_to_check(self._database, times)) - self._checked_ranch_ids:
+            self._checked_ranch_ids.add(ranch_id)
+            self._tasks.start(self._check_rollouts(ranch_id))
+
+    async def _check_rollouts(self, ranch_id: str) -> None:
+        try:
+            async with self._check_slots.acquire(ranch_id):
                 await check_rollouts(self._database, ranch_id, self._clock.get_time(ranch_id))
+        except Exception as error:
+            self._tasks.record_failure("check_rollouts", error, ranch_id=ranch_id)
+        finally:
+            self._checked_ranch_ids.remove(ranch_id)
 
     async def write_condition_events(self) -> None:
         ranch_ids = [ranch.ranch_id for ranch in self._ranches.list_owned()]

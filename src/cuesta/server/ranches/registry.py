@@ -12,7 +12,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.records import CollarRecord, Contact
@@ -20,6 +20,7 @@ from cuesta.reconciler.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.observability.logs import logger
+from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.collars.changes import RanchChanges, list_revisions, load_ranch
@@ -29,7 +30,6 @@ from cuesta.storage.errors import NotFoundError, StoreUnavailableError
 
 POLL_INTERVAL_S = 1.0
 CATCH_UP_TIMEOUT_S = 1.0
-MAX_CONCURRENT_LOADS = 3
 # A peer with another view of the ring can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
 
@@ -38,8 +38,8 @@ UNOWNED_IDLE_TIMEOUT_S = 5.0
 class LoadedRanch:
     ranch_id: str
     reconciler: RanchReconciler
-    # Changes loaded while inactive, by DevEUI. A record takes a third of the memory of its reconciler state.
-    standby_records: dict[str, CollarRecord] = field(default_factory=dict)
+    # Loaded, but not yet in the reconciler, by DevEUI. A standby keeps them here, in a third of the memory.
+    unapplied_records: dict[str, CollarRecord] = field(default_factory=dict)
     revision: int | None = None  # None until the first load.
     loaded_version: int = 0  # Every assignment up to this version is known to be loaded.
     is_active: bool = False  # This node handles the ranch's uplinks. False on the standby.
@@ -60,12 +60,9 @@ class LoadedRanch:
         if is_active != self.is_active:
             self.is_active = is_active
             self.invalidate()
-            for record in self.standby_records.values():
-                self.reconciler.update_collar(record)
-            self.standby_records = {}
 
     def has_collar(self, dev_eui: str) -> bool:
-        return dev_eui in self.standby_records or self.reconciler.has_collar(dev_eui)
+        return dev_eui in self.unapplied_records or self.reconciler.has_collar(dev_eui)
 
 
 class Ranches:
@@ -88,7 +85,7 @@ class Ranches:
         self._tasks = tasks
         self._send_removals = send_removals
         self._ranches: dict[str, LoadedRanch] = {}
-        self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
+        self._load_slots = RanchSlots()
         database.add_change_listener(self._handle_notification)
 
     def list_all(self) -> list[LoadedRanch]:
@@ -115,6 +112,12 @@ class Ranches:
         if ranch.load_task is None:
             ranch.load_task = self._tasks.start(self._run_requested_loads(ranch))
         return ranch.load_task
+
+    def apply_records(self, ranch: LoadedRanch, dev_euis: list[str]) -> None:
+        """Pass on the loaded records of `dev_euis`. An event must not find its collar missing or outdated."""
+        records = [record for dev_eui in dev_euis if (record := ranch.unapplied_records.pop(dev_eui, None))]
+        if removals := list(filter(None, map(ranch.reconciler.update_collar, records))):
+            self._send_removals(ranch.ranch_id, removals)
 
     def invalidate_all(self) -> None:
         for ranch in self._ranches.values():
@@ -145,7 +148,9 @@ class Ranches:
             is_owned = self._ownership.is_owned(ranch_id)
             ranch = self.activate(ranch_id) if is_owned else self._get_or_add(ranch_id)
             if ranch.is_stale or ranch.revision != revisions.get(ranch_id):
-                await asyncio.wait([ranch.load_task or self.start_load(ranch)])
+                load = ranch.load_task or self.start_load(ranch)
+                if ranch_id not in self._load_slots.failing_ranch_ids:
+                    await asyncio.wait([load])
         owned = self.list_owned()
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
@@ -184,13 +189,17 @@ class Ranches:
             self.start_load(self._get_or_add(ranch_id))
 
     async def _run_requested_loads(self, ranch: LoadedRanch) -> None:
+        has_failed = ranch.ranch_id in self._load_slots.failing_ranch_ids
         try:
             while ranch.is_load_requested:
-                async with self._load_slots:
+                async with self._load_slots.acquire(ranch.ranch_id):
                     ranch.is_load_requested = False
                     await self._load_changes(ranch)
         except StoreUnavailableError as error:
-            self._set_store_error(error)
+            self._tasks.record_failure("load_ranch", error, ranch_id=ranch.ranch_id)
+            if not has_failed:
+                self._set_store_error(error)
+            await self._apply_all_records(ranch)
         except NotFoundError:  # The database was restored from a backup without this ranch.
             ranch.is_stale = False
             self._ownership.remove_ranch(ranch.ranch_id)
@@ -202,32 +211,29 @@ class Ranches:
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.is_stale else ranch.revision or 0
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
-        if not changes.is_complete:  # A complete load is atomic, or a webhook could find its collar missing.
-            async for collars in iterate_batches(changes.collars):
-                self._apply_changes(ranch, replace(changes, collars=collars, removed_dev_euis=[]))
-            changes = replace(changes, collars=[])
-        self._apply_changes(ranch, changes)
+        self._store_changes(ranch, changes)
+        await self._apply_all_records(ranch)
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count
 
-    def _apply_changes(self, ranch: LoadedRanch, changes: RanchChanges) -> None:
+    def _store_changes(self, ranch: LoadedRanch, changes: RanchChanges) -> None:
         if changes.is_complete:
             self.drain_contacts(ranch)
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
-            ranch.standby_records = {}
+            ranch.unapplied_records = {}
         ranch.revision = changes.revision
-        if not ranch.is_active:
-            ranch.standby_records.update({record.dev_eui: record for record in changes.collars})
-            for dev_eui in changes.removed_dev_euis:
-                ranch.standby_records.pop(dev_eui, None)
-                ranch.reconciler.remove_collar(dev_eui)
-            return
-        updates = [
-            *map(ranch.reconciler.update_collar, changes.collars),
-            *map(ranch.reconciler.remove_collar, changes.removed_dev_euis),
-        ]
-        if removals := list(filter(None, updates)):
+        ranch.unapplied_records.update({record.dev_eui: record for record in changes.collars})
+        for dev_eui in changes.removed_dev_euis:
+            ranch.unapplied_records.pop(dev_eui, None)
+        removals = list(filter(None, map(ranch.reconciler.remove_collar, changes.removed_dev_euis)))
+        if removals and ranch.is_active:
             self._send_removals(ranch.ranch_id, removals)
+
+    async def _apply_all_records(self, ranch: LoadedRanch) -> None:
+        async for dev_euis in iterate_batches(list(ranch.unapplied_records) if ranch.is_active else []):
+            if ranch.is_active:
+                self.apply_records(ranch, dev_euis)
+        ranch.unapplied_records = ranch.unapplied_records or {}  # An emptied dictionary keeps its memory.
 
     def _set_store_error(self, error: StoreUnavailableError | None) -> None:
         if error and self.is_store_available:

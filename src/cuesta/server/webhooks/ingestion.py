@@ -75,6 +75,8 @@ class Ingestion:
     def _apply_event(
         self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
     ) -> Attempt:
+        if ranch.unapplied_records:
+            self._ranches.apply_records(ranch, [event.dev_eui])
         if not ranch.reconciler.has_collar(event.dev_eui):
             return None
         is_late_report = is_late and isinstance(event, Uplink) and not ranch.reconciler.needs_commit(event)

@@ -7,7 +7,7 @@ from asyncpg import Record
 from msgspec import Struct
 
 from cuesta.storage.collars.periods import update_periods
-from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.batches import BATCH_SIZE
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -34,7 +34,9 @@ async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Re
 
 
 async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration]) -> None:
-    async for batch in iterate_batches(sorted(registrations, key=attrgetter("dev_eui"))):
+    ordered = sorted(registrations, key=attrgetter("dev_eui"))
+    for start in range(0, len(ordered), BATCH_SIZE):
+        batch = ordered[start : start + BATCH_SIZE]
         columns = [[getattr(each, name) for each in batch] for name in Registration.__struct_fields__]
         rows = await ranch.connection.fetch(
             """

@@ -1,0 +1,26 @@
+"""Bounds one kind of background work, so that a ranch whose work keeps failing delays no other ranch."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+SHARED_SLOT_COUNT = 2  # So that one slow ranch does not block the others before it has failed.
+
+
+class RanchSlots:
+    """Ranches whose latest run failed take turns in one further slot, until a run succeeds."""
+
+    def __init__(self) -> None:
+        self.failing_ranch_ids: set[str] = set()
+        self._shared_slots = asyncio.Semaphore(SHARED_SLOT_COUNT)
+        self._retry_slot = asyncio.Semaphore(1)
+
+    @asynccontextmanager
+    async def acquire(self, ranch_id: str) -> AsyncIterator[None]:
+        async with self._retry_slot if ranch_id in self.failing_ranch_ids else self._shared_slots:
+            try:
+                yield
+            except Exception:
+                self.failing_ranch_ids.add(ranch_id)
+                raise
+            self.failing_ranch_ids.discard(ranch_id)

@@ -1,0 +1,85 @@
+"""Finds the collars whose status may have changed since an earlier read (journal/change-feed.md).
+
+PostgreSQL stamps each row with the transaction that wrote it. A snapshot sees every transaction below its
+horizon, so a row with a lower stamp is as that snapshot saw it. No writer has to maintain anything.
+"""
+
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
+
+from cuesta.domain.status import SILENCE_S
+from cuesta.storage.collars.collar_states import Collar, select_collars
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+MAX_CURSOR_AGE_S = 3600  # By then nearly every collar has reported again.
+_MAX_TRANSACTION_AGE = 2**30  # A row's stamp has 32 bits, and wraps around.
+
+# The stamp of a row from before a wraparound can have a negative age.
+_IS_NEW = "age({}.xmin) BETWEEN 0 AND age($3::text::xid8::xid)".format
+_CHANGED_COLLARS = f"""
+    dev_eui > $4 AND (
+        {_IS_NEW("c")} OR {_IS_NEW("contacts")}
+        OR coalesce(seen_at, registered_at) + {SILENCE_S} BETWEEN SYMMETRIC $6 AND $2
+    ) ORDER BY dev_eui LIMIT $5
+"""
+_NEW_DEPARTURES = f"""
+    SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND dev_eui > $2 AND {_IS_NEW("d")}
+        AND NOT EXISTS (SELECT FROM collars WHERE dev_eui = d.dev_eui AND ranch_id = $1)
+"""
+
+
+class Checkpoint(Struct, frozen=True, array_like=True):
+    ranch_id: str
+    counter_floor: int  # It changes with each restore.
+    horizon: Annotated[int, Meta(ge=0)]
+    time: float
+
+
+class Position(Struct, frozen=True, array_like=True):
+    """A pass reads, page by page, what has changed after `since`: everything if that is None."""
+
+    since: Checkpoint | None = None
+    pass_start: Checkpoint | None = None  # None before the first page.
+    after: Annotated[str, Meta(pattern=r"\A[0-9A-F]{0,16}\Z")] = ""
+
+
+class Changes(NamedTuple):
+    collars: list[Collar]
+    removed_dev_euis: list[str]
+    is_reset: bool
+    position: Position
+
+
+async def read_changes(ranch: RanchSnapshot, position: Position, limit: int) -> Changes:
+    """Return the changes after `position`. A collar that changes during a pass is repeated by the next."""
+    query = "SELECT counter_floor, pg_snapshot_xmin(pg_current_snapshot())::text::bigint FROM installation"
+    [(counter_floor, horizon)] = await ranch.connection.fetch(query)
+    present = Checkpoint(ranch.ranch_id, counter_floor, horizon, ranch.now)
+    is_reset = not _is_continuable(position.since or position.pass_start, present)
+    if is_reset:
+        position = Position()
+    since, after, removed = position.since, position.after, []
+    if since is None:
+        condition = "dev_eui > $3 AND retired_at IS NULL ORDER BY dev_eui LIMIT $4"
+        collars = await select_collars(ranch, condition, after, limit)
+    else:
+        collars = await select_collars(ranch, _CHANGED_COLLARS, str(since.horizon), after, limit, since.time)
+        rows = await ranch.connection.fetch(_NEW_DEPARTURES, ranch.ranch_id, after, str(since.horizon))
+        removed = [row["dev_eui"] for row in rows]
+    start = position.pass_start or present
+    return Changes(
+        [collar for collar in collars if collar.retired_at is None],
+        removed + [collar.dev_eui for collar in collars if collar.retired_at is not None],
+        is_reset,
+        Position(since, start, collars[-1].dev_eui) if len(collars) == limit else Position(start),
+    )
+
+
+def _is_continuable(earlier: Checkpoint | None, present: Checkpoint) -> bool:
+    return (
+        earlier is not None
+        and (earlier.ranch_id, earlier.counter_floor) == (present.ranch_id, present.counter_floor)
+        and 0 <= present.horizon - earlier.horizon < _MAX_TRANSACTION_AGE
+        and abs(present.time - earlier.time) < MAX_CURSOR_AGE_S
+    )
