@@ -50,7 +50,7 @@ def generate_alterations(value):
 async def test_a_proof_states_the_author_and_every_collars_receipts(ranch, content, collar_keys):
     statement = verify_signature(content, PUBLIC_KEY).statement
     (edit,) = statement.edits
-    assert (edit.author, edit.confirmed_count, edit.animal_count) == ("Ana", 1, 3)
+    assert (edit.author, edit.confirmed_count, edit.collar_count) == ("Ana", 1, 3)
     assert [len(assignment.receipts) for assignment in edit.assignments] == [2, 1, 0]
     assert edit.assignments[0].receipts[0].gateway_ids == ["hill", "barn"]
     assert verify_receipts(statement, collar_keys) == 3

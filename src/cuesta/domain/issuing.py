@@ -24,6 +24,15 @@ class NewVersion(NamedTuple):
     activate_at: int | None
 
 
+class Predecessor(NamedTuple):
+    """The step that most collars have before a new version. It determines the handover."""
+
+    version: int
+    move_key: int
+    # The pending version that the new one reissues, whose handover still holds if it followed the same move.
+    reissued_version: int | None
+
+
 @dataclass(frozen=True)
 class IssuedCohort:
     cohort_id: str
@@ -45,9 +54,7 @@ class Issue:
     edit_versions: Mapping[str, int]  # Of `edits`.
     herds: Sequence[Herd]
     cohorts: Sequence[IssuedCohort]
-    preceding_versions: Mapping[
-        int, int
-    ]  # For each new version, the one that most of its collars have before.
+    predecessors: Mapping[int, Predecessor]  # By new version.
 
 
 @dataclass
@@ -92,17 +99,30 @@ def issue_versions(before: PlanState, after: PlanState, version_floor: int) -> I
     last_version = max([spare_version - 1, *(herd.version for herd in herds)])
     activation_times = {edit_versions[edit.edit_id]: edit.draft.activate_at for edit in edits}
     cohorts = _merge_parts(before, parts, activation_times)
-    return Issue(last_version, edits, edit_versions, herds, cohorts, _find_preceding_versions(before, parts))
+    return Issue(last_version, edits, edit_versions, herds, cohorts, _find_predecessors(before, parts))
 
 
-def _find_preceding_versions(before: PlanState, parts: Sequence[_Part]) -> dict[int, int]:
-    collar_counts: Counter[tuple[int, int]] = Counter()
+def _find_predecessors(before: PlanState, parts: Sequence[_Part]) -> dict[int, Predecessor]:
+    pending_versions: dict[int, int] = {}
+    for cohort in before.cohorts:
+        pending_versions.update(zip(cohort.schedule.move_keys[1:], cohort.schedule.versions[1:], strict=True))
+    collar_counts: Counter[tuple[int, Predecessor]] = Counter()
     for part in parts:
+        schedule = before.get_origin(part.cohort).schedule
         # The versions of a collar that is entering service may be another ranch's.
-        due_version = before.get_origin(part.cohort).schedule.versions[0] if part.cohort.cohort_id else 0
-        for preceding, version in pairwise([due_version, *part.versions]):
-            if preceding and version > before.last_version:
-                collar_counts[version, preceding] += len(part.cohort.dev_euis)
+        predecessors = [
+            Predecessor(schedule.versions[0] if part.cohort.cohort_id else 0, schedule.move_keys[0], None)
+        ]
+        for version, ((_, move, _), (_, following, _)) in zip(
+            part.versions, pairwise(part.steps), strict=False
+        ):
+            is_inherited = move.fence_digest == following.fence_digest
+            predecessors.append(
+                Predecessor(version, move.key, None if is_inherited else pending_versions.get(following.key))
+            )
+        for version, predecessor in zip(part.versions, predecessors, strict=True):
+            if predecessor.version and version > before.last_version:
+                collar_counts[version, predecessor] += len(part.cohort.dev_euis)
     return dict(pair for pair, _ in reversed(collar_counts.most_common()))
 
 

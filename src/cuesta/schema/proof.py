@@ -61,7 +61,8 @@ class ProofEdit(ResponseModel):
         return bool(self.assignments) and all(each.withdrawn_at for each in self.assignments)
 
     @property
-    def animal_count(self) -> int:
+    def collar_count(self) -> int:
+        """A collar and its replacement count as one."""
         return len({each.animal_id or each.dev_eui for each in self.assignments})
 
     @property

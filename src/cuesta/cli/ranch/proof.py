@@ -103,7 +103,7 @@ def _print_statement(statement: Statement, tag_count: int | None) -> None:
     for edit in statement.edits:
         print(
             f"Version {edit.version}, saved by {edit.author} at {edit.created_at:%Y-%m-%d %H:%M %Z}: "
-            f"{edit.confirmed_count} of {edit.animal_count} collars confirmed"
+            f"{edit.confirmed_count} of {edit.collar_count} collars confirmed"
             f"{' (cancelled)' if edit.is_cancelled else ''}."
         )
     for period in statement.periods:

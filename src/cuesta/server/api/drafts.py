@@ -5,7 +5,7 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass, field, replace
 from datetime import datetime
-from typing import Any
+from typing import Any, get_args
 from zoneinfo import ZoneInfo
 
 from cuesta.domain.state import EditDraft
@@ -14,7 +14,7 @@ from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.projection import Position
 from cuesta.geometry.transit import build_transit_fence, check_transit_hazards
-from cuesta.geometry.warnings import find_warnings
+from cuesta.geometry.warnings import WarningCode, find_warnings
 from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.schema.edits import EditRequest, TransitMoveRequest
 from cuesta.schema.herds import PlanMove, PlanRequest
@@ -63,7 +63,7 @@ class _Drafter:
                 raise ProblemError(422, "invalid_request", f"paddock {request.paddock_id!r} does not exist")
             geometry, paddock_name = paddock.geometry, paddock.name
         fence = NO_FENCE if geometry is None else parse_fence(geometry)
-        if source is not None:
+        if source and request.paddock_id is None and "geometry" not in request.model_fields_set:
             fence, paddock_name = source.fence, paddock_name or source.paddock_name
         draft = EditDraft(
             kind="fence" if fence.rings else "removal",
@@ -74,6 +74,15 @@ class _Drafter:
             handover=request.handover,
             paddock_name=paddock_name,
         )
+        if source and source.fence == fence and (source.activate_at or 0) > self.now:
+            # The move is kept or rescheduled.
+            given = request.model_fields_set
+            inherited = {name: getattr(source, name) for name in {"urgent", "handover"} - given}
+            return replace(
+                draft,
+                warnings=[each for each in source.warnings if each["code"] in get_args(WarningCode)],
+                **inherited,
+            )
         return self.add_warnings(draft)
 
     def add_warnings(self, draft: EditDraft) -> EditDraft:
@@ -133,11 +142,9 @@ async def prepare_plan(
         sources = await fetch_edits(ranch, [move.id for move in request.moves if move.id])
 
     def build_draft(move: PlanMove) -> EditDraft:
-        if move.id is None or move.paddock_id is not None or "geometry" in move.model_fields_set:
-            return drafter.build_draft(move)
-        if move.id not in sources:
+        if move.id is not None and move.id not in sources:
             raise ProblemError(422, "invalid_request", f"ranch {ranch_id!r} has no edit {move.id!r}")
-        return drafter.build_draft(move, sources[move.id])
+        return drafter.build_draft(move, sources.get(move.id or ""))
 
     return await asyncio.to_thread(lambda: [build_draft(move) for move in request.moves])
 

@@ -102,12 +102,12 @@ async def fetch_period_evidence(
 ) -> Evidence:
     """Return what was due, stored, enforced or cancelled in `periods` between `start` and `end`."""
     periods = [each for each in periods if each.started_at <= end and each.ended_at > start]
-    get_intervals = await _load_intervals(ranch, periods)
     rows = await ranch.connection.fetch(
         _SELECT_HELD_VERSIONS,
         *(ranch.ranch_id, {period.dev_eui for period in periods}, start, end, 4 * MAX_ASSIGNMENT_COUNT + 4),
     )
     _check_size(len(rows) // 4)
+    get_intervals = await _load_intervals(ranch, periods, {row["version"] for row in rows}, start, end)
     held = defaultdict(list)
     for row in rows:
         held[row["dev_eui"], row["kind"]].append(row)
@@ -151,9 +151,9 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
     groups = await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True)
     versions = {dev_eui: group.version for group in groups for dev_eui in group.dev_euis}
     periods = await _fetch_periods(ranch, "dev_eui = ANY ($2)", list(versions), ignored_reasons=["regrouped"])
-    get_intervals = await _load_intervals(ranch, periods)
     query = "SELECT ARRAY(SELECT DISTINCT version FROM versions WHERE edit_id = $1 ORDER BY 1)"
     edit_versions = await ranch.connection.fetchval(query, edit_id)
+    get_intervals = await _load_intervals(ranch, periods, edit_versions)
     selected = [
         (period, interval._replace(edit_id=edit_id))
         for period in periods
@@ -187,12 +187,24 @@ async def _fetch_periods(
 
 
 async def _load_intervals(
-    ranch: RanchSnapshot, periods: Collection[Period]
+    ranch: RanchSnapshot,
+    periods: Collection[Period],
+    required_versions: Collection[int],
+    start: float = 0,
+    end: float = 0,
 ) -> Callable[[tuple[Membership, ...]], dict[int, Interval]]:
-    """Return a cached function, because most collars of a herd have the same memberships."""
+    """Return a cached function, because most collars of a herd have the same memberships.
+
+    Of the withdrawn versions, it knows `required_versions` and those timed between `start` and `end`.
+    """
     rows = await ranch.connection.fetch(
-        f"SELECT cohort_id, {', '.join(CohortVersion._fields)} FROM versions WHERE cohort_id = ANY ($1)",
+        f"""
+        SELECT cohort_id, {", ".join(CohortVersion._fields)} FROM versions WHERE cohort_id = ANY ($1) AND (
+            withdrawn_at = 'Infinity' OR version = ANY ($2) OR activate_at::float8 BETWEEN $3 AND $4
+        )
+        """,
         {membership.cohort_id for period in periods for membership in period.memberships},
+        *(required_versions, start, end),
     )
     versions = defaultdict(list)
     async for batch in iterate_batches(rows):

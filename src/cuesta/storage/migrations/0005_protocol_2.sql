@@ -2,6 +2,7 @@
 
 ALTER TABLE edits ADD handover boolean;  -- As requested; NULL selects the default.
 ALTER TABLE versions ADD previous_fence bytea;  -- It stays open until the animal has entered the new fence.
+ALTER TABLE versions ADD preceding_key integer;  -- The move after which previous_fence was chosen.
 ALTER TABLE receipts ADD has_handover boolean NOT NULL DEFAULT false;  -- The tag covers previous_fence.
 
 ALTER TABLE contacts

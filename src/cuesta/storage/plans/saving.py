@@ -23,7 +23,6 @@ from cuesta.storage.plans.change_records import (
     build_conflict,
     insert_change,
 )
-from cuesta.storage.plans.handovers import write_handovers
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
 from cuesta.storage.plans.versions import allocate_versions
@@ -94,14 +93,14 @@ async def _write_issue(
 ) -> dict[int, Fence]:
     """Return the previous fence of each new version that has a handover."""
     await insert_edits(ranch, edits)
-    await write_plans(ranch, before, issue)
+    previous_fences = await write_plans(ranch, before, issue)
     if issue.last_version > before.last_version:
         await allocate_versions(ranch, issue.last_version, not any(edit.urgent for edit in edits))
     # The rollout of an edit that no collar has any more ends at once, with its event.
     edit_ids = dropped_edit_ids.difference(*(cohort.edit_ids for cohort in issue.cohorts))
     edit_ids.update(cohort.edit_ids[0] for cohort in issue.cohorts if cohort.has_new_due_version)
     await start_rollouts(ranch.connection, edit_ids, before.now)
-    return await write_handovers(ranch, issue.preceding_versions)
+    return previous_fences
 
 
 def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[str, Edit]) -> list[Edit]:

@@ -2,10 +2,12 @@
 
 from collections.abc import Sequence
 
-from cuesta.domain.issuing import Issue, IssuedCohort
+from cuesta.domain.issuing import Issue, IssuedCohort, NewVersion
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import list_pending_moves
+from cuesta.protocol.fence import Fence
 from cuesta.storage.collars.periods import update_periods
+from cuesta.storage.plans.handovers import write_handovers
 from cuesta.storage.ranches.transactions import LockedRanch
 
 _UPSERT_HERD = """
@@ -14,23 +16,34 @@ _UPSERT_HERD = """
     ON CONFLICT (herd_key) DO UPDATE SET (herd_id, moves, version) = ($3, $4, $5)
 """
 
+# Returns the new versions that have no handover to take over from an existing one.
 _UPSERT_COHORT = """
-    WITH withdrawn AS (
+    WITH cohort AS (
+        INSERT INTO cohorts VALUES ($2, $1, $3, $4, $5, $6, $7)
+        ON CONFLICT (cohort_id) DO UPDATE
+        SET (individual_moves, versions, start_times, move_keys) = ($4, $5, $6, $7)
+    ), withdrawn AS (
         UPDATE versions SET withdrawn_at = $8 WHERE cohort_id = $2 AND version = ANY ($9)
     ), assigned AS (
-        INSERT INTO versions (ranch_id, cohort_id, version, edit_id, activate_at, assigned_at, previous_fence)
-        SELECT $1, $2, new.version, coalesce(nullif(new.edit_id, ''), old.edit_id),
-            CASE WHEN old.version IS NULL THEN new.activate_at ELSE old.activate_at END,
-            coalesce(old.assigned_at, $8), old.previous_fence
-        FROM unnest($10::integer[], $11::text[], $12::bigint[]) AS new (version, edit_id, activate_at)
-        LEFT JOIN LATERAL (
-            SELECT * FROM versions WHERE ranch_id = $1 AND version = new.version LIMIT 1
+        SELECT new.version, coalesce(nullif(new.edit_id, ''), old.edit_id) AS edit_id,
+            CASE WHEN old.version = new.version THEN old.activate_at ELSE new.activate_at END AS activate_at,
+            CASE WHEN old.version = new.version THEN assigned_at ELSE $8 END AS assigned_at,
+            coalesce(new.preceding_key, old.preceding_key) AS preceding_key, previous_fence,
+            old.version = new.version OR old.preceding_key = new.preceding_key AS is_repeated
+        FROM json_to_recordset($10) AS new (
+            version integer, edit_id text, activate_at bigint, preceding_key integer, old_version integer
+        ) LEFT JOIN LATERAL (
+            SELECT * FROM versions WHERE ranch_id = $1 AND version = old_version LIMIT 1
         ) AS old ON true
+    ), inserted AS (
+        INSERT INTO versions (
+            ranch_id, cohort_id, version, edit_id, activate_at, assigned_at, preceding_key, previous_fence
+        )
+        SELECT $1, $2, version, edit_id, activate_at, assigned_at, preceding_key,
+            CASE WHEN is_repeated THEN previous_fence END
+        FROM assigned
     )
-    INSERT INTO cohorts (ranch_id, cohort_id, herd_key, individual_moves, versions, start_times, move_keys)
-    VALUES ($1, $2, $3, $4, $5, $6, $7)
-    ON CONFLICT (cohort_id) DO UPDATE
-    SET (individual_moves, versions, start_times, move_keys) = ($4, $5, $6, $7)
+    SELECT version FROM assigned WHERE is_repeated IS NOT TRUE
 """
 
 # An assignment is not progress, so it does not renew `queued_at`.
@@ -46,11 +59,16 @@ _UPDATE_COLLARS = """
 """
 
 
-async def write_plans(ranch: LockedRanch, before: PlanState, issue: Issue) -> None:
+async def write_plans(ranch: LockedRanch, before: PlanState, issue: Issue) -> dict[int, Fence]:
+    """Return the handovers that were chosen anew, as the previous fence of each version."""
     await _write_herds(ranch, before, issue)
-    await _write_cohorts(ranch, before, issue)
+    versions = await _write_cohorts(ranch, before, issue) & issue.predecessors.keys()
+    fences = await write_handovers(
+        ranch, {version: issue.predecessors[version].version for version in versions}
+    )
     if cohorts := [cohort for cohort in issue.cohorts if cohort.changed_dev_euis]:
         await _write_collars(ranch, before, issue, cohorts)
+    return fences
 
 
 async def _write_herds(ranch: LockedRanch, before: PlanState, issue: Issue) -> None:
@@ -81,25 +99,21 @@ async def _write_herds(ranch: LockedRanch, before: PlanState, issue: Issue) -> N
     )
 
 
-async def _write_cohorts(ranch: LockedRanch, before: PlanState, issue: Issue) -> None:
+async def _write_cohorts(ranch: LockedRanch, before: PlanState, issue: Issue) -> set[int]:
     """Write even the unchanged ones, because loading drops the individual moves that have ended."""
-    await ranch.connection.executemany(
-        _UPSERT_COHORT,
-        [
-            (
-                *(
-                    ranch.ranch_id,
-                    cohort.cohort_id,
-                    cohort.herd_key,
-                    cohort.individual_moves,
-                    *cohort.schedule,
-                ),
-                *(before.now, cohort.withdrawn_versions),
-                *(list(zip(*cohort.new_versions, strict=True)) or [(), (), ()]),
-            )
-            for cohort in issue.cohorts
-        ],
-    )
+
+    def describe_version(new: NewVersion) -> dict[str, object]:
+        _, preceding_key, old_version = issue.predecessors.get(new.version, (None, None, None))
+        return new._asdict() | {"preceding_key": preceding_key, "old_version": old_version or new.version}
+
+    arguments = [
+        (
+            *(ranch.ranch_id, each.cohort_id, each.herd_key, each.individual_moves, *each.schedule),
+            *(before.now, each.withdrawn_versions, list(map(describe_version, each.new_versions))),
+        )
+        for each in issue.cohorts
+    ]
+    return {row["version"] for row in await ranch.connection.fetchmany(_UPSERT_COHORT, arguments)}
 
 
 async def _write_collars(
