@@ -83,6 +83,17 @@ def test_handover_may_keep_only_the_enforced_fence_open(history, open_fence, vio
     assert len(list_messages(history, "P2")) == violation_count
 
 
+@pytest.mark.parametrize(
+    ("open_fences", "violation_count"), [((OTHER_FENCE,), 0), ((OTHER_FENCE, FENCE), 0), ((FENCE,), 1)]
+)
+def test_second_handover_may_not_break_a_stragglers_route(history, open_fences, violation_count):
+    moves = [(FENCE, ()), (OTHER_FENCE, (FENCE,)), (build_polygon((0, 0), (3, 0), (3, 3)), open_fences)]
+    for version, (fence, opened) in enumerate(moves, 1):
+        history.save_edit("A", version, fence)
+        history.add(events.Enforcement, "A", version, fence, opened)
+    assert len(list_messages(history, "P2")) == violation_count
+
+
 def test_reordered_corners_violate_p2(history):
     history.save_edit("A", 1, FENCE)
     history.confirm("A", 1, build_polygon((0, 0), (1, 1), (1, 0), (0, 1)))

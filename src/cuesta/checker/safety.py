@@ -47,15 +47,17 @@ def _list_reassignable_edits(collar: CollarHistory, version: int) -> list[SavedE
 
 
 def _check_handovers(ranch: RanchHistory, collar: CollarHistory) -> Iterator[Violation]:
-    """A handover keeps open exactly the land that was permitted before. Less could cut off an animal."""
-    permitted: set[tuple[bytes, ...]] = set()
+    """A handover keeps open the previous fence, with all or none of those that were open beside it."""
+    allowed_sets: list[set[tuple[bytes, ...]]] = []
     for change in collar.fence_changes:
         if isinstance(change, StorageLoss):
-            permitted = set()
+            allowed_sets = []
             continue
-        expected = permitted | {ranch.get_fingerprint(change.geometry)}
-        permitted = set(map(ranch.get_fingerprint, (change.geometry, *change.open_geometries)))
-        if change.open_geometries and permitted != expected:
+        active = {ranch.get_fingerprint(change.geometry)}
+        opened = set(map(ranch.get_fingerprint, change.open_geometries))
+        is_valid = not opened or opened in [fences - active for fences in allowed_sets]
+        allowed_sets = [active, active | opened]
+        if not is_valid:
             message = (
                 f"collar {collar.dev_eui} kept other fences open at version {change.version} than it had"
             )
