@@ -44,6 +44,18 @@ async def test_each_move_makes_the_herd_ready_once(farmer, collars):
     assert await list_ready_paddocks() == await list_ready_paddocks() == ["A", "B"]
 
 
+async def test_a_herd_becomes_ready_when_its_last_waiting_collar_is_split_off(farmer, collars):
+    await farmer.move("B")
+    await farmer.deliver(silent=collars[:1])
+    await farmer.ranch.check_rollouts()
+    await farmer.post("/herds", {"id": "strays", "dev_euis": collars[:1]})
+    for expected in (["heifers"], ["heifers", "strays"]):
+        await farmer.ranch.check_rollouts()
+        events = (await farmer.get("/events"))["items"]
+        assert [event["details"]["herd_id"] for event in events if event["type"] == "herd_ready"] == expected
+        await farmer.deliver()
+
+
 async def test_an_escape_outlasts_the_next_fence(farmer, collars):
     version = farmer.first_edit["version"]
     await farmer.ranch.report_contact(collars[0], containment=Containment.ESCAPED, reported_version=version)

@@ -63,6 +63,7 @@ class Cohort:
     schedule: Schedule
     individual_moves: Timeline = ()
     restated_edit_id: str | None = None  # The due fence is to be assigned again, as this new edit.
+    has_dropped_moves: bool = False  # The stored cohort still has individual moves that are past.
 
 
 class HerdNotFoundError(NotFoundError):
@@ -122,15 +123,19 @@ class PlanState:
 
     def partition_cohorts(self, dev_euis: Set[str]) -> tuple[list[Cohort], list[Cohort]]:
         """Return the cohorts of `dev_euis` and those of all other collars."""
-        selected = [replace(each, dev_euis=each.dev_euis & dev_euis) for each in self.cohorts]
-        others = [replace(each, dev_euis=each.dev_euis - dev_euis) for each in self.cohorts]
-        return [each for each in selected if each.dev_euis], [each for each in others if each.dev_euis]
+        selected, others = [], []
+        for cohort in self.cohorts:
+            if common := cohort.dev_euis & dev_euis:
+                selected.append(replace(cohort, dev_euis=common))
+            if len(common) < len(cohort.dev_euis):
+                others.append(replace(cohort, dev_euis=cohort.dev_euis - common) if common else cohort)
+        return selected, others
 
     def drop_past_moves(self) -> "PlanState":
-        cohorts = [
-            replace(each, individual_moves=drop_ended_moves(herd_moves, each.individual_moves, self.now))
-            for each in self.cohorts
-            for herd_moves in [self.get_herd_of(each).moves]
-        ]
+        cohorts = []
+        for each in self.cohorts:
+            moves = drop_ended_moves(self.get_herd_of(each).moves, each.individual_moves, self.now)
+            is_same = moves == each.individual_moves
+            cohorts.append(each if is_same else replace(each, individual_moves=moves, has_dropped_moves=True))
         herds = (replace(herd, moves=drop_old_moves(herd.moves, self.now)) for herd in self.herds.values())
         return replace(self, cohorts=cohorts).put_herds(herds)

@@ -94,7 +94,10 @@ def list_steps(herd_moves: Timeline, individual_moves: Timeline, now: float) -> 
     """Return a collar's plan. The first step starts at `now`, and is the one that is due."""
     if not individual_moves:
         return [Step(max(move.starts_at, now), move) for move in list_live_moves(herd_moves, now)]
-    times = {move.starts_at for move in herd_moves + individual_moves}
+    last = individual_moves[-1]
+    is_endless = last.ends_at is None and last.ends_after is None
+    visible_moves = list_due_moves(herd_moves, last.starts_at) if is_endless else herd_moves
+    times = {move.starts_at for move in visible_moves + individual_moves}
     times.update(_get_end_time(move, herd_moves) for move in individual_moves)
     steps: list[Step] = []
     for time in [now, *sorted(time for time in times if now < time < math.inf)]:

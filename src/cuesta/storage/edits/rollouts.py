@@ -6,7 +6,9 @@ check costs one row lookup per open rollout.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+
+from asyncpg import Record
 
 from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
@@ -26,6 +28,14 @@ _NEEDS_CHECK = """
     ) IS NOT TRUE
 """
 
+_SELECT_ROLLOUTS = f"""
+    SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, (
+        SELECT revision <> awaited_revision FROM collars WHERE dev_eui = awaited_dev_eui
+    ) AS has_changed_collar
+    FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
+    WHERE ranch_id = $1 AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
+"""
+
 
 async def list_ranches_to_check(database: Database, times: Mapping[str, float]) -> list[str]:
     """Select, from the present time of each ranch by id, the ranches for which `check_rollouts` has work."""
@@ -43,40 +53,36 @@ async def list_ranches_to_check(database: Database, times: Mapping[str, float]) 
 
 async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
     """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
-    async with database.write(BULK_TIMEOUT_S, lock_key=ranch_id) as connection:
-        # Unlike `lock_ranch`, this does not make the nodes load the ranch.
+    async with database.write(BULK_TIMEOUT_S) as connection:
+        # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
             """
             SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches
-            WHERE ranch_id = $1 FOR NO KEY UPDATE
+            WHERE ranch_id = $1 FOR NO KEY UPDATE SKIP LOCKED
             """,
             *(ranch_id, now),
         )
-        if row is None or row[1]:
+        if row is None:
+            return
+        plan_time, has_due_moves = row
+        if has_due_moves:
             await lock_ranch(connection, ranch_id, now)
-        ranch = RanchSnapshot(connection, ranch_id, now, row[0] if row else now)
-        events, has_stored_moves = await _update_rollouts(ranch)
-        if has_stored_moves and (versions := await find_slow_clocks(ranch)):
+        ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
+        rows = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE)
+        events = await _update_rollouts(ranch, rows)
+        if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
-        if events:
+        if events or any(each["has_changed_collar"] for each in rows):
             await append_events(connection, events + await _find_ready_herds(ranch))
 
 
-async def _update_rollouts(ranch: RanchSnapshot) -> tuple[list[NewEvent], bool]:
-    """Return the new events, and whether a collar has yet to activate a move that it stores."""
+async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list[NewEvent]:
     connection, ranch_id, now = ranch.connection, ranch.ranch_id, ranch.now
-    rows = await connection.fetch(
-        f"""
-        SELECT edit_id, due_at FROM rollouts r, CAST($2 AS float8) AS now
-        WHERE ranch_id = $1 AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
-        """,
-        *(ranch_id, now, BATCH_SIZE),
-    )
     groups = defaultdict(list)
     for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
         groups[group.edit_id].append(group)
     events, closed_ids, updates = [], [], []
-    for edit_id, due_at in rows:
+    for edit_id, due_at, is_scheduled, _ in rows:
         states = {group.state for group in groups[edit_id]}
         waiting = [group for group in groups[edit_id] if group.state not in ("confirmed", "superseded")]
         if not waiting:
@@ -90,7 +96,7 @@ async def _update_rollouts(ranch: RanchSnapshot) -> tuple[list[NewEvent], bool]:
             dev_euis = sorted(dev_eui for group in waiting if group.is_due for dev_eui in group.dev_euis)
             events += [NewEvent(ranch_id, "collar_overdue", now, dev_eui, edit_id) for dev_eui in dev_euis]
         awaited = max(waiting, key=lambda group: group.state == "unreachable")
-        recheck_at = now + RECHECK_INTERVAL_S if states & {"stored", "pending"} else None
+        recheck_at = now + RECHECK_INTERVAL_S if is_scheduled and states & {"stored", "pending"} else None
         updates.append(
             (edit_id, None if is_overdue else due_at, recheck_at, awaited.dev_euis[0], awaited.version)
         )
@@ -103,7 +109,7 @@ async def _update_rollouts(ranch: RanchSnapshot) -> tuple[list[NewEvent], bool]:
         """,
         updates,
     )
-    return events, any(group.state == "stored" for each in groups.values() for group in each)
+    return events
 
 
 async def _find_ready_herds(ranch: RanchSnapshot) -> list[NewEvent]:

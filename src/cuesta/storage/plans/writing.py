@@ -11,8 +11,9 @@ from cuesta.storage.plans.handovers import write_handovers
 from cuesta.storage.ranches.transactions import LockedRanch
 
 _UPSERT_HERD = """
-    INSERT INTO herds (ranch_id, herd_key, herd_id, moves, version, source_keys)
-    VALUES ($1, $2, $3, $4, $5, $6)
+    INSERT INTO herds (ranch_id, herd_key, herd_id, moves, version, source_keys, awaits_ready)
+    VALUES ($1, $2, $3, $4, $5, $6,
+        EXISTS (SELECT FROM herds WHERE herd_key = ($6::text[])[1] AND awaits_ready))
     ON CONFLICT (herd_key) DO UPDATE SET (herd_id, moves, version) = ($3, $4, $5)
 """
 
@@ -100,7 +101,9 @@ async def _write_herds(ranch: LockedRanch, before: PlanState, issue: Issue) -> N
 
 
 async def _write_cohorts(ranch: LockedRanch, before: PlanState, issue: Issue) -> set[int]:
-    """Write even the unchanged ones, because loading drops the individual moves that have ended."""
+    stored_moves = {
+        each.cohort_id: each.individual_moves for each in before.cohorts if not each.has_dropped_moves
+    }
 
     def describe_version(new: NewVersion) -> dict[str, object]:
         _, preceding_key, old_version = issue.predecessors.get(new.version, (None, None, None))
@@ -112,6 +115,7 @@ async def _write_cohorts(ranch: LockedRanch, before: PlanState, issue: Issue) ->
             *(before.now, each.withdrawn_versions, list(map(describe_version, each.new_versions))),
         )
         for each in issue.cohorts
+        if each.new_versions or each.individual_moves != stored_moves.get(each.cohort_id)
     ]
     return {row["version"] for row in await ranch.connection.fetchmany(_UPSERT_COHORT, arguments)}
 
