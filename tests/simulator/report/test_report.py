@@ -21,6 +21,7 @@ from cuesta.simulator.world.results import (
     CellResult,
     EditResult,
     GatewayResult,
+    LinkResult,
     TrafficCounts,
 )
 from tests.support.world import create_driver
@@ -41,7 +42,12 @@ def create_edit(assignments, estimate_s=None, **changes):
 
 def create_cell(*edits, gateway_count=1):
     traffic = TrafficCounts(30, 12, 0, 51, {(0, None): 9, (1, "collision"): 1})
-    return CellResult(2000.0, list(edits), [GatewayResult("gateway", "north")] * gateway_count, traffic)
+    links = {
+        each.dev_eui: LinkResult([100.0] * gateway_count, 7) for edit in edits for each in edit.assignments
+    }
+    return CellResult(
+        2000.0, list(edits), [GatewayResult("gateway", "north")] * gateway_count, traffic, links=links
+    )
 
 
 def summarize_edits(*edits, scenario=DAWN, **arguments):

@@ -8,17 +8,14 @@ nothing. Unmeasured edits use capacity too.
 
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import lru_cache
 from math import ceil, inf
 from statistics import median_low
 
-from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
-from cuesta.lorawan.duty_cycle import HOUR_S, MINUTE_S
-from cuesta.lorawan.regions import REGIONS
+from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
+from cuesta.simulator.report.gateway_rates import compute_fragment_periods_s
 from cuesta.simulator.scenario import RadioSettings, Scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit
-from cuesta.simulator.world.gateway import TRANSMIT_GUARD_S
 from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult
 
 
@@ -43,8 +40,8 @@ class _GatewayPool:
         self.busy_until_s = -inf
 
     def serve_transfer(self, transfer: _Transfer) -> None:
-        frame_period_s, duty_cycle_period_s = _compute_fragment_periods_s(
-            self._radio, transfer.assignment.spreading_factor
+        frame_period_s, duty_cycle_period_s = compute_fragment_periods_s(
+            self._radio, transfer.assignment.spreading_factor, MAX_FRAGMENT_BYTES
         )
         share = transfer.fragment_count / self._gateway_count
         start_s = max(self.busy_until_s, transfer.arrival_s)
@@ -105,24 +102,3 @@ def _get_median_fragment_count(results: list[EditResult], default: int) -> int:
 def _get_next_report_time(scenario: Scenario, assignment: AssignmentResult, time_s: float) -> float:
     interval_s = scenario.collar.idle_interval_s
     return assignment.first_uplink_s + interval_s * ceil((time_s - assignment.first_uplink_s) / interval_s)
-
-
-@lru_cache(maxsize=64)
-def _compute_fragment_periods_s(radio: RadioSettings, spreading_factor: int) -> tuple[float, float]:
-    """Return one gateway's time per fragment: at its highest frame rate, and at its sustained duty cycle."""
-    region = REGIONS[radio.region]
-    channels = [
-        region.get_rx2_channel(radio.rx2_spreading_factor),
-        *(
-            region.get_rx1_channel(frequency_hz, DataRate(spreading_factor))
-            for frequency_hz in region.uplink_frequencies_hz[: radio.channel_count]
-        ),
-    ]
-    paths = {
-        (region.get_sub_band(frequency_hz), compute_downlink_airtime_s(MAX_FRAGMENT_BYTES, data_rate))
-        for frequency_hz, data_rate in channels
-    }
-    frame_period_s = min(airtime_s for _, airtime_s in paths) + TRANSMIT_GUARD_S
-    if radio.max_downlinks_per_minute:
-        frame_period_s = max(frame_period_s, MINUTE_S / radio.max_downlinks_per_minute)
-    return frame_period_s, 1 / sum(sub_band.duty_cycle / airtime_s for sub_band, airtime_s in paths)

@@ -66,6 +66,9 @@ class Report(Struct, frozen=True):
     unreachable_count: int
     latency_s: Percentiles
     ideal_latency_s: Percentiles
+    lower_bound_p99_s: float | None
+    link_bound_p99_s: float | None
+    server_routing_p99_s: float | None
     herd_latency_s: Percentiles
     herd_spread_s: Percentiles
     urgent_latency_s: Percentiles

@@ -7,6 +7,7 @@ from math import inf
 from typing import Any
 
 from cuesta.simulator.report.ideal import compute_ideal_latencies
+from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.model import (
     EstimateAccuracy,
     FaultResult,
@@ -48,12 +49,16 @@ def build_report(
     timeline = build_timeline(cells, edits)
     uplink_count = sum(timeline.uplink_counts)
     lost_uplink_count = sum(chain(*timeline.lost_uplink_counts.values()))
+    lower_bound = compute_lower_bound(scenario, cells)
     return Report(
         assignment_count=assignment_count,
         unconfirmed_count=len(latencies) - confirmed_count,
         unreachable_count=assignment_count - len(latencies),
         latency_s=compute_percentiles(latencies),
         ideal_latency_s=compute_percentiles(chain(*ideal_latencies.values())),
+        lower_bound_p99_s=lower_bound.p99_s,
+        link_bound_p99_s=lower_bound.links_p99_s,
+        server_routing_p99_s=compute_lower_bound(scenario, cells, can_select_gateway=False).p99_s,
         herd_latency_s=compute_percentiles(max(_list_latencies([result])) for result in reachable_edits),
         herd_spread_s=compute_percentiles(map(_get_spread_s, reachable_edits)),
         urgent_latency_s=compute_percentiles(

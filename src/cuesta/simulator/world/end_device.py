@@ -27,6 +27,7 @@ from cuesta.simulator.world.mac import DeviceMac, MacUplink
 from cuesta.simulator.world.messages import ReportedState
 from cuesta.simulator.world.propagation import Links
 from cuesta.simulator.world.randomness import draw_event
+from cuesta.simulator.world.results import LinkResult
 
 MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
 MAX_BACKOFF_S = 2.0  # Spreads the uplinks that are sent as soon as possible.
@@ -94,6 +95,7 @@ class EndDevice:
         radio = context.scenario.radio
         self.links = links
         self.initial_spreading_factor = selector.select_data_rate(links).spreading_factor
+        self._recorded_links: LinkResult | None = None
         self._events = context.events
         self._region = context.region
         self._epoch = context.epoch
@@ -114,6 +116,16 @@ class EndDevice:
         self._uplink_start_s = 0.0
         self._slot_spreading_factor = self.initial_spreading_factor
         self._schedule_uplink(layout.first_uplink_s, is_regular=True)
+
+    def record_links(self) -> LinkResult:
+        """Widen the recorded reach by the present one, and return it."""
+        losses_db = self.links.mean_losses_db
+        spreading_factor = self._selector.select_data_rate(self.links).spreading_factor
+        if recorded := self._recorded_links:
+            losses_db = [min(pair) for pair in zip(losses_db, recorded.losses_db, strict=True)]
+            spreading_factor = max(spreading_factor, recorded.spreading_factor)
+        self._recorded_links = LinkResult(losses_db, spreading_factor)
+        return self._recorded_links
 
     def stop_transmitting(self) -> None:
         self._stop_time_s = -inf

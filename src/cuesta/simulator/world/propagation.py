@@ -15,20 +15,23 @@ def compute_path_loss_db(distance_m: float, radio: RadioSettings) -> float:
     )
 
 
+def compute_loss_transitions(radio: RadioSettings) -> tuple[float, float]:
+    """Return the probability that a link loses a frame: after one that it did not lose, and after a loss."""
+    probability, burst_frames = radio.frame_loss_probability, radio.loss_burst_frames
+    if burst_frames == 1:
+        return probability, probability
+    return probability / (burst_frames * (1 - probability)), 1 - 1 / burst_frames
+
+
 class BurstLoss:
     """A two-state Gilbert chain per link, which takes one step per frame and loses it in the bad state."""
 
     __slots__ = ("_entry_probability", "_persistence_probability", "_states", "_stream")
 
     def __init__(self, radio: RadioSettings, link_count: int, stream: Random) -> None:
-        probability, burst_frames = radio.frame_loss_probability, radio.loss_burst_frames
-        if burst_frames == 1:
-            self._entry_probability = self._persistence_probability = probability
-        else:
-            self._entry_probability = probability / (burst_frames * (1 - probability))
-            self._persistence_probability = 1 - 1 / burst_frames
+        self._entry_probability, self._persistence_probability = compute_loss_transitions(radio)
         self._stream = stream
-        self._states = [stream.random() < probability for _ in range(link_count)]
+        self._states = [stream.random() < radio.frame_loss_probability for _ in range(link_count)]
 
     def draw_loss(self, link_index: int) -> bool:
         probability = self._persistence_probability if self._states[link_index] else self._entry_probability

@@ -8,6 +8,7 @@ from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.protocol.fragment import PORT
 from cuesta.simulator.world.air import Air, DownlinkSignal, GatewayReception
 from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.end_device import DataRateSelector, EndDevice, Transmission, Window
 from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.interference import CollisionModel
@@ -38,6 +39,8 @@ class RadioNetwork:
         self.gateways = {gateway.layout.gateway_id: gateway for gateway in gateways}
         self._air = Air(gateways, CollisionModel())
         self._devices = self._create_devices(gateways, create_mac)
+        for edit in context.rollout.list_measured_edits():
+            self._events.schedule(edit.at_s, self._record_links, edit)
 
     def transmit_downlink(
         self,
@@ -91,7 +94,16 @@ class RadioNetwork:
             traffic=self._context.rollout.traffic,
             unfenced_animal_s=self._context.rollout.sum_unfenced_time_s(),
             handovers=self._context.rollout.handovers,
+            links={
+                dev_eui: self._devices[dev_eui].record_links()
+                for edit in self._context.rollout.list_measured_edits()
+                for dev_eui in self._context.rollout.list_dev_euis(edit)
+            },
         )
+
+    def _record_links(self, edit: PlannedEdit) -> None:
+        for dev_eui in self._context.rollout.list_dev_euis(edit):
+            self._devices[dev_eui].record_links()
 
     def _create_devices(
         self, gateways: list[Gateway], create_mac: Callable[[str], DeviceMac]

@@ -68,6 +68,13 @@ class HandoverCounts(Struct):
     extra_fix_count: int = 0
 
 
+class LinkResult(Struct, frozen=True):
+    """A collar's widest reach, of those at each of its herd's edits and at the end of the run."""
+
+    losses_db: list[float]  # The lowest mean loss to each gateway.
+    spreading_factor: int  # The highest.
+
+
 class CellResult(Struct, frozen=True):
     duration_s: float
     edits: list[EditResult]
@@ -75,3 +82,4 @@ class CellResult(Struct, frozen=True):
     traffic: TrafficCounts
     unfenced_animal_s: float = 0.0
     handovers: HandoverCounts = field(default_factory=HandoverCounts)
+    links: dict[str, LinkResult] = field(default_factory=dict)  # By DevEUI, for measured edits.

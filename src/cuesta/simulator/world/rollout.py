@@ -102,6 +102,12 @@ class RolloutTracker:
         """Return whether no edit or planned collar fault remains, and all reachable collars are synced."""
         return not (self._pending_collars or self._unsaved_edit_indexes or self._awaited_dev_euis)
 
+    def list_measured_edits(self) -> list[PlannedEdit]:
+        return [progress.edit for progress in self._edits.values() if progress.edit.measured]
+
+    def list_dev_euis(self, edit: PlannedEdit) -> list[str]:
+        return [collar.layout.dev_eui for collar in self._edits[edit.index].collars]
+
     def record_refusal(self, edit: PlannedEdit) -> None:
         self._edits[edit.index].refusal_count += 1
 
