@@ -16,6 +16,7 @@ SHARED_PATH_STATUSES = {"/v1/identity": 200, "/v1/proof-key": 200, "/v1/invitati
 OWNER_OPERATIONS = {"create_token", "create_invitation", "list_tokens", "revoke_token"}
 ADMINISTRATOR_OPERATIONS = {
     "list_ranches",
+    "get_dawn",
     "list_gateways",
     "put_gateway",
     "put_destination",

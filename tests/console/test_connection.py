@@ -52,7 +52,7 @@ def test_move_is_saved_once_when_its_response_is_lost(ranch, desktop):
         route.abort()
 
     ranch.sign_in(desktop)
-    desktop.route("**/edits", drop_response, times=1)
+    desktop.route("**/edits?expected_changes=*", drop_response, times=1)
     start_move(desktop, "cows", "River")
     send_move(desktop)
     assert len(ranch.list_items("edits")) == 1

@@ -1,12 +1,15 @@
 """A ranch for browser tests, with collars that run the real firmware and report only when a test says so."""
 
 import contextlib
+import datetime
 import itertools
 import time
+from zoneinfo import ZoneInfo
 
 from anyio.from_thread import start_blocking_portal
 
 from cuesta.bench.tts_bodies import encode_uplink_copies
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
 from tests.support.fences import KEY
@@ -17,7 +20,7 @@ TIME_ZONE = "Pacific/Fiji"
 ORIGIN = (179.998, -16.8)  # The ranch spans the antimeridian.
 PADDOCKS = {"Home": (0, 0, 400, 300), "Hill": (0, 300, 400, 600), "River": (600, 0, 1000, 300)}
 ANIMALS = {"Bella": "cows", "Canción": "cows", "ES 0810 0017": "bulls", "Toro": "bulls"}
-UPLINKS_PER_DELIVERY = 4
+MAX_UPLINKS_PER_DELIVERY = 10
 
 _identifiers = itertools.count(1)
 
@@ -33,9 +36,15 @@ def run_backend_in_thread(directory):
         yield harness
 
 
+def get_dawn(day_offset):
+    day = datetime.datetime.now(ZoneInfo(TIME_ZONE)) + datetime.timedelta(days=day_offset)
+    return day.replace(hour=6, minute=0, second=0, microsecond=0)
+
+
 class ConsoleRanch:
     def __init__(self, backend, http):
         self.id = f"ranch-{next(_identifiers)}"
+        self.gateway_id = f"{self.id}-gateway"
         self.console_url = f"{backend.cluster.url}/console/"
         self.admin_token = backend.cluster.secrets.admin_token
         self.dev_euis = {}
@@ -64,7 +73,7 @@ class ConsoleRanch:
 
     def add_collar(self, animal_id, herd_id):
         dev_eui = self.dev_euis[animal_id] = f"{next(_identifiers):016X}"
-        self._firmware[animal_id] = Collar(dev_eui, KEY)
+        self._firmware[animal_id] = Collar(dev_eui, KEY, REFERENCE_CAPABILITIES)
         collar = {"dev_eui": dev_eui, "animal_id": animal_id, "herd_id": herd_id, "key": KEY.hex()}
         self.call_api("POST", "/collars", collars=[collar])
 
@@ -80,15 +89,21 @@ class ConsoleRanch:
         token = self.create_token("Luis")["token"]
         return self.call_api("POST", "/edits", token, herd_id=herd_id, paddock_id=paddock_id, **fields)
 
+    def list_moves(self, herd_id):
+        moves = self.call_api("GET", f"/herds/{herd_id}/plan")["moves"]
+        return [
+            (move["paddock_name"], datetime.datetime.fromisoformat(move["activate_at"])) for move in moves
+        ]
+
     def sign_in(self, page, name="Ana", **fields):
         page.goto(f"{self.console_url}#token={self.create_token(name, **fields)['token']}")
         page.get_by_role("navigation", name="Sections").get_by_role("link").first.wait_for()
 
-    def send_uplink(self, animal_id, offset_m=(100, 100)):
-        """Report a position, and receive any downlink that the backend enqueues in response."""
+    def send_uplink(self, animal_id, offset_m=(100, 100), gateway_id=None):
+        """Report a position, and return whether the collar received a downlink in response."""
         backend, firmware, dev_eui = self._backend, self._firmware[animal_id], self.dev_euis[animal_id]
         payload = firmware.build_report(snap_point(*convert_offset(*offset_m, origin=ORIGIN)), 90)
-        gateways = [(f"{self.id}-gateway", -90)]
+        gateways = [(gateway_id or self.gateway_id, -90)]
         [body] = encode_uplink_copies(self.id, dev_eui, time.time(), next(_identifiers), payload, 7, gateways)
         request_count = len(backend.queue_requests)
         response = backend.portal.call(backend.post, f"{backend.cluster.url}/v1/webhooks/tts/{self.id}", body)
@@ -96,8 +111,17 @@ class ConsoleRanch:
         for request in backend.queue_requests[request_count:]:
             if request.dev_eui == dev_eui and request.items:
                 firmware.receive_downlink(request.items[0].payload, time.time())
+                return True
+        return False
+
+    def advance_collar_clocks(self, offset_s):
+        for firmware in self._firmware.values():
+            firmware.advance_time(time.time() + offset_s)
 
     def deliver_fences(self, *animal_ids):
+        """Each uplink has another gateway, so that no downlink waits for airtime."""
         for index, animal_id in enumerate(animal_ids or self.dev_euis):
-            for _ in range(UPLINKS_PER_DELIVERY):
-                self.send_uplink(animal_id, (100 + 60 * index, 100 + 40 * index))
+            for _ in range(MAX_UPLINKS_PER_DELIVERY):
+                offset_m = (80 + 70 * index, 60 + 50 * index)
+                if not self.send_uplink(animal_id, offset_m, f"gateway-{next(_identifiers)}"):
+                    break

@@ -35,6 +35,23 @@ export function createHint(text) {
   return createElement("p.muted", {}, text);
 }
 
+export function createParagraph(text) {
+  return createElement("p", {}, text);
+}
+
+export function createCardHeader(title, detail) {
+  return createElement(
+    "div.card-header",
+    {},
+    createElement("h2", {}, title),
+    createElement("span.detail", {}, detail),
+  );
+}
+
+export function createNotFoundView() {
+  return { element: createEmptyState(translate("This no longer exists. Someone may have removed it.")) };
+}
+
 export function createEmptyState(text) {
   return createElement("p.empty-state", {}, text);
 }

@@ -1,6 +1,6 @@
 // Modal dialogs.
 
-import { createButton, createErrorNotice, createStack } from "./components.js";
+import { createButton, createErrorNotice, createParagraph, createStack } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { createForm, delaySubmission } from "./forms.js";
 import { translate } from "./i18n.js";
@@ -31,7 +31,7 @@ export function confirmAction({ title, explanation, cancelLabel, onConfirm, ...f
     const secondaryButton = createButton(cancelLabel ?? translate("Go back"), closeDialog);
     return createForm(
       { variant: "danger", ...formOptions, secondaryButton, onSubmit },
-      explanation && createElement("p", {}, explanation),
+      explanation && createParagraph(explanation),
       fields,
     );
   });
@@ -44,7 +44,12 @@ export function showErrorDialog(title, error) {
   ]);
 }
 
-export function createDownloadButton(label, api, path, filename, query) {
-  const showError = (error) => showErrorDialog(translate("The download failed"), error);
-  return createButton(label, () => api.downloadFile(path, filename, query).catch(showError));
+export function downloadFile(api, path, filename, query) {
+  api
+    .downloadFile(path, filename, query)
+    .catch((error) => showErrorDialog(translate("The download failed"), error));
+}
+
+export function createDownloadButton(label, api, path, filename) {
+  return createButton(label, () => downloadFile(api, path, filename));
 }

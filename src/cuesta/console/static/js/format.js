@@ -34,8 +34,8 @@ export function formatDuration(seconds) {
   return translate("{count} day|{count} days", { count: Math.round(seconds / 86_400) });
 }
 
-export function formatAge(timestamp, { time }) {
-  const duration = formatDuration((Date.parse(time) - Date.parse(timestamp)) / 1000);
+export function formatAge(timestamp, now) {
+  const duration = formatDuration((Date.parse(now) - Date.parse(timestamp)) / 1000);
   return translate("{duration} ago", { duration });
 }
 
@@ -63,6 +63,12 @@ export function addDays(localTime, dayCount) {
   return new Date(Date.parse(`${localTime}Z`) + dayCount * 86_400_000).toISOString().slice(0, 16);
 }
 
+export function getNextDawn(ranch) {
+  const now = convertToLocalTime(ranch.time, ranch);
+  const dawn = `${now.slice(0, 10)}T06:00`;
+  return dawn > now ? dawn : addDays(dawn, 1);
+}
+
 export function formatLocalTime(localTime) {
   return formatDateTime(`${localTime}Z`, { time_zone: "UTC" });
 }
@@ -86,21 +92,16 @@ export function formatCollarCount(count) {
 }
 
 /** Remove case, accents, spaces and punctuation, none of which a search should depend on. */
-export function normalizeText(text) {
+function normalizeText(text) {
   return text
     .normalize("NFKD")
     .toLowerCase()
     .replace(/[^\p{L}\p{N}]/gu, "");
 }
 
+export function matchesSearch(query, ...texts) {
+  const normalizedQuery = normalizeText(query);
+  return !normalizedQuery || texts.some((text) => text && normalizeText(text).includes(normalizedQuery));
+}
+
 export const compareText = new Intl.Collator(LOCALE, { numeric: true }).compare;
-
-export function formatCount(count, noun, plural = `${noun}s`) {
-  return `${formatNumber(count)} ${count === 1 ? noun : plural}`;
-}
-
-export function describeFence(edit) {
-  if (!edit?.geometry) return "No fence";
-  const name = edit.kind === "transit" ? "Transit fence" : (edit.paddock_name ?? "Drawn fence");
-  return joinDetails(name, formatArea(edit.area_ha));
-}

@@ -8,6 +8,7 @@ import { outbox } from "./outbox.js";
 // A confirmation often appears under the finger that requested it, so it ignores a second tap for this long.
 const CONFIRMATION_DELAY_MS = 800;
 const MAX_NAME_LENGTH = 200;
+const MAX_ID_LENGTH = 64;
 
 export function createField(label, control) {
   return createElement("label.field", {}, createElement("span", {}, label), control);
@@ -20,6 +21,25 @@ export function createInputField(label, attributes) {
 export function createNameField(label, attributes) {
   const defaults = { type: "text", name: "name", maxlength: MAX_NAME_LENGTH, autocomplete: "off" };
   return createInputField(label, { ...defaults, ...attributes });
+}
+
+export function createIdField(label, value) {
+  return createNameField(label, { name: "id", maxlength: MAX_ID_LENGTH, value });
+}
+
+export function createSearchInput(label, oninput) {
+  return createElement("input", { type: "search", placeholder: label, "aria-label": label, oninput });
+}
+
+/** Show `field` only while `isShown(value)` holds for `control`. Initially `value` is undefined. */
+export function showFieldIf(field, control, isShown) {
+  function updateField(value) {
+    field.hidden = !isShown(value);
+    // A disabled input is neither validated nor submitted.
+    for (const input of field.querySelectorAll("input, select")) input.disabled = field.hidden;
+  }
+  control.addEventListener("change", (event) => updateField(event.target.value));
+  updateField();
 }
 
 /** `options` is an array of [value, label]. */

@@ -6,6 +6,7 @@ import { formatNames } from "./format.js";
 import { translate } from "./i18n.js";
 import { IMPORT_PROBLEMS } from "./views/import-problems.js";
 
+const describeConflict = () => translate("Not saved: someone else changed this meanwhile.");
 const describeOutage = () => translate("The server is not available at the moment.");
 
 // Each entry is (parameters, error) => text.
@@ -24,9 +25,37 @@ const PROBLEMS = {
   forbidden: () => translate("Your role does not allow this."),
   not_found: () => translate("This no longer exists. Someone may have removed it."),
   invalid_request: (_, { errors }) => describeInvalidFields(errors),
+  invalid_destination: () => translate("The server cannot send to that address. Check how it is written."),
   too_large: () => translate("This is too large for the server."),
 
-  stale_version: () => translate("Not saved: the herd's fence was changed meanwhile."),
+  stale_version: describeConflict,
+  plan_changed: describeConflict,
+  feature_changed: () =>
+    translate(
+      "Not saved: someone else changed this meanwhile, to the dashed shape. Save again to apply your changes to it.",
+    ),
+  superseded: () => translate("There is nothing to undo: a later change has replaced this one."),
+  history_unavailable: () => translate("That is too long ago: the server no longer has it."),
+  not_released: () => translate("No herd is released any more."),
+  not_penned: () => translate("The animal already follows its herd."),
+  herd_exists: (parameters) => translate("A herd called {herd_id} already exists.", parameters),
+  herd_not_empty: () => translate("The herd still has animals."),
+  collar_in_use: () => translate("Another animal wears that collar. Retire it there first."),
+  no_current_fence: () => translate("A corridor needs a fence to start from, and the herd has none."),
+  no_transit_fence: () =>
+    translate("No safe corridor joins the two paddocks. Draw one as a move of its own."),
+  transit_crosses_hazard: ({ names }) =>
+    translate("The corridor would cross {names}. Draw one as a move of its own.", {
+      names: formatNames(names),
+    }),
+  no_strips: () =>
+    translate("A strip would fall into separate parts. Choose another direction or fewer strips."),
+  fences_do_not_join: () =>
+    translate("A move needs the paddock before it to stay open, but the two do not join."),
+  move_during_transit: () => translate("Another move is planned while the corridor would be open."),
+  duplicate_move_time: () => translate("Two moves have the same time. Change or cancel one."),
+  end_before_start: () => translate("That time has already passed. Choose a later one."),
+  future_time: () => translate("A proof covers only the past. Choose an earlier time."),
   queue_full: () => translate("Not saved: too many collars are still waiting for their fences."),
   activation_in_past: () => translate("That time has already passed. Choose a later one."),
   ambiguous_local_time: () => translate("The clocks change at that time. Choose another hour."),
@@ -58,6 +87,7 @@ const WARNINGS = {
     ),
   hazard_overlap: ({ parameters }) =>
     translate("The fence touches a hazard: {names}.", { names: formatNames(parameters.names) }),
+  replaces_individual_fences: () => translate("This ends the separate fence of penned animals."),
   no_water: () => translate("None of the ranch's water points is inside this fence."),
   acute_corner: () => translate("An animal can be trapped in the sharp corner at the red circle."),
   narrow_corridor: () => translate("The fence is too narrow for animals at the red circle."),

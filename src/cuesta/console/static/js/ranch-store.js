@@ -2,7 +2,9 @@
 
 import { FEATURE_KINDS } from "./feature-kinds.js";
 import { compareText } from "./format.js";
+import { mergeGateways } from "./gateway-status.js";
 import { Poller } from "./poller.js";
+import { getAnimalName } from "./status.js";
 
 const FEATURE_MAX_AGE_MS = 30_000;
 
@@ -13,16 +15,27 @@ export class RanchStore {
 
   constructor(api, signal, onChange) {
     this.#api = api;
-    this.poller = new Poller({ load: () => this.#loadState(), onChange, signal });
+    this.poller = new Poller({ load: (previous) => this.#loadState(previous), onChange, signal });
   }
 
-  /** { ranch, herds, collars, gateways, features }, or null before the first load. A herd has its `collars`. */
+  /**
+   * { time, ranch, herds, collars, gateways, features }, or null before the first load. A herd has its
+   * `collars`, and only the first of its `scheduled_edits`.
+   */
   get state() {
     return this.poller.data;
   }
 
+  getRanchName() {
+    return this.state.ranch.name;
+  }
+
   findHerd(herdId) {
     return this.state.herds.find((herd) => herd.id === herdId);
+  }
+
+  findCollar(devEui) {
+    return this.state.collars.find((collar) => collar.dev_eui === devEui);
   }
 
   listFeatures(kind) {
@@ -35,16 +48,29 @@ export class RanchStore {
     return this.poller.refresh();
   }
 
-  async #loadState() {
-    const [ranch, herds, collars, gateways, features] = await Promise.all([
+  async #loadState(previous) {
+    const [ranch, herds, feed, gateways, features] = await Promise.all([
       this.#api.get([]),
-      ...["herds", "collars", "gateways"].map((path) => this.#api.listAll([path])),
+      this.#api.listAll(["herds"], { move_limit: 1 }),
+      this.#loadCollars(previous?.feed),
+      this.#api.listAll(["gateways"]),
       this.#loadFeatures(),
     ]);
-    const herdsById = new Map(herds.map((herd) => [herd.id, { ...herd, collars: [] }]));
+    const { collars } = feed;
+    herds.sort((left, right) => compareText(left.id, right.id));
+    const herdsById = new Map(herds.map((herd) => [herd.id, Object.assign(herd, { collars: [] })]));
     for (const collar of collars) herdsById.get(collar.herd_id)?.collars.push(collar);
-    const sortedHerds = [...herdsById.values()].sort((left, right) => compareText(left.id, right.id));
-    return { ranch, herds: sortedHerds, collars, gateways, features };
+    return { time: ranch.time, ranch, herds, collars, gateways: mergeGateways(gateways), features, feed };
+  }
+
+  /** Apply the change feed to the previous result, which stays unchanged because loads can overlap. */
+  async #loadCollars({ collars, cursor } = { collars: [], cursor: null }) {
+    const page = await this.#api.get(["collar-changes"], { cursor });
+    const changedDevEuis = new Set([...page.removed, ...page.items.map((collar) => collar.dev_eui)]);
+    const unchanged = page.is_reset ? [] : collars.filter((collar) => !changedDevEuis.has(collar.dev_eui));
+    const feed = { collars: [...unchanged, ...page.items], cursor: page.cursor };
+    feed.collars.sort((left, right) => compareText(getAnimalName(left), getAnimalName(right)));
+    return page.has_more ? this.#loadCollars(feed) : feed;
   }
 
   async #loadFeatures() {

@@ -1,105 +1,155 @@
-// Derives the console's answers from API data: a gate's verdict, the animals to find, the busiest gateway.
+// Text for the API's answers about herds, collars and fences. The console derives no status of its own.
 
-import { compareText, formatCount, formatDuration, formatNumber, joinDetails } from "./format.js";
+import { formatArea, formatDateTime, formatDuration, joinDetails } from "./format.js";
+import { translate } from "./i18n.js";
 
-// `voidsReceipt` means that the collar no longer enforces the version that it last confirmed.
-const CAUSES = {
-  never_heard: { text: "Never heard: switched off or out of range" },
-  silent: { text: "Gone silent: out of range or lost", needsVisit: true },
-  low_battery: { text: "Gone silent with a low battery" },
-  key_mismatch: { text: "Rejects fences: its key does not match", needsVisit: true },
-  unknown_version: { text: "Holds a fence unknown to the server: choose a new one", voidsReceipt: true },
-  not_receiving: { text: "Reports but receives nothing", needsVisit: true },
-  malformed_report: { text: "Sends unreadable reports", needsVisit: true },
-  storage_lost: { text: "Lost its stored fence", voidsReceipt: true },
-  awaiting_report: { text: "Waiting for its next report" },
-  awaiting_downlink: { text: "Waiting for gateway airtime" },
-  awaiting_activation: { text: "Holds the fence until its start time" },
+export const UNKNOWN_STATUS = {
+  tone: "neutral",
+  title: translate("Status unknown"),
+  detail: translate("Waiting for the server"),
 };
 
-export const STATUS_LABELS = {
-  synced: "Synced",
-  pending: "Waiting",
-  stored: "Scheduled",
-  unreachable: "Unreachable",
-  unassigned: "No fence assigned",
+const CAUSE_LABELS = {
+  never_heard: translate("Never heard: switched off or out of range"),
+  silent: translate("Gone silent: out of range or lost"),
+  low_battery: translate("Gone silent with a low battery"),
+  key_mismatch: translate("Rejects fences: its key does not match"),
+  unknown_version: translate("Holds a fence unknown to the server: choose a new one"),
+  not_receiving: translate("Reports but receives nothing"),
+  malformed_report: translate("Sends unreadable reports"),
+  storage_lost: translate("Lost its stored fence"),
+  wrong_clock: translate("Its clock is wrong: it gets each move only when that is due"),
+  no_valid_time: translate("Its clock is wrong: it gets each move only when that is due"),
+  awaiting_report: translate("Waiting for its next report"),
+  awaiting_downlink: translate("Waiting for gateway airtime"),
 };
 
-export const CONTAINMENT_LABELS = {
-  contained: "Inside its fence",
-  not_entered: "Not yet inside",
-  escaped: "Escaped",
-  no_fence: "Enforces no fence",
+export const DELIVERY_LABELS = {
+  confirmed: translate("Has its fence"),
+  waiting: translate("Waiting for its fence"),
+  unassigned: translate("No fence assigned"),
 };
+
+const CONTAINMENT_LABELS = {
+  contained: translate("Inside its fence"),
+  not_entered: translate("Not yet inside"),
+  escaped: translate("Escaped"),
+  no_fence: translate("Not fenced"),
+};
+
+const HANDOVER_LABELS = {
+  open: translate("Still in the previous paddock"),
+  straggling: translate("More than one paddock behind"),
+};
+
+const CHANGE_LABELS = {
+  edit: translate("Fence changed"),
+  transit: translate("Move through a corridor"),
+  plan: translate("Plan changed"),
+  cancellation: translate("Move cancelled"),
+  rejoin: translate("Returned to the herd"),
+  release: translate("Emergency release"),
+  undo: translate("Change undone"),
+  registration: translate("Collars registered"),
+  replacement: translate("Collar replaced"),
+  retirement: translate("Collar retired"),
+  transfer: translate("Collar transferred"),
+  herd_creation: translate("Herd created"),
+  regrouping: translate("Animals changed herd"),
+  merge: translate("Herds merged"),
+  rename: translate("Herd renamed"),
+  herd_deletion: translate("Herd deleted"),
+};
+
+export function getChangeName(change) {
+  return CHANGE_LABELS[change.kind];
+}
 
 export function getAnimalName(collar) {
   return collar.animal_id ?? collar.dev_eui;
 }
 
-export function describeCause(collar) {
-  // A synced collar has no probable cause, but it can still have a fault.
-  const cause = collar.probable_cause ?? collar.flags[0];
-  return CAUSES[cause]?.text ?? cause;
+/** Return a key of DELIVERY_LABELS. */
+export function getDeliveryState(collar) {
+  if (!collar.has_due_fence) return "waiting";
+  return collar.due_version && collar.containment !== "no_fence" ? "confirmed" : "unassigned";
 }
 
-export function isUnconfirmed(collar) {
-  return collar.status === "pending" || collar.status === "unreachable";
+export function describeCollar(collar) {
+  // A collar that has its fence can still have a fault, and its probable cause concerns a later move.
+  const cause = collar.has_due_fence ? collar.flags[0] : collar.probable_cause;
+  return CAUSE_LABELS[cause] ?? DELIVERY_LABELS[getDeliveryState(collar)];
 }
 
-/** Whether waiting is unlikely to resolve this animal's state. */
-export function needsVisit(collar) {
-  const hasFault = collar.flags.some((flag) => CAUSES[flag]?.needsVisit);
-  return hasFault || collar.status === "unreachable" || collar.containment === "escaped";
+export function describeContainment({ containment, handover }) {
+  return (containment !== "escaped" && HANDOVER_LABELS[handover]) || CONTAINMENT_LABELS[containment];
 }
 
-/**
- * Return { tone, title, detail, counts } for a herd. The tone is "good" only if every collar that is now in
- * the herd has confirmed the herd's current fence or a later one.
- */
-export function decideGate(herd, isCurrent) {
+/** `fence` is an edit, a fence or move of a change set, or null. */
+export function getFenceName(fence) {
+  if (!(fence?.has_fence ?? fence?.geometry)) return translate("No fence");
+  return fence.kind === "transit" ? translate("Corridor") : (fence.paddock_name ?? translate("Drawn fence"));
+}
+
+export function describeFence(fence) {
+  return joinDetails(getFenceName(fence), fence?.area_ha && formatArea(fence.area_ha));
+}
+
+export function describeNextMove(edit, ranch) {
+  return translate("Next: {fence}, {time}", {
+    fence: getFenceName(edit),
+    time: formatDateTime(edit.activate_at, ranch),
+  });
+}
+
+export function describePaddock(paddock) {
+  return joinDetails(paddock.name, formatArea(paddock.area_ha));
+}
+
+/** `record` is an edit or a change. */
+export function describeAuthor(record, ranch) {
+  return translate("{time} by {author}", { ...record, time: formatDateTime(record.created_at, ranch) });
+}
+
+/** Return { tone, title, detail, counts? } for a herd's readiness. `isCurrent` is that of its poller. */
+export function describeReadiness(herd, isCurrent) {
+  if (!isCurrent) return UNKNOWN_STATUS;
+  if (!herd.collar_count) return { tone: "neutral", title: translate("The herd is empty") };
+  if (herd.readiness === "no_fence") {
+    return {
+      tone: "neutral",
+      title: herd.is_released ? translate("Released: no fence") : translate("No fence"),
+    };
+  }
   const edit = herd.current_edit;
-  if (!isCurrent) return { tone: "neutral", title: "Status unknown", detail: "Waiting for the server" };
-  if (!herd.collars.length) return { tone: "neutral", title: "No collars", detail: "The herd is empty" };
-  if (!edit) return { tone: "neutral", title: "No fence", detail: "The herd has no fence in force" };
-
-  const { pending, stored, unreachable, superseded } = edit.progress;
-  const lagging = herd.collars.filter((collar) => !hasCurrentFence(collar, herd));
-  // The two sources are separate reads, so the more cautious count applies.
-  const missingCount = Math.max(lagging.length, pending + stored + unreachable);
-  const totalCount = Math.max(herd.collars.length, missingCount);
-  const blockedCount = lagging.filter(needsVisit).length;
-  const counts = { good: totalCount - missingCount, waiting: missingCount - blockedCount, bad: blockedCount };
-  const detail = joinDetails(
-    `${formatNumber(counts.good)} of ${formatNumber(totalCount)} confirmed`,
-    counts.waiting &&
-      edit.estimated_remaining_s &&
-      `about ${formatDuration(edit.estimated_remaining_s)} left`,
-    superseded && `${formatCount(superseded, "collar")} since given another fence`,
-  );
-  return { ...selectVerdict(edit, counts), detail, counts };
+  const duration =
+    herd.waiting_count && edit?.estimated_remaining_s && formatDuration(edit.estimated_remaining_s);
+  const parameters = { fence: getFenceName(edit), count: herd.ready_count, total: herd.collar_count };
+  return {
+    ...describeVerdict(herd),
+    detail: joinDetails(
+      translate("{fence}: {count} of {total} confirmed", parameters),
+      duration && translate("about {duration} left", { duration }),
+    ),
+    counts: { good: herd.ready_count, empty: herd.waiting_count, bad: herd.attention_count },
+  };
 }
 
-function hasCurrentFence(collar, herd) {
-  if (collar.flags.some((flag) => CAUSES[flag]?.voidsReceipt)) return false;
-  // While a move is scheduled, a collar is not synced although it enforces the current fence.
-  const isSettled = collar.status === "synced" || herd.scheduled_edits.length > 0;
-  return isSettled && collar.confirmed_version >= herd.current_edit.version;
-}
-
-function selectVerdict(edit, { waiting, bad }) {
-  if (waiting)
-    return { tone: "waiting", title: edit.geometry ? "Keep the gate closed" : "Removing the fence" };
-  if (bad) return { tone: "bad", title: `Find ${formatCount(bad, "animal")} first` };
-  if (!edit.geometry) return { tone: "neutral", title: "Fence removed" };
-  return { tone: "good", title: "You may open the gate" };
-}
-
-/** Return the gateways with the longest queue first. */
-export function rankGateways(gateways) {
-  return gateways.toSorted(
-    (left, right) =>
-      right.pending_collar_count - left.pending_collar_count ||
-      right.utilization - left.utilization ||
-      compareText(left.gateway_id, right.gateway_id),
-  );
+function describeVerdict({ readiness, current_edit: edit, attention_count: count }) {
+  if (readiness === "needs_attention") {
+    return {
+      tone: "bad",
+      title: translate("Find {count} animal first|Find {count} animals first", { count }),
+    };
+  }
+  if (readiness === "waiting") {
+    return {
+      tone: "waiting",
+      title: edit && !edit.geometry ? translate("Removing the fence") : translate("Keep the gate closed"),
+    };
+  }
+  const title = edit.paddock_name
+    ? translate("You may open the gate to {paddock_name}", edit)
+    : translate("You may open the gate to the current fence");
+  return { tone: "good", title };
 }

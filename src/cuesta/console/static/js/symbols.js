@@ -2,7 +2,7 @@
 // An animal's shape shows its delivery state and its fill shows containment, so colour is redundant.
 
 import { createSvgElement } from "./dom.js";
-import { needsVisit } from "./status.js";
+import { getDeliveryState } from "./status.js";
 
 const CIRCLE_OUTLINE = "M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18";
 const ICON_PATHS = {
@@ -29,9 +29,8 @@ const ICON_PATHS = {
 
 const DISC = "M0-4.5a4.5 4.5 0 1 0 0 9 4.5 4.5 0 0 0 0-9z";
 export const ANIMAL_SYMBOLS = {
-  synced: { color: "#17744a", path: DISC },
-  pending: { color: "#b26100", path: "M0-6 6 0 0 6-6 0z" },
-  stored: { color: "#2459b3", path: "M-4-4h8v8h-8z" },
+  confirmed: { color: "#17744a", path: DISC },
+  waiting: { color: "#b26100", path: "M0-6 6 0 0 6-6 0z" },
   unassigned: { color: "#5d675f", path: "M-5-2h10v4h-10z" },
   faulty: { color: "#b3261e", path: "M-4-7 0-3 4-7 7-4 3 0 7 4 4 7 0 3-4 7-7 4-3 0-7-4z" },
   escaped: { color: "#b3261e", path: "M0-7 7 6H-7z" },
@@ -48,8 +47,8 @@ export function styleSymbol({ color, path }, isFilled) {
 
 export function getAnimalSymbol(collar) {
   if (collar.containment === "escaped") return styleSymbol(ANIMAL_SYMBOLS.escaped, true);
-  if (needsVisit(collar)) return styleSymbol(ANIMAL_SYMBOLS.faulty, true);
-  return styleSymbol(ANIMAL_SYMBOLS[collar.status], collar.contained);
+  if (collar.needs_attention) return styleSymbol(ANIMAL_SYMBOLS.faulty, true);
+  return styleSymbol(ANIMAL_SYMBOLS[getDeliveryState(collar)], collar.contained);
 }
 
 export function createSymbol({ path, fill, stroke, width }) {

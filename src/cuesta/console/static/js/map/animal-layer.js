@@ -1,6 +1,6 @@
 // Draws all animals on one canvas. A DOM marker for each would not scale to thousands of collars.
 
-import { getAnimalName, needsVisit } from "../status.js";
+import { getAnimalName } from "../status.js";
 import { ANIMAL_SYMBOLS, getAnimalSymbol } from "../symbols.js";
 
 const MAX_LABEL_COUNT = 40; // With more animals in view, only those to find are labelled.
@@ -27,7 +27,9 @@ export class AnimalLayer {
 
   /** `animals` is an array of { collar, latLng }. Those that need a visit are drawn on top. */
   setAnimals(animals) {
-    this.#animals = animals.toSorted((left, right) => needsVisit(left.collar) - needsVisit(right.collar));
+    this.#animals = animals.toSorted(
+      (left, right) => left.collar.needs_attention - right.collar.needs_attention,
+    );
     this.#scheduleDraw();
   }
 
@@ -57,10 +59,10 @@ export class AnimalLayer {
       1 - SCALE_PER_ZOOM_LEVEL * Math.max(0, FULL_SIZE_ZOOM - this.#map.getZoom()),
     );
     for (const { collar, point } of this.#visibleAnimals) {
-      drawSymbol(context, getAnimalSymbol(collar), point, needsVisit(collar) ? 1 : scale);
+      drawSymbol(context, getAnimalSymbol(collar), point, collar.needs_attention ? 1 : scale);
     }
     const isCrowded = this.#visibleAnimals.length > MAX_LABEL_COUNT;
-    const labelled = this.#visibleAnimals.filter(({ collar }) => !isCrowded || needsVisit(collar));
+    const labelled = this.#visibleAnimals.filter(({ collar }) => !isCrowded || collar.needs_attention);
     if (labelled.length <= MAX_LABEL_COUNT) drawLabels(context, labelled);
   }
 

@@ -2,32 +2,44 @@
 
 import { createElement, createSvgElement } from "../dom.js";
 import { translate } from "../i18n.js";
-import { STATUS_LABELS } from "../status.js";
+import { DELIVERY_LABELS } from "../status.js";
 import { ANIMAL_SYMBOLS, createSymbol, styleSymbol } from "../symbols.js";
 
-const { synced, pending, stored, unassigned, faulty, escaped } = ANIMAL_SYMBOLS;
+const { confirmed, waiting, unassigned, faulty, escaped } = ANIMAL_SYMBOLS;
+
+const GATEWAY_STYLE = { color: "#1b241e", weight: 2, fillOpacity: 1, radius: 7 };
 
 export const SHAPE_STYLES = {
   paddock: { color: "#8b9484", weight: 1.25, fillColor: "#fff", fillOpacity: 0.25 },
+  target: { stroke: false, fillOpacity: 0 },
   hazard: { color: faulty.color, weight: 2, opacity: 0.6, fillOpacity: 0.15 },
   water_point: { color: "#0b7fab", weight: 2, fillOpacity: 0.4, radius: 7 },
-  confirmed: { color: synced.color, weight: 2.5, fillOpacity: 0.1 },
-  unconfirmed: { color: pending.color, weight: 2.5, dashArray: "7 6", fillOpacity: 0.08 },
-  scheduled: { color: stored.color, weight: 2.5, dashArray: "1 6", fillOpacity: 0.05 },
+  confirmed: { color: confirmed.color, weight: 2.5, fillOpacity: 0.1 },
+  unconfirmed: { color: waiting.color, weight: 2.5, dashArray: "7 6", fillOpacity: 0.08 },
+  scheduled: { color: "#2459b3", weight: 2.5, dashArray: "1 6", fillOpacity: 0.05 },
+  handover: {
+    color: confirmed.color,
+    weight: 1.5,
+    dashArray: "10 4 1 4",
+    className: "previous-fence",
+    fillOpacity: 0.05,
+  },
   draft: { color: "#6a35c2", weight: 3, opacity: 1, fillOpacity: 0.1 },
   exclusion: { color: faulty.color, weight: 3, opacity: 1, fillOpacity: 0.2 },
   reference: { color: "#1b241e", weight: 1.5, dashArray: "4 4", fill: false },
   highlight: { color: "#1b241e", weight: 2.5, fill: false, radius: 14 },
   problem: { color: faulty.color, weight: 3, fillOpacity: 0.25, radius: 18, className: "problem-marker" },
+  gateway_good: { ...GATEWAY_STYLE, fillColor: confirmed.color },
+  gateway_waiting: { ...GATEWAY_STYLE, fillColor: waiting.color },
+  gateway_bad: { ...GATEWAY_STYLE, fillColor: faulty.color },
   device: { color: "#fff", weight: 3, fillColor: "#2f6fde", fillOpacity: 1, radius: 8 },
 };
 
 const SYMBOL_ENTRIES = [
-  [styleSymbol(synced, true), STATUS_LABELS.synced],
-  [styleSymbol(pending, true), STATUS_LABELS.pending],
-  [styleSymbol(stored, true), STATUS_LABELS.stored],
-  [styleSymbol(unassigned, false), STATUS_LABELS.unassigned],
-  [styleSymbol(synced, false), translate("Hollow: not inside")],
+  [styleSymbol(confirmed, true), DELIVERY_LABELS.confirmed],
+  [styleSymbol(waiting, true), DELIVERY_LABELS.waiting],
+  [styleSymbol(unassigned, false), DELIVERY_LABELS.unassigned],
+  [styleSymbol(confirmed, false), translate("Hollow: not inside")],
   [styleSymbol(faulty, true), translate("Collar needs a visit")],
   [styleSymbol(escaped, true), translate("Escaped")],
 ];
@@ -35,6 +47,7 @@ const LINE_LABELS = {
   confirmed: translate("Fence confirmed"),
   unconfirmed: translate("Fence on its way"),
   scheduled: translate("Fence scheduled"),
+  handover: translate("Previous fence, still open"),
 };
 
 function createLineSample({ color, weight, dashArray = "none" }) {

@@ -1,4 +1,4 @@
-// Ways to position the map: the device's location, and a prompt for a ranch that has nothing to show yet.
+// Ways to position the map: the device's location, and a prompt for a map that has nothing to show yet.
 
 import { createButton, createButtonRow, createIconButton, createLinkButton } from "../components.js";
 import { confirmAction, showErrorDialog } from "../dialogs.js";
@@ -34,13 +34,13 @@ export function createLocateButton(map) {
 }
 
 /** `importHref` leads to the file import, if the user may import. */
-export function createLocationPrompt(map, importHref) {
+export function createLocationPrompt(map, { title, importHref }) {
   const showLocation = () => locateDevice((point) => map.showDeviceLocation(point));
   const showCoordinates = () => promptForCoordinates((point) => map.fitGeometries([point]));
   return createElement(
     "div.map-prompt.stack",
     {},
-    createElement("h2", {}, translate("Where is your ranch?")),
+    createElement("h2", {}, title),
     createButtonRow(
       createButton(translate("Use my location"), showLocation, "primary"),
       createButton(translate("Enter coordinates"), showCoordinates),

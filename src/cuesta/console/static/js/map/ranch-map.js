@@ -1,10 +1,10 @@
-// The map of one ranch: its features, fences and animals.
+// The map of one ranch: its features, fences, gateways and animals.
 
-import { decideGate } from "../status.js";
+import { createGatewayShape } from "../gateway-status.js";
+import { translate } from "../i18n.js";
 import { AnimalLayer } from "./animal-layer.js";
 import { locateCollar } from "./coordinates.js";
 import { createLegend } from "./legend.js";
-import { createLocationPrompt } from "./locator.js";
 import { ShapeMap } from "./shape-map.js";
 
 export class RanchMap extends ShapeMap {
@@ -12,14 +12,11 @@ export class RanchMap extends ShapeMap {
   #ranchGeometries = [];
 
   constructor(signal, importHref) {
-    super(signal);
+    super(signal, { title: translate("Where is your ranch?"), importHref });
     this.addControl("bottomright", createLegend());
-    const prompt = createLocationPrompt(this, importHref);
-    L.DomEvent.disableClickPropagation(prompt);
-    this.element.append(prompt);
   }
 
-  showState({ herds, collars, features }) {
+  showState({ herds, collars, features, gateways }) {
     const located = collars.filter((collar) => collar.position);
     const points = located.map(locateCollar);
     const featureShapes = features.map(({ geometry, kind, name }) => ({
@@ -32,6 +29,7 @@ export class RanchMap extends ShapeMap {
     if (!this.isPositioned) this.fitRanch();
     this.showShapes("feature", featureShapes);
     this.showShapes("fence", fenceShapes);
+    this.showShapes("gateway", gateways.map(createGatewayShape));
     this.#animalLayer.setAnimals(
       located.map((collar, index) => ({ collar, latLng: this.frame.toLatLngs(points[index].coordinates) })),
     );
@@ -57,8 +55,10 @@ export class RanchMap extends ShapeMap {
 }
 
 function listFenceShapes(herd) {
-  const style = decideGate(herd, true).tone === "good" ? "confirmed" : "unconfirmed";
+  const style = herd.readiness === "ready" ? "confirmed" : "unconfirmed";
+  const isInHandover = herd.collars.some((collar) => collar.handover !== "none");
   return [
+    { geometry: isInHandover ? herd.current_edit?.previous_geometry : null, style: "handover" },
     { geometry: herd.current_edit?.geometry, style, label: herd.id },
     ...herd.scheduled_edits.map(({ geometry }) => ({ geometry, style: "scheduled" })),
   ];

@@ -1,11 +1,11 @@
-// A map of shapes. A shape is { geometry, style, label? }, where `style` is a key of SHAPE_STYLES.
+// A map of shapes. A shape is { geometry, style, label?, onTap? }, where `style` is a key of SHAPE_STYLES.
 // Leaflet parses strings as HTML, so labels are passed to it as elements.
 
 import { createElement } from "../dom.js";
 import { translate } from "../i18n.js";
 import { CoordinateFrame, createPoint } from "./coordinates.js";
 import { SHAPE_STYLES } from "./legend.js";
-import { createLocateButton } from "./locator.js";
+import { createLocateButton, createLocationPrompt } from "./locator.js";
 
 const MAX_ZOOM = 20;
 const MAX_TILE_ZOOM = 18;
@@ -19,13 +19,17 @@ export class ShapeMap {
   frame = new CoordinateFrame();
   #groups = new Map();
 
-  /** `signal` releases the map. */
-  constructor(signal) {
+  /** `signal` releases the map. A prompt with `promptOptions` covers it until it is positioned. */
+  constructor(signal, promptOptions) {
     this.leaflet = L.map(this.element, { ...MAP_OPTIONS, center: [0, 0], zoom: 2 });
+    this.leaflet.createPane("features");
     addTiles(this.leaflet, document.documentElement.dataset);
     const titles = { zoomInTitle: translate("Zoom in"), zoomOutTitle: translate("Zoom out") };
     this.leaflet.addControl(L.control.zoom(titles)).addControl(L.control.scale({ imperial: false }));
     this.addControl("topright", createLocateButton(this));
+    const prompt = createLocationPrompt(this, promptOptions);
+    L.DomEvent.disableClickPropagation(prompt);
+    this.element.append(prompt);
     this.leaflet.on("zoomend", () => {
       this.element.classList.toggle("zoomed-out", this.leaflet.getZoom() < MIN_FEATURE_LABEL_ZOOM);
     });
@@ -101,21 +105,21 @@ export class ShapeMap {
     this.#groups.set(groupName, { serialized, group: L.layerGroup(layers).addTo(this.leaflet) });
   }
 
-  #createLayers(groupName, { geometry, style, label }) {
+  #createLayers(groupName, { geometry, style, label, onTap }) {
     const latLngs = this.frame.toLatLngs(geometry.coordinates);
     const createLayer = { Point: L.circleMarker, LineString: L.polyline, Polygon: L.polygon }[geometry.type];
-    const layer = createLayer(latLngs, { ...SHAPE_STYLES[style], interactive: false });
+    const layer = createLayer(latLngs, { ...SHAPE_STYLES[style], interactive: Boolean(onTap) });
+    if (onTap) layer.on("click", onTap);
     if (!label) return [layer];
-    // A herd's label sits above its fence, clear of the animals and of the paddock's name in the centre.
-    const corners = [latLngs].flat(2);
-    const isCentred = style === "paddock" || (groupName === "overlay" && geometry.type === "Polygon");
-    const anchor = isCentred
-      ? L.latLngBounds(corners).getCenter()
-      : corners.reduce((northmost, corner) => (corner.lat > northmost.lat ? corner : northmost));
+    // A herd's label sits on its fence's northern edge, clear of the animals and of the paddock's name in the centre.
+    const bounds = L.latLngBounds(geometry.type === "LineString" ? [latLngs[0]] : [latLngs].flat(2));
+    const isCentred = style === "paddock" || groupName === "overlay";
+    const anchor = isCentred ? bounds.getCenter() : [bounds.getNorth(), bounds.getCenter().lng];
     // Unlike a tooltip, an icon is placed without forcing a layout, which matters with many paddocks.
-    const html = createElement(isCentred ? "span.centred" : "span", {}, label);
+    const html = createElement(style === "paddock" ? "span.centred" : "span", {}, label);
     const icon = L.divIcon({ html, className: `map-label ${groupName}-label`, iconSize: null });
-    return [layer, L.marker(anchor, { icon, interactive: false, keyboard: false })];
+    const pane = groupName === "feature" ? "features" : "markerPane";
+    return [layer, L.marker(anchor, { icon, pane, interactive: false, keyboard: false })];
   }
 }
 

@@ -1,127 +1,83 @@
-// The administrator's page: every ranch's queue, the most loaded gateways, and the backend nodes.
+// The administrator's page: which ranches are late, the gateways, and the backend nodes.
 
-import { createEmptyState, createList, createRow, createSection, createTile } from "../components.js";
-import { createElement, patchChildren } from "../dom.js";
-import { compareText, formatCount, formatNumber, joinDetails } from "../format.js";
+import { createGatewayShape, mergeGateways } from "../gateway-status.js";
+import { translate } from "../i18n.js";
+import { ShapeMap } from "../map/shape-map.js";
 import { Poller } from "../poller.js";
 import { buildHref } from "../router.js";
-import { rankGateways } from "../status.js";
-import { createIcon } from "../symbols.js";
-import { createGatewayRow, createGatewayTile } from "../views/gateways.js";
+import { createDawnView } from "../views/cooperative/dawn.js";
+import { createNodesView } from "../views/cooperative/nodes.js";
+import { GATEWAY_ROUTES } from "../views/gateways/routes.js";
 import { createSignOutButton } from "../views/ranch/more.js";
+import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
 const POLL_INTERVAL_MS = 5_000;
-const MAX_GATEWAY_ROW_COUNT = 20;
+// The other gateways, which are less urgent, show their names only when the map is zoomed in.
+const LABELLED_GATEWAY_COUNT = 8;
+const TAB_LABELS = { dawn: translate("Dawn"), gateways: translate("Gateways"), nodes: translate("Servers") };
+const ROUTES = {
+  dawn: { tab: "dawn", createView: createDawnView },
+  ...GATEWAY_ROUTES,
+  nodes: { tab: "nodes", createView: createNodesView, layout: "list" },
+};
 
 export function createCooperativePage(session) {
-  const header = createElement("header");
-  const main = createElement("main.cooperative");
-  const controller = new AbortController();
-  const poller = new Poller({
-    load: () => Promise.all(["ranches", "gateways", "nodes"].map((path) => session.api.listAll([path]))),
-    intervalMs: POLL_INTERVAL_MS,
-    signal: controller.signal,
-    onChange: update,
+  const createContext = (signal, onChange) => ({
+    session,
+    api: session.api,
+    store: new CooperativeStore(session.api, signal, onChange),
+    map: new CooperativeMap(signal),
+    buildLink: buildHref,
   });
+  const renderHeader = (context) =>
+    createTopBar(context, {
+      title: translate("Cooperative"),
+      action: createSignOutButton(session, "inverse"),
+    });
+  return new TabbedPage({ tabLabels: TAB_LABELS, routes: ROUTES, createContext, renderHeader });
+}
 
-  function update() {
-    patchChildren(
-      header,
-      createTopBar(
-        { session, store: { poller } },
-        { title: "Cooperative", action: createSignOutButton(session, "inverse") },
-      ),
-    );
-    if (!poller.data) return;
-    const [ranches, gateways, nodes] = poller.data;
-    const sections = [
-      createRanchSection(ranches),
-      createGatewaySection(gateways, ranches),
-      createNodeSection(nodes),
-    ];
-    patchChildren(main, createSummary(ranches, gateways, nodes), createElement("div.columns", {}, sections));
+class CooperativeStore {
+  constructor(api, signal, onChange) {
+    this.poller = new Poller({ load: () => loadState(api), intervalMs: POLL_INTERVAL_MS, signal, onChange });
   }
 
-  update();
-  return {
-    element: createElement("div.page", {}, header, main),
-    showRoute: update,
-    dispose: () => controller.abort(),
-  };
+  /** { time, ranches, gateways, nodes }, or null before the first load. */
+  get state() {
+    return this.poller.data;
+  }
+
+  getRanchName(ranchId) {
+    return this.state.ranches.find((ranch) => ranch.id === ranchId)?.name ?? ranchId;
+  }
+
+  refresh() {
+    return this.poller.refresh();
+  }
 }
 
-function createSummary(ranches, gateways, nodes) {
-  const sumField = (field) => ranches.reduce((sum, ranch) => sum + ranch[field], 0);
-  const liveCount = nodes.filter((node) => node.is_live).length;
-  return createElement(
-    "div.tiles",
-    {},
-    createTile({
-      tone: sumField("queue_length") ? "waiting" : "good",
-      label: "Collars waiting",
-      value: formatNumber(sumField("queue_length")),
-      detail: `of ${formatNumber(sumField("collar_count"))} on ${formatCount(ranches.length, "ranch", "ranches")}`,
-    }),
-    createGatewayTile(gateways),
-    createTile({
-      tone: liveCount === nodes.length ? "good" : "bad",
-      label: "Nodes live",
-      value: formatNumber(liveCount),
-      detail: `of ${formatCount(nodes.length, "node")}`,
-    }),
-  );
+async function loadState(api) {
+  const [dawn, gateways, nodes] = await Promise.all([
+    api.get(["dawn"]),
+    api.listAll(["gateways"]),
+    api.listAll(["nodes"]),
+  ]);
+  return { ...dawn, gateways: mergeGateways(gateways), nodes };
 }
 
-function createToneIcon(tone) {
-  return createElement(`span.tone-icon.${tone}`, {}, createIcon(tone));
-}
+class CooperativeMap extends ShapeMap {
+  constructor(signal) {
+    super(signal, { title: translate("No gateway has a position yet") });
+  }
 
-function createRanchSection(ranches) {
-  const rows = ranches
-    .toSorted((left, right) => compareText(left.name, right.name))
-    .map((ranch) =>
-      createRow({
-        href: buildHref("ranches", ranch.id),
-        leading: createToneIcon(selectQueueTone(ranch)),
-        title: ranch.name,
-        details: [joinDetails(formatCount(ranch.collar_count, "collar"), describeQueue(ranch))],
-      }),
-    );
-  const emptyState = createEmptyState("No ranches yet. Create one with the cuesta command.");
-  return createSection("Ranches", rows.length ? createList(rows) : emptyState);
-}
-
-function selectQueueTone(ranch) {
-  if (ranch.queue_length >= ranch.queue_limit) return "bad";
-  return ranch.queue_length ? "waiting" : "good";
-}
-
-function describeQueue(ranch) {
-  if (!ranch.queue_length) return "none waiting";
-  return `${formatNumber(ranch.queue_length)} waiting (limit ${formatNumber(ranch.queue_limit)})`;
-}
-
-function createGatewaySection(gateways, ranches) {
-  const ranchesById = new Map(ranches.map((ranch) => [ranch.id, ranch]));
-  const rows = rankGateways(gateways)
-    .slice(0, MAX_GATEWAY_ROW_COUNT)
-    .map((gateway) => createGatewayRow(gateway, ranchesById.get(gateway.ranch_id)));
-  const emptyState = createEmptyState("No gateway has been heard yet.");
-  return createSection("Gateways, longest queue first", rows.length ? createList(rows) : emptyState);
-}
-
-function createNodeSection(nodes) {
-  const rows = nodes.map((node) => {
-    const load = [
-      formatCount(node.ranch_count, "ranch", "ranches"),
-      formatCount(node.collar_count, "collar"),
-    ];
-    return createRow({
-      leading: createToneIcon(node.is_live ? "good" : "bad"),
-      title: node.address,
-      details: [node.is_live ? joinDetails("Live", ...load) : "Down"],
-    });
-  });
-  return createSection("Nodes", createList(rows));
+  showState({ gateways }) {
+    const shapes = gateways.map((gateway) => ({
+      ...createGatewayShape(gateway),
+      onTap: () => location.assign(buildHref("gateway", gateway.gateway_id)),
+    }));
+    if (!this.isPositioned) this.fitGeometries(gateways.map((gateway) => gateway.point));
+    this.showShapes("feature", shapes.slice(LABELLED_GATEWAY_COUNT));
+    this.showShapes("gateway", shapes.slice(0, LABELLED_GATEWAY_COUNT));
+  }
 }

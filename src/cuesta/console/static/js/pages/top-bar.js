@@ -25,5 +25,5 @@ export function createTopBar({ session, store }, { title, detail, backHref, acti
   );
   const { error, data } = store.poller;
   const message = error && [describeError(error), " ", data && translate("What you see may be out of date.")];
-  return [bar, createElement("div.connection-error", { role: "alert" }, message)];
+  return [bar, createElement("div.banner", { role: "alert" }, message)];
 }

@@ -3,34 +3,40 @@
 import { createRandomId } from "../../api.js";
 import {
   createButton,
-  createEmptyState,
   createHint,
+  createList,
+  createNotFoundView,
+  createRow,
   createStack,
   createViewHeader,
+  createWarning,
 } from "../../components.js";
 import { confirmAction } from "../../dialogs.js";
 import { FEATURE_KINDS } from "../../feature-kinds.js";
+import { formatDateTime, joinDetails } from "../../format.js";
 import { createForm, createNameField } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { PointEditor } from "../../map/point-editor.js";
 import { MAX_FENCE_CORNER_COUNT, PolygonEditor } from "../../map/polygon-editor.js";
+import { getFenceName } from "../../status.js";
 
 const UNCHANGED_FENCES_HINT = translate("Herds keep their fences and their planned moves as they are.");
 
-export function createFeatureView({ api, store, map, signal, buildLink, navigate }, kind, featureId) {
-  const feature = store.listFeatures(kind).find((item) => item.id === featureId);
-  if (!Object.hasOwn(FEATURE_KINDS, kind) || (featureId && !feature)) {
-    return { element: createEmptyState(translate("This no longer exists. Someone may have removed it.")) };
-  }
+export function createFeatureView(context, kind, featureId) {
+  const { api, store, map, signal, buildLink, navigate } = context;
+  let feature = store.listFeatures(kind).find((item) => item.id === featureId);
+  if (!Object.hasOwn(FEATURE_KINDS, kind) || (featureId && !feature)) return createNotFoundView();
   const { collection, addLabel, saveLabel } = FEATURE_KINDS[kind];
   const path = [collection, featureId ?? createRandomId()];
+  const initialName = feature?.name;
   const editor = createEditor(map, signal, kind, feature);
   map.fitGeometries([feature?.geometry]);
   editor?.start(feature?.geometry);
 
   async function writeFeature(saveOnce, request, label) {
-    await map.markErrors(saveOnce(api, { ...request, path }, label));
+    const saved = await map.markErrors(saveOnce(api, { ...request, path }, label));
     await store.refresh();
+    if (saved?.conflicting_moves?.length) return form.replaceWith(createConflictList(context, saved));
     navigate("paddocks");
   }
 
@@ -44,9 +50,23 @@ export function createFeatureView({ api, store, map, signal, buildLink, navigate
     });
   }
 
-  function saveFeature(formData, saveOnce) {
-    const body = { name: formData.get("name").trim(), geometry: editor?.finish() ?? feature.geometry };
-    return writeFeature(saveOnce, { method: "PUT", body }, translate("Save {name}", body));
+  /** After a conflict, `feature` is the colleague's, which supplies whatever the user has not changed. */
+  async function saveFeature(formData, saveOnce) {
+    const name = formData.get("name").trim();
+    const body = {
+      name: name === initialName ? feature.name : name,
+      geometry: feature && !editor?.isModified ? feature.geometry : editor.finish(),
+      expected_revision: feature?.revision,
+    };
+    try {
+      await writeFeature(saveOnce, { method: "PUT", body }, translate("Save {name}", body));
+    } catch (error) {
+      if (error.code === "feature_changed") {
+        feature = await api.get(path);
+        map.showOverlay([{ geometry: feature.geometry, style: "reference" }]);
+      }
+      throw error;
+    }
   }
 
   const form = createForm(
@@ -61,8 +81,22 @@ export function createFeatureView({ api, store, map, signal, buildLink, navigate
   );
   return {
     element: createStack(createViewHeader(feature?.name ?? addLabel, buildLink("paddocks")), form),
-    hasUnsavedChanges: () => editor?.isModified,
+    hasUnsavedChanges: () => form.isConnected && editor?.isModified,
   };
+}
+
+function createConflictList({ store, buildLink }, hazard) {
+  const rows = hazard.conflicting_moves.map((move) =>
+    createRow({
+      href: buildLink("herd", move.herd_id),
+      title: joinDetails(move.herd_id, getFenceName(move)),
+      details: [move.activate_at ? formatDateTime(move.activate_at, store.state.ranch) : translate("Now")],
+    }),
+  );
+  return createStack(
+    createWarning(translate("{name} is saved, and these fences touch it.", hazard)),
+    createList(rows),
+  );
 }
 
 /** Return null for a line, which comes from a file or the API, and which the console can only rename. */

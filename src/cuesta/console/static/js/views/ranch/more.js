@@ -20,6 +20,11 @@ export function createMoreView({ session, store, buildLink }) {
   const createLinkRow = (route, title, detail) =>
     createRow({ href: buildLink(route), title, details: [detail], trailing: createIcon("forward") });
   const rows = [
+    createLinkRow(
+      "notifications",
+      translate("Notifications"),
+      translate("Who is told when something is wrong"),
+    ),
     hasRole(identity, "owner") &&
       createLinkRow("people", translate("People"), translate("Invite someone, or end their access")),
   ];

@@ -1,0 +1,73 @@
+// A view that gives a herd or some of its animals a fence: first the destination, then the review.
+
+import { createNotice, createStack, createViewHeader } from "../components.js";
+import { createForm, showStep } from "../forms.js";
+import { translate } from "../i18n.js";
+import { createDestinationField } from "./destination-field.js";
+import { showFenceWarnings } from "./fence-warnings.js";
+import { showReview } from "./review.js";
+
+/** `buildRequest(formData)` returns { path, body } without the fence. The view ends at `returnRoute`. */
+export function createFenceFormView(context, { title, herd, returnRoute, buildRequest }, ...fields) {
+  const { map, buildLink, navigate } = context;
+  const destination = createDestinationField(context, herd);
+  const form = createForm(
+    { submitLabel: translate("Review move"), onSubmit: reviewMove },
+    destination.element,
+    fields,
+  );
+  const step = createStack(form);
+
+  function reviewMove(formData) {
+    const { path, body } = buildRequest(formData);
+    // The review has its own checkbox for a distant fence.
+    const request = { path, body: { ...body, ...destination.getFence(), confirm_far_fence: true } };
+    const operation = {
+      title,
+      herd,
+      submitLabel: body.urgent ? translate("Send to the collars urgently") : translate("Send to the collars"),
+      buildRequest: () => request,
+      createDetails: showPreview,
+      onSaved: () => navigate(...returnRoute),
+    };
+    return showReview(context, step, operation, showForm);
+  }
+
+  function showPreview(preview) {
+    const { transit, destination: edit = preview } = preview;
+    destination.editor.setHidden(true);
+    map.showOverlay([
+      { geometry: transit?.geometry, style: "reference" },
+      { geometry: edit.previous_geometry, style: "handover" },
+      { geometry: edit.geometry, style: "draft" },
+    ]);
+    map.fitHerd(herd, edit.geometry);
+    return [
+      edit.previous_geometry && createHandoverNotice(herd),
+      showFenceWarnings(map, [transit, edit].filter(Boolean)),
+    ];
+  }
+
+  function showForm() {
+    showStep(step, form);
+    destination.showSelection();
+  }
+
+  return {
+    element: createStack(createViewHeader(title, buildLink(...returnRoute)), step),
+    hasUnsavedChanges: () => destination.editor.isModified,
+  };
+}
+
+function createHandoverNotice(herd) {
+  const count = herd.collars.filter((collar) => collar.protocol === 1).length;
+  return createNotice(
+    "good",
+    translate("The previous fence stays open until each animal has walked into the new one."),
+    count &&
+      translate(
+        "{count} older collar cannot do this, so its animal is unfenced until then.|{count} older collars cannot do this, so their animals are unfenced until then.",
+        { count },
+      ),
+  );
+}

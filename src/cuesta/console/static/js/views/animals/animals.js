@@ -1,0 +1,155 @@
+// The ranch's animals, with search and filters. Selected animals can change herd or form a new one.
+
+import {
+  createButton,
+  createButtonRow,
+  createEmptyState,
+  createLinkButton,
+  createStack,
+} from "../../components.js";
+import { createDownloadButton } from "../../dialogs.js";
+import { createElement, patchChildren } from "../../dom.js";
+import { formatAnimalCount, matchesSearch } from "../../format.js";
+import { createFieldRow, createSearchInput, createSelect } from "../../forms.js";
+import { translate } from "../../i18n.js";
+import { locateCollar } from "../../map/coordinates.js";
+import { promptForHerd } from "./animal-actions.js";
+import { createAnimalList } from "./animal-list.js";
+
+const MAX_HIGHLIGHT_COUNT = 300;
+const FILTERS = new Map([
+  ["all", { label: translate("All"), matches: () => true }],
+  ["find", { label: translate("To find"), matches: (collar) => collar.needs_attention }],
+  ["waiting", { label: translate("Waiting"), matches: (collar) => !collar.has_due_fence }],
+  [
+    "outside",
+    {
+      label: translate("Outside"),
+      matches: ({ containment }) => ["not_entered", "escaped"].includes(containment),
+    },
+  ],
+]);
+
+export function createAnimalsView(context, filterName, herdId) {
+  const { store, map } = context;
+  const searchInput = createSearchInput(translate("Ear tag or collar"), update);
+  const herdOptions = [["", translate("All herds")], ...store.state.herds.map(({ id }) => [id, id])];
+  const herdSelect = createSelect(
+    { "aria-label": translate("Herd"), onchange: selectHerd },
+    herdOptions,
+    herdId,
+  );
+  const content = createStack();
+  let activeFilter = FILTERS.get(filterName) ?? FILTERS.get("all");
+  let selectedDevEuis = null; // A Set while the user selects.
+  const selection = { has: (collar) => selectedDevEuis.has(collar.dev_eui), toggle: toggleAnimal };
+
+  function fitMap() {
+    const herd = store.findHerd(herdSelect.value);
+    if (herd) map.fitHerd(herd);
+    else map.fitRanch();
+  }
+
+  function selectHerd() {
+    fitMap();
+    update();
+  }
+
+  function selectFilter(filter) {
+    activeFilter = filter;
+    update();
+  }
+
+  function setSelection(devEuis) {
+    selectedDevEuis = devEuis && new Set(devEuis);
+    update();
+  }
+
+  function toggleAnimal({ dev_eui: devEui }) {
+    if (!selectedDevEuis) return location.assign(context.buildLink("animal", devEui));
+    if (!selectedDevEuis.delete(devEui)) selectedDevEuis.add(devEui);
+    update();
+  }
+
+  function createSelectionButton(collars) {
+    if (!selectedDevEuis) return createButton(translate("Select"), () => setSelection([]));
+    const devEuis = [...selectedDevEuis, ...collars.map((collar) => collar.dev_eui)];
+    return createButton(translate("Select all"), () => setSelection(devEuis));
+  }
+
+  function update() {
+    const collars = store.state.collars
+      .filter((collar) => activeFilter.matches(collar) && ["", collar.herd_id].includes(herdSelect.value))
+      .filter((collar) => matchesSearch(searchInput.value, collar.animal_id, collar.dev_eui, collar.herd_id));
+    const selected = selectedDevEuis ? store.state.collars.filter(selection.has) : [];
+    map.showOverlay(
+      selected
+        .slice(0, MAX_HIGHLIGHT_COUNT)
+        .map((collar) => ({ geometry: locateCollar(collar), style: "highlight" })),
+    );
+    patchChildren(
+      content,
+      createFilterButtons(activeFilter, selectFilter),
+      createElement(
+        "div.card-header",
+        {},
+        createElement("h2.section-title", {}, formatAnimalCount(collars.length)),
+        context.canEdit && createSelectionButton(collars),
+      ),
+      collars.length
+        ? createAnimalList(context, collars, selectedDevEuis && selection)
+        : createNoMatchNotice(context, searchInput.value.trim()),
+      selectedDevEuis
+        ? createSelectionFooter(context, selected, () => setSelection(null))
+        : createFileActions(context),
+    );
+  }
+
+  fitMap();
+  return {
+    element: createStack(createFieldRow(searchInput, herdSelect), content),
+    update,
+    onAnimalTap: toggleAnimal,
+  };
+}
+
+function createFilterButtons(activeFilter, onSelect) {
+  const buttons = [...FILTERS.values()].map((filter) =>
+    createElement(
+      "button",
+      { "aria-pressed": String(filter === activeFilter), onclick: () => onSelect(filter) },
+      filter.label,
+    ),
+  );
+  return createElement("div.filters", {}, buttons);
+}
+
+/** An animal that has left the ranch is in no list, but it has a history. */
+function createNoMatchNotice({ buildLink }, name) {
+  return [
+    createEmptyState(translate("No animals match.")),
+    name !== "" &&
+      createLinkButton(translate("History of {name}", { name }), buildLink("animal-history", name)),
+  ];
+}
+
+function createSelectionFooter(context, collars, onFinished) {
+  const label = translate("Change herd or split ({count})", { count: collars.length });
+  const buttons = createButtonRow(
+    createButton(translate("Cancel"), onFinished),
+    collars.length > 0 && createButton(label, () => promptForHerd(context, collars, onFinished), "primary"),
+  );
+  return createElement("div.form-footer", {}, buttons);
+}
+
+function createFileActions({ api, store, buildLink, canEdit }) {
+  return createButtonRow(
+    canEdit && createLinkButton(translate("Import collars"), buildLink("collar-import")),
+    createDownloadButton(
+      translate("Export {format}", { format: "CSV" }),
+      api,
+      ["exports", "status.csv"],
+      `${store.state.ranch.id}-status.csv`,
+    ),
+  );
+}

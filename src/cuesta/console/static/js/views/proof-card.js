@@ -1,0 +1,43 @@
+// Downloads the proof of a herd or an animal for a period.
+
+import { createButton, createButtonRow } from "../components.js";
+import { downloadFile } from "../dialogs.js";
+import { createElement } from "../dom.js";
+import { convertToLocalTime } from "../format.js";
+import { createField } from "../forms.js";
+import { translate } from "../i18n.js";
+
+/** `subject` has the query parameter that selects the herd or the animal called `name`. */
+export function createProofCard({ api, store }, name, subject) {
+  const { ranch } = store.state;
+  const today = convertToLocalTime(ranch.time, ranch).slice(0, 10);
+  const startInput = createElement("input", {
+    type: "datetime-local",
+    value: `${today}T00:00`,
+    required: true,
+  });
+  const endInput = createElement("input", { type: "datetime-local" });
+
+  function downloadProof(path, suffix) {
+    if (!startInput.reportValidity()) return;
+    const [start, end] = [startInput.value, endInput.value || null];
+    const query = { ...subject, ...(start === end ? { at: start } : { start, end }) };
+    downloadFile(api, [path], `proof-${name}-${start.slice(0, 10)}.${suffix}`, query);
+  }
+
+  return createElement(
+    "details.card",
+    {},
+    createElement("summary", {}, translate("Download a proof")),
+    createElement(
+      "div.stack",
+      {},
+      createField(translate("From"), startInput),
+      createField(translate("Until (empty for now)"), endInput),
+      createButtonRow(
+        createButton(translate("Printable proof"), () => downloadProof("proof.html", "html")),
+        createButton(translate("Signed proof"), () => downloadProof("proof", "json")),
+      ),
+    ),
+  );
+}

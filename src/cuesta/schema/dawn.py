@@ -1,0 +1,25 @@
+"""The cooperative's rollouts in progress."""
+
+from datetime import datetime
+from typing import Literal
+
+from pydantic import Field
+
+from cuesta.schema.base import ResponseModel
+from cuesta.schema.ranches import Ranch
+
+DelayCause = Literal["gateway_silent", "gateway_backlog", "awaiting_reports", "unreachable_collars"]
+
+
+class RanchDelay(Ranch):
+    estimated_completion_at: datetime | None = Field(
+        description="When its responsive collars should have their fences; null if none waits, or if unknown."
+    )
+    cause: DelayCause | None = Field(description="Null if no collar waits.")
+    gateway_id: str | None = Field(description="The gateway that `cause` refers to.")
+    gateway_name: str | None = Field(description="Its name, or else its id.")
+
+
+class Dawn(ResponseModel):
+    time: datetime
+    ranches: list[RanchDelay] = Field(description="The last to finish is first.")

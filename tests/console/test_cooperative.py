@@ -1,0 +1,93 @@
+"""The administrator's pages, and notification subscriptions."""
+
+import re
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.support.browser import check_screen, click_button, confirm_dialog, follow_link, press_map
+from tests.support.cluster import execute_statement
+from tests.support.console_ranch import ORIGIN
+
+
+class WebhookHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(204)
+        self.end_headers()
+
+
+@pytest.fixture
+def receiver_url():
+    with HTTPServer(("127.0.0.1", 0), WebhookHandler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.05]).start()
+        yield f"http://127.0.0.1:{server.server_port}/events"
+        server.shutdown()
+
+
+def test_late_ranch_leads_to_the_gateway_that_delays_it(backend, ranch, page):
+    ranch.call_api("PUT", "", name=ranch.id)
+    ranch.move_herd("cows", "Home")
+    for animal_id in ("Bella", "Canción"):
+        ranch.send_uplink(animal_id)
+    gateway_url = f"{backend.cluster.url}/v1/gateways/{ranch.gateway_id}"
+    headers = {"Authorization": f"Bearer {ranch.admin_token}"}
+    assert page.request.put(gateway_url, headers=headers, data={"location": ORIGIN}).ok
+    page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    row = page.get_by_role("link").filter(has=page.get_by_text(ranch.id, exact=True))
+    expect(row).to_contain_text(re.compile(r"Waiting for the collars to report2 of 4 collars waiting\d+ min"))
+
+    follow_link(page, "Gateways", ranch.gateway_id, "Set name and position")
+    name = f"Mast of {ranch.id}"
+    page.get_by_label("Name").fill(name)
+    press_map(page, 0.4, 0.4)
+    click_button(page, "Save")
+    expect(page.locator(".section", has_text="Herds that it delays")).to_contain_text(
+        f"cows{ranch.id}2 collars"
+    )
+    [gateway] = ranch.list_items("gateways")
+    assert list(ORIGIN) != gateway["location"] == pytest.approx(ORIGIN, abs=0.01)
+
+    statement = f"UPDATE gateways SET last_seen_at = last_seen_at - 3600 WHERE name = '{name}'"
+    execute_statement(backend.cluster.database.url, statement)
+    page.reload()
+    expect(page.locator(".map")).to_contain_text(f"{name} · Down")
+    check_screen(page, "gateway")
+    follow_link(page, "Dawn")
+    expect(row).to_contain_text(f"Gateway {name} is down")
+    is_down = ["is down" in text for text in page.locator(".row").all_inner_texts()]
+    assert is_down == sorted(is_down, reverse=True)
+    check_screen(page, "dawn")
+
+
+def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, receiver_url):
+    page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    expect(page.get_by_role("heading", name="Cooperative")).to_be_visible()
+    page.goto(f"{ranch.console_url}#/ranches/{ranch.id}/notifications")
+    click_button(page, "Add destination")
+    page.get_by_label("Name").fill("Office")
+    page.get_by_label("Apprise URL").fill("nonsense")
+    click_button(page, "Save")
+    expect(page.get_by_role("alert")).to_contain_text("cannot send to that address")
+    page.get_by_label("Apprise URL").fill(receiver_url)
+    click_button(page, "Save")
+    expect(page.get_by_label("Signing secret")).not_to_be_empty()
+    confirm_dialog(page, "Close")
+
+    ranch.sign_in(page)
+    expect(page.get_by_role("banner")).to_contain_text("Ana")
+    follow_link(page, "More", "Notifications")
+    click_button(page, "Choose events")
+    page.get_by_label("A battery is low").uncheck()
+    page.get_by_label("Language").select_option("es")
+    check_screen(page, "subscription")
+    confirm_dialog(page, "Save")
+    click_button(page, "Send a test")
+    expect(page.get_by_text("Last message delivered")).to_be_visible()
+    expect(page.get_by_role("button", name="Add destination")).to_be_hidden()
+    check_screen(page, "notifications")
+    [destination] = ranch.list_items("destinations")
+    assert destination["language"] == "es"
+    assert {"animal_outside", "battery_low"}.intersection(destination["event_types"]) == {"animal_outside"}
