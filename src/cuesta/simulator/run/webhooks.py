@@ -1,11 +1,8 @@
 """Sends the simulated network server's webhooks."""
 
 from collections.abc import Sequence
-from datetime import timedelta
 
-from pyreqwest.client import ClientBuilder
-from pyreqwest.exceptions import ConnectError, RequestError
-
+from cuesta.network.http1 import Http1Client
 from cuesta.simulator.scenario import NetworkServerSettings
 from cuesta.simulator.world.messages import Webhook
 
@@ -22,29 +19,23 @@ class WebhookSender:
     """
 
     def __init__(self, base_urls: Sequence[str], token: str, settings: NetworkServerSettings) -> None:
-        self._urls = [f"{base_url}/v1/webhooks/{settings.dialect}" for base_url in base_urls]
-        self._url_index = 0
-        self._client = (
-            ClientBuilder()
-            .no_proxy()
-            .default_headers({"Authorization": f"Bearer {token}"})
-            .timeout(timedelta(seconds=settings.webhook_timeout_s))
-            .build()
-        )
+        self._clients = [Http1Client(f"{url}/v1/webhooks/{settings.dialect}", token) for url in base_urls]
+        self._client_index = 0
+        self._timeout_s = settings.webhook_timeout_s
 
     async def aclose(self) -> None:
-        await self._client.close()
+        for client in self._clients:
+            client.close()
 
     async def send_webhook(self, webhook: Webhook) -> int | None:
         """Return the response's status, or None if there was no response."""
-        for _ in self._urls:
-            url_index = self._url_index
-            request = self._client.post(f"{self._urls[url_index]}/{webhook.ranch_id}?{webhook.query}")
-            request = request.header("Content-Type", webhook.content_type).body_bytes(webhook.body)
+        request = f"/{webhook.ranch_id}?{webhook.query}".encode(), webhook.content_type.encode(), webhook.body
+        for _ in self._clients:
+            index = self._client_index
             try:
-                return (await request.build().send()).status
-            except RequestError as error:
-                self._url_index = (url_index + 1) % len(self._urls)
-                if not isinstance(error, ConnectError):
+                return (await self._clients[index].send_request(b"POST", *request, self._timeout_s)).status
+            except OSError as error:
+                self._client_index = (index + 1) % len(self._clients)
+                if not isinstance(error, ConnectionRefusedError):
                     break
         return None
