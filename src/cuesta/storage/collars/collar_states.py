@@ -18,9 +18,9 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 # The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
 FACT_COLUMNS = f"""
     desired_version, confirmed_version, stored_version, CASE
-        WHEN reported_version > confirmed_version
+        WHEN coalesce(reported_version, 0) > confirmed_version
             AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version)) THEN reported_version
-        WHEN reported_stored_version > greatest(confirmed_version, stored_version)
+        WHEN coalesce(reported_stored_version, 0) > greatest(confirmed_version, stored_version)
             AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version))
             THEN reported_stored_version
         ELSE 0
