@@ -6,6 +6,7 @@ Usage, in the repository root: python -m benchmarks.long_plan [SAMPLE_COUNT]
 """
 
 import asyncio
+import gc
 import sys
 import tempfile
 import time
@@ -91,6 +92,7 @@ async def main():
     with tempfile.TemporaryDirectory() as directory:
         async with start_cluster(Path(directory)) as (cluster, ranch):
             await create_plan(cluster, ranch)
+            gc.freeze()  # A collection in this client would count as latency.
             for _ in range(int(sys.argv[1]) if len(sys.argv) > 1 else 300):
                 await keep_plan(ranch, "edit that keeps the plan")
                 for name, move_limit in [("list herds", None), ("list herds, move_limit=1", 1)]:
@@ -102,6 +104,7 @@ async def main():
         async with start_cluster(Path(directory)) as (cluster, _):
             for node in cluster.nodes:
                 async with CuestaClient(node.direct_url, cluster.secrets.admin_token) as client:
+                    await client.get_identity()  # Opens the connection.
                     await keep_plan(client.select_ranch(RANCH_ID), "a node's first edit")
     print_durations(f"{len(DEV_EUIS):,} collars, {MOVE_COUNT} moves")
 

@@ -66,9 +66,13 @@ class NodeServer(uvicorn.Server):
         with self._fork_server.run(self._socket):
             uvloop.run(self._serve_node())
 
+    async def _prepare_node(self) -> None:
+        await self._node.prepare()
+        await self._workers.warm_up()
+
     async def _serve_node(self) -> None:
         limit_collection_pauses()
-        preparation = asyncio.create_task(self._node.prepare())
+        preparation = asyncio.create_task(self._prepare_node())
 
         def request_exit() -> None:
             preparation.cancel()

@@ -88,6 +88,9 @@ class _Worker:
             raise
         self._node.database.disk_full_at = max(self._node.database.disk_full_at, disk_full_at)
 
+    async def warm_up(self) -> None:
+        await (await self._open_channel()).call("warm_up")
+
     async def send_notifications(self) -> None:
         await (await self._open_channel()).call("send_notifications")
 
@@ -132,6 +135,9 @@ class WorkerPool:
         self._interactive_workers = [
             _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
         ]
+
+    async def warm_up(self) -> None:
+        await asyncio.gather(*(worker.warm_up() for worker in self._interactive_workers))
 
     def start_periodic_calls(self) -> None:
         self._node.tasks.start_periodic(self._bulk_worker.send_notifications, notifier.POLL_INTERVAL_S)

@@ -1,6 +1,7 @@
 """The worker's end of the channel: runs the public API on the requests that the node relays."""
 
 import asyncio
+import gc
 import os
 import socket
 from collections.abc import Awaitable, Callable
@@ -20,8 +21,13 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.server.workers.channel import Channel
 from cuesta.server.workers.notifier import Notifier
+from cuesta.server.workers.warm_up import load_edit_code, prepare_edit_statements
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.errors import RequestError, StoreUnavailableError
+
+# Most objects of a large response are freed before a collection sees them, and full collections, which visit
+# every cached fence, are rare.
+_COLLECTION_THRESHOLDS = (20_000, 10, 100)
 
 
 class _RemoteLiveView:
@@ -41,18 +47,24 @@ class ApiWorker:
 
     def __init__(self, settings: NodeSettings, clock: VerifiedClock) -> None:
         self._clock = clock
-        self._channel = Channel([self.handle_request, self.get_health, self.send_notifications])
+        self._channel = Channel([self.handle_request, self.get_health, self.warm_up, self.send_notifications])
         self._database = Database(settings.database_url, WORKER_POOL_SIZE)
         self._notifier = Notifier(self._database, BackgroundTasks())
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
         self._app = create_app(self._database, settings, live_view, clock)
+        load_edit_code(self._app)
 
     def run(self, connection: socket.socket) -> None:
         async def serve_channel() -> None:
             await asyncio.get_running_loop().create_unix_connection(lambda: self._channel, sock=connection)
             await self._channel.closed.wait()
 
+        gc.set_threshold(*_COLLECTION_THRESHOLDS)
         uvloop.run(serve_channel())
+
+    async def warm_up(self) -> None:
+        with suppress(StoreUnavailableError, RequestError):
+            await prepare_edit_statements(self._database)
 
     async def get_health(self) -> tuple[int, float]:
         """Return the pid, and the monotonic time at which the database last reported a full disk."""
