@@ -118,7 +118,7 @@ def test_fallback_violates_p2(history, loses_storage):
     assert_violation(history, "P2", "fell back")
 
 
-@pytest.mark.parametrize(("geometry", "promises"), [(OTHER_FENCE, []), (FENCE, ["P2"])])
+@pytest.mark.parametrize(("geometry", "promises"), [(OTHER_FENCE, []), (FENCE, ["P2", "P6"])])
 def test_storage_loss_allows_reassignment_of_the_current_fence_only(history, geometry, promises):
     history.save_edit("A", 1, FENCE)
     history.save_edit("A", 2, OTHER_FENCE)

@@ -45,8 +45,8 @@ class HistoryBuilder:
         self.respond(key, 201, edit=events.SavedEdit(f"edit-{key}", version, geometry))
         self._desired_versions[dev_eui] = version
 
-    def confirm(self, dev_eui, version, geometry):
-        self.add(events.Enforcement, dev_eui, version, geometry)
+    def confirm(self, dev_eui, version, geometry, simulated_s=0.0):
+        self.add(events.Enforcement, dev_eui, version, geometry, simulated_s=simulated_s)
         self.add(events.Acknowledgement, dev_eui, version)
         self.add(events.WebhookResponse, dev_eui, "uplink", 200, version)
         self._confirmed_versions[dev_eui] = version

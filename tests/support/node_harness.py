@@ -31,7 +31,7 @@ class Harness:
         self.queue_response = QueueResponse(200)
         self._ranch_numbers = itertools.count(1)
 
-    def record_queue_request(self, request):
+    def handle_queue_request(self, request):
         self.queue_requests.append(request)
         return self.queue_response
 
@@ -143,7 +143,9 @@ class ScriptedCollar:
 async def start_harness(directory, node_count, partitionable=False, clock=None, **options):
     """With a `SharedClock`, `clock.set_time(ranch_id, now)` sets the time on every node."""
     harness = Harness()
-    async with serve_queue_api("tts", QUEUE_KEY, harness.record_queue_request) as queue_url:
+    async with serve_queue_api(
+        "tts", QUEUE_KEY, lambda request: harness.handle_queue_request(request)
+    ) as queue_url:
         environment = {"CUESTA_NETWORK_SERVER_URL": queue_url, "CUESTA_NETWORK_SERVER_KEY": QUEUE_KEY}
         config = ClusterConfig(directory, node_count, 1, environment, partitionable, **options)
         async with (

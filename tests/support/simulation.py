@@ -23,8 +23,9 @@ class PrintingObserver:
 
 
 async def run_scenario(name, output_directory, overrides=(), **options):
-    """Run a scenario of SCENARIO_DIRECTORY, and return its report."""
-    scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml", overrides)
+    """Run a scenario of SCENARIO_DIRECTORY or a packaged one, and return its report."""
+    path = SCENARIO_DIRECTORY / f"{name}.toml"
+    scenario = load_scenario(path if path.exists() else name, overrides)
     return await run_simulation(scenario, RunOptions(**options), output_directory, PrintingObserver())
 
 

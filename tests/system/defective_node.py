@@ -8,6 +8,7 @@ from msgspec import structs
 from cuesta.cli.simulation.node import run_node
 from cuesta.protocol.fence import Fence
 from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.schema.edits import EditRequest
 from cuesta.storage.collars import claims
 from cuesta.storage.plans import editing, saving
 from cuesta.storage.ranches.transactions import roll_back_if
@@ -64,12 +65,17 @@ def ignore_queue_limit():
     saving.check_queue = admit_edit
 
 
+def cancel_kept_moves():
+    EditRequest.scheduled_moves = property(lambda _: "cancel")
+
+
 DEFECTS = {
     "P1": acknowledge_edit_without_commit,
     "P2": deliver_fences_without_last_corner,
     "P3": accept_forged_receipts,
     "P4": omit_collars_from_delivery,
     "P5": ignore_queue_limit,
+    "P6": cancel_kept_moves,
 }
 
 if __name__ == "__main__":

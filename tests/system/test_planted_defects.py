@@ -23,11 +23,13 @@ async def test_the_same_run_without_a_defect_passes(tmp_path):
         ("P3", "before it was acknowledged"),
         ("P4", "confirmed_version 0"),
         ("P5", "was admitted"),
+        ("P6", "moves"),
     ],
 )
 async def test_checker_reports_the_defect(tmp_path, promise, expected_text):
+    overrides = OVERRIDES + ["operations.count=60", "operations.mean_interval_s=10"] * (promise == "P6")
     report = await run_scenario(
-        "small", tmp_path, OVERRIDES, backend_command=[sys.executable, DEFECTIVE_NODE, promise]
+        "small", tmp_path, overrides, backend_command=[sys.executable, DEFECTIVE_NODE, promise]
     )
     messages = [violation["message"] for violation in report.violations if violation["promise"] == promise]
     assert any(expected_text in message for message in messages), messages

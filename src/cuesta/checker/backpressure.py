@@ -21,6 +21,13 @@ def check_backpressure(ranch: RanchHistory) -> Iterator[Violation]:
 
 def _check_listing(ranch: RanchHistory) -> Iterator[Violation]:
     saved_ids = {edit.saved.id for edit in ranch.edits.values() if edit.saved}
+    if start := ranch.operations_start:
+        # An operation's edits are covered by its change.
+        saved_ids |= {listed.id for listed in ranch.listing.edits if listed.version > start.version}
+        for change_id in sorted(
+            set(ranch.listed_change_ids).difference(start.change_ids, ranch.saved_operations)
+        ):
+            yield Violation("P5", f"change {change_id} exists, but no farmer was told that it was saved", [])
     for listed in ranch.listing.edits:
         if listed.id not in saved_ids:
             excerpt = EditListing(ranch.listing.time, ranch.listing.ranch_id, [listed])

@@ -32,6 +32,8 @@ def _check_responses(ranch: RanchHistory) -> Iterator[Violation]:
 
 def _check_read_back(ranch: RanchHistory) -> Iterator[Violation]:
     listing = ranch.listing
+    for change_id in sorted(ranch.saved_operations.keys() - ranch.listed_change_ids):
+        yield Violation("P1", f"saved change {change_id} was lost", [ranch.saved_operations[change_id]])
     listed_edits = {listed.id: listed for listed in listing.edits}
     for edit in ranch.edits.values():
         if edit.success is None or edit.saved is None:

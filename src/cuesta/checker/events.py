@@ -9,9 +9,11 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-FORMAT_VERSION = 1
+from cuesta.checker.model.answers import ChangeSet, HerdAnswer
+from cuesta.checker.model.answers import Geometry as Geometry
+from cuesta.checker.model.operations import Operation
 
-Geometry = dict[str, Any] | None  # A GeoJSON Polygon, or None for "no fence".
+FORMAT_VERSION = 1
 
 
 class _Record(Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True, tag=True):
@@ -89,12 +91,46 @@ class EditResponse(_RanchEvent, frozen=True):
     status: int | None  # None if no response arrived.
     retry_after_s: float | None = None
     edit: SavedEdit | None = None
+    saved_s: float | None = None  # The edit's `created_at`.
 
 
 class EditListing(_RanchEvent, frozen=True):
     """All edits that the API holds for the ranch at the end of the run."""
 
     edits: list[SavedEdit]
+
+
+class OperationsStart(_RanchEvent, frozen=True):
+    """All herd edits are saved. From now on one farmer performs operations, one at a time."""
+
+    shapes: dict[str, Geometry]
+    change_ids: list[str]  # Of all changes so far.
+    version: int  # The highest of any edit so far.
+
+
+class OperationResponse(_RanchEvent, frozen=True):
+    """The definite answer to an operation. `simulated_s` is its `created_at`, or the time of the refusal."""
+
+    operation: Operation
+    simulated_s: float
+    refusal: str | None = None
+    change_id: str | None = None
+    changes: ChangeSet | None = None
+
+
+class HerdRead(_RanchEvent, frozen=True):
+    """All herds by id, read between two operations, from simulated time `start_s` to `end_s`."""
+
+    started_at: float
+    start_s: float
+    end_s: float
+    herds: dict[str, HerdAnswer]
+
+
+class ChangeListing(_RanchEvent, frozen=True):
+    """All changes that the API holds at the end of the run, for a ranch with operations."""
+
+    change_ids: list[str]
 
 
 class Enforcement(_RanchEvent, frozen=True):
@@ -104,6 +140,7 @@ class Enforcement(_RanchEvent, frozen=True):
     version: int
     geometry: Geometry
     open_geometries: tuple[Geometry, ...] = ()  # The earlier fences that a handover keeps open.
+    simulated_s: float = 0.0
 
 
 class StorageLoss(_RanchEvent, frozen=True):
@@ -178,6 +215,10 @@ Event = (
     | EditRequest
     | EditResponse
     | EditListing
+    | OperationsStart
+    | OperationResponse
+    | HerdRead
+    | ChangeListing
     | Enforcement
     | StorageLoss
     | WrongClock

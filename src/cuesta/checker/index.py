@@ -36,8 +36,9 @@ class CollarHistory:
     dev_eui: str
     edits: list[EditHistory]  # Those that targeted it or that it inherited from its herd.
     # How many versions the backend may assign without an edit: after a registration or a storage loss, once
-    # for a wrong clock, and to keep a scheduled move behind a later edit.
+    # for a wrong clock, to keep a scheduled move behind a later edit, and for each operation.
     reassignment_limit: int = 0
+    herd_id: str = ""  # As registered.
     is_excluded: bool = False
     has_wrong_clock: bool = False
     registered_at: float = 0.0
@@ -47,6 +48,9 @@ class CollarHistory:
     acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
     ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)  # By confirmed version.
     reads: list[events.StatusRead] = field(default_factory=list)
+
+    def list_enforcements(self) -> list[events.Enforcement]:
+        return [change for change in self.fence_changes if isinstance(change, events.Enforcement)]
 
     def count_scheduled_edits(self) -> int:
         return sum(edit.is_scheduled for edit in self.edits)
@@ -64,9 +68,13 @@ class RanchHistory:
         self.collars: dict[str, CollarHistory] = {}
         self.replays: list[events.Replay] = []
         self.gateway_logs: list[events.GatewayLog] = []
+        self.operations_start: events.OperationsStart | None = None
+        self.operation_log: list[events.OperationResponse | events.HerdRead] = []
+        self.saved_operations: dict[str, events.OperationResponse] = {}  # By change id.
+        self.listed_change_ids: list[str] = []
         self._listing: events.EditListing | None = None
         self._herd_edits: defaultdict[str, list[EditHistory]] = defaultdict(list)
-        self._geometries: dict[int, Geometry] = {}
+        self.geometries: dict[int, Geometry] = {}  # By version, as its first collar enforced it.
         self._fingerprints: dict[int, tuple[bytes, ...]] = {}
         self._time = creation.time
 
@@ -104,12 +112,32 @@ class RanchHistory:
                 self._add_edit_response(event)
             case events.EditListing():
                 self._listing = event
+            case (
+                events.OperationsStart()
+                | events.OperationResponse()
+                | events.HerdRead()
+                | events.ChangeListing()
+            ):
+                self._add_operation_event(event)
             case events.Replay():
                 self.replays.append(event)
             case events.GatewayLog():
                 self.gateway_logs.append(event)
             case _:
                 self._add_collar_event(self._get_collar(event.dev_eui), event)
+
+    def _add_operation_event(self, event: Event) -> None:
+        match event:
+            case events.OperationsStart():
+                self.operations_start = event
+            case events.ChangeListing():
+                self.listed_change_ids = event.change_ids
+            case events.OperationResponse() | events.HerdRead():
+                self.operation_log.append(event)
+        if isinstance(event, events.OperationResponse) and event.change_id:
+            self.saved_operations[event.change_id] = event
+            for collar in self.collars.values():
+                collar.reassignment_limit += 1
 
     def _add_collar_event(self, collar: CollarHistory, event: Event) -> None:
         match event:
@@ -118,7 +146,7 @@ class RanchHistory:
             case events.Acknowledgement():
                 collar.acknowledgements.append(event)
             case events.Enforcement():
-                shared = self._geometries.setdefault(event.version, event.geometry)  # One copy per herd.
+                shared = self.geometries.setdefault(event.version, event.geometry)  # One copy per herd.
                 collar.fence_changes.append(
                     replace(event, geometry=shared) if shared == event.geometry else event
                 )
@@ -138,7 +166,7 @@ class RanchHistory:
     def _add_collars(self, registration: events.Registration) -> None:
         for dev_eui in registration.dev_euis:
             collar = self.collars.setdefault(dev_eui, CollarHistory(dev_eui, []))
-            collar.registered_at = registration.time
+            collar.herd_id, collar.registered_at = registration.herd_id, registration.time
             collar.edits += self._herd_edits[registration.herd_id]
             collar.allow_reassignment()
 

@@ -8,10 +8,19 @@ from cuesta.checker.convergence import check_convergence
 from cuesta.checker.durability import check_durability
 from cuesta.checker.events import Event, Violation
 from cuesta.checker.index import index_events
+from cuesta.checker.intent import check_intent
 from cuesta.checker.safety import check_safety
 from cuesta.checker.status import check_status
 
-_CHECKS = (check_durability, check_safety, check_status, check_convergence, check_backpressure, check_airtime)
+_CHECKS = (
+    check_durability,
+    check_safety,
+    check_status,
+    check_convergence,
+    check_backpressure,
+    check_intent,
+    check_airtime,
+)
 
 
 def find_violations(history: Iterable[Event]) -> list[Violation]:

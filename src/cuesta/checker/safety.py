@@ -18,13 +18,18 @@ def _check_fences(ranch: RanchHistory, collar: CollarHistory, edit_versions: set
     for change in collar.fence_changes:
         if isinstance(change, StorageLoss):
             continue
+        subject = f"collar {collar.dev_eui} enforced version {change.version}"
+        if ranch.operations_start and change.time > ranch.operations_start.time:
+            # P6 decides whether the fence was assigned to this collar.
+            if change.geometry != ranch.geometries[change.version]:
+                yield Violation("P2", f"{subject} with another geometry than other collars", [change])
+            continue
         if change.version in edit_versions:
             sources = [
                 edit.saved for edit in collar.edits if edit.saved and edit.saved.version == change.version
             ]
         else:
             sources = _list_reassignable_edits(collar, change.version)
-        subject = f"collar {collar.dev_eui} enforced version {change.version}"
         if not sources:
             yield Violation("P2", f"{subject}, which was not assigned to it", [change])
         elif ranch.get_fingerprint(change.geometry) not in [

@@ -12,7 +12,7 @@ from typing import Self
 
 from cuesta.client.ranch import RanchClient
 from cuesta.client.resource import Resource
-from cuesta.client.transport import Attempt, RetryPolicy, Transport
+from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
 from cuesta.schema.base import Page
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
 from cuesta.schema.people import CreatedToken, Identity
@@ -43,6 +43,10 @@ class CuestaClient:
 
     async def close(self) -> None:
         await self._transport.close()
+
+    async def send_request(self, request: Request) -> bytes:
+        """Send any request, with this client's retries, and return the body of its response."""
+        return await self._transport.send_request(request)
 
     def select_ranch(self, ranch_id: str) -> RanchClient:
         """Return the operations on one ranch. Sends no request."""

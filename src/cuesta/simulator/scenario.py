@@ -225,6 +225,11 @@ class EditWave(_Table, frozen=True):
             raise ValueError(f"activate_at_s ({self.activate_at_s:g}) must be after start_s + spread_s")
 
 
+class OperationSettings(_Table, frozen=True):
+    count: Annotated[int, Meta(ge=0, le=10_000)] = 0
+    mean_interval_s: Interval = 240.0
+
+
 class Fault(_Table, frozen=True):
     at_s: Seconds
     action: FaultAction
@@ -247,6 +252,7 @@ class Scenario(_Table, frozen=True):
     network_server: NetworkServerSettings = field(default_factory=NetworkServerSettings)
     backend: BackendSettings = field(default_factory=BackendSettings)
     edits: tuple[EditWave, ...] = ()
+    operations: OperationSettings = field(default_factory=OperationSettings)
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:

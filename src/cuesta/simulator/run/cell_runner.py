@@ -8,8 +8,10 @@ from cuesta.checker import events
 from cuesta.client.api import CuestaClient
 from cuesta.simulator.run.clock import CellClock, CellLimiter, TimePublisher
 from cuesta.simulator.run.farmer import Farmer
+from cuesta.simulator.run.operator import Operator
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.webhooks import WebhookSender, is_success
+from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
@@ -78,15 +80,26 @@ class CellRunner(ConnectedCell):
         super().__init__(cell, layout, sender, publish_time)
         self.is_finished = False
         self._recorder = recorder
+        self._operators: list[Operator] = []
         self._are_collars_stopped = False
 
-    def start_farmers(self, client: CuestaClient, edits: list[PlannedEdit], epoch: float) -> None:
+    def start_farmers(
+        self, client: CuestaClient, scenario: Scenario, edits: list[PlannedEdit], epoch: float
+    ) -> None:
         for ranch in self.layout.ranches:
             ranch_client = client.select_ranch(ranch.ranch_id)
             ranch_edits = [edit for edit in edits if edit.ranch_id == ranch.ranch_id]
-            for herd in ranch.herds:
-                farmer = Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, herd, epoch)
+            farmers = [
+                Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, herd, epoch)
+                for herd in ranch.herds
+            ]
+            for farmer in farmers:
                 self.clock.start_task(farmer.perform_actions([*ranch_edits, *ranch.replacements]))
+            if scenario.operations.count:
+                operator = Operator(client, self._recorder, self.clock, scenario, ranch)
+                origin = self.layout.projection.to_point(ranch.herds[0].center)
+                self.clock.start_task(operator.perform_operations(farmers, origin, epoch))
+                self._operators.append(operator)
 
     async def run_until(self, until_s: float, limiter: CellLimiter | None) -> None:
         """Run until `until_s` or until completion: in real time, or accelerated under `limiter`."""
@@ -97,7 +110,11 @@ class CellRunner(ConnectedCell):
 
     def _check_completion(self) -> bool:
         """Stop the collars once the cell has converged, and return whether no webhook remains."""
-        if not self._are_collars_stopped and self.cell.is_converged():
+        if (
+            not self._are_collars_stopped
+            and self.cell.is_converged()
+            and all(operator.is_finished for operator in self._operators)
+        ):
             self._are_collars_stopped = True
             self.cell.stop_collars()
         self.is_finished = (

@@ -4,11 +4,12 @@ import contextlib
 import time
 from datetime import UTC, datetime
 from http import HTTPStatus
-from typing import Protocol
+from typing import Any, Protocol
 
 import structlog
 
 from cuesta.checker import events
+from cuesta.checker.index import EditHistory
 from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError, ClientError, UnavailableError
 from cuesta.schema.collars import CollarRegistration, CollarReplacement
@@ -58,17 +59,20 @@ class Farmer:
         self._recorder = recorder
         self._clock = clock
         self._rollout = rollout
-        self._herd_id = herd.herd_id
-        self._dev_euis = [collar.dev_eui for collar in herd.collars]
+        self.herd_id = herd.herd_id
+        self.dev_euis = [collar.dev_eui for collar in herd.collars]
         self._epoch = epoch
+        self.saved_edits: list[EditHistory] = []
+        self.is_finished = False
 
     async def perform_actions(self, ranch_actions: list[PlannedEdit | Replacement]) -> None:
-        actions = [action for action in ranch_actions if action.herd_id == self._herd_id]
+        actions = [action for action in ranch_actions if action.herd_id == self.herd_id]
         for action in sorted(actions, key=lambda action: action.at_s):
             await self._clock.sleep_until(action.at_s)
             await (
                 self._save_edit(action) if isinstance(action, PlannedEdit) else self._replace_collar(action)
             )
+        self.is_finished = True
 
     async def _save_edit(self, edit: PlannedEdit) -> None:
         key = f"edit-{edit.index}"
@@ -84,22 +88,23 @@ class Farmer:
             activate_at=activate_at,
             scheduled_moves="keep",
         )
-        self._recorder.write_event(
+        history = EditHistory(
             events.EditRequest(
                 time.monotonic(),
                 edit.ranch_id,
                 key,
                 edit.herd_id,
-                self._dev_euis,
+                self.dev_euis,
                 request.geometry,
                 edit.at_s,
                 edit.urgent,
                 edit.activate_at_s,
             )
         )
+        self._recorder.write_event(history.request)
         while True:
             try:
-                saved = await self._attempt_edit(edit.ranch_id, key, request)
+                saved = await self._attempt_edit(history, request)
             except ClientError as error:
                 if error.attempt.status == HTTPStatus.TOO_MANY_REQUESTS:
                     self._rollout.record_refusal(edit)
@@ -111,31 +116,38 @@ class Farmer:
                         detail=str(error),
                     )
                     return
-                await self._wait_for_retry(error)
+                await wait_for_retry(self._clock, error)
             else:
                 self._rollout.record_saved_edit(edit, saved.version, await self._fetch_estimate(saved))
                 return
 
-    async def _attempt_edit(self, ranch_id: str, key: str, request: EditRequest) -> SavedEdit:
-        started_at = time.monotonic()
+    async def _attempt_edit(self, history: EditHistory, request: EditRequest) -> SavedEdit:
+        ranch_id, key, started_at = (
+            history.request.ranch_id,
+            history.request.idempotency_key,
+            time.monotonic(),
+        )
 
-        def record_response(
-            status: int | None, retry_after_s: float | None, edit: events.SavedEdit | None
-        ) -> None:
+        def record_response(status: int | None, **fields: Any) -> events.EditResponse:
             simulated_s = self._clock.synchronize()
-            self._recorder.write_event(
-                events.EditResponse(
-                    time.monotonic(), ranch_id, key, started_at, simulated_s, status, retry_after_s, edit
-                )
+            response = events.EditResponse(
+                time.monotonic(), ranch_id, key, started_at, simulated_s, status, **fields
             )
+            self._recorder.write_event(response)
+            return response
 
-        self._recorder.recent_collars.append((ranch_id, self._dev_euis[0]))
+        self._recorder.recent_collars.append((ranch_id, self.dev_euis[0]))
         try:
             saved = await self._client.save_edit(request, idempotency_key=key)
         except ClientError as error:
-            record_response(error.attempt.status, error.attempt.retry_after_s, None)
+            record_response(error.attempt.status, retry_after_s=error.attempt.retry_after_s)
             raise
-        record_response(HTTPStatus.CREATED, None, events.SavedEdit(saved.id, saved.version, saved.geometry))
+        history.success = record_response(
+            HTTPStatus.CREATED,
+            edit=events.SavedEdit(saved.id, saved.version, saved.geometry),
+            saved_s=saved.created_at.timestamp() - self._epoch,
+        )
+        self.saved_edits.append(history)
         return saved
 
     async def _fetch_estimate(self, saved: SavedEdit) -> float | None:
@@ -150,7 +162,7 @@ class Farmer:
         self._recorder.write_event(
             events.Retirement(time.monotonic(), replacement.ranch_id, replacement.old_dev_eui)
         )
-        self._recorder.record_registration(replacement.ranch_id, self._herd_id, [collar])
+        self._recorder.record_registration(replacement.ranch_id, self.herd_id, [collar])
         while True:
             try:
                 registered = await self._client.replace_collar(
@@ -158,16 +170,16 @@ class Farmer:
                 )
                 break
             except UnavailableError as error:
-                await self._wait_for_retry(error)
+                await wait_for_retry(self._clock, error)
         self._recorder.write_event(
             events.RegistrationResponse(time.monotonic(), replacement.ranch_id, collar.dev_eui)
         )
-        self._dev_euis[self._dev_euis.index(replacement.old_dev_eui)] = collar.dev_eui
+        self.dev_euis[self.dev_euis.index(replacement.old_dev_eui)] = collar.dev_eui
         self._rollout.record_replacement(replacement, registered.desired_version)
 
-    async def _wait_for_retry(self, error: ClientError) -> None:
-        delay_s = error.attempt.retry_after_s or _DEFAULT_RETRY_DELAY_S
-        await self._clock.sleep_until(self._clock.synchronize() + delay_s)
+
+async def wait_for_retry(clock: Clock, error: ClientError) -> None:
+    await clock.sleep_until(clock.synchronize() + (error.attempt.retry_after_s or _DEFAULT_RETRY_DELAY_S))
 
 
 def _build_registration(herd_id: str, collar: CollarLayout) -> CollarRegistration:

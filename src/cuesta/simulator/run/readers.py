@@ -47,6 +47,9 @@ async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: Ranch
     edits = [
         events.SavedEdit(edit.id, edit.version, edit.geometry) async for edit in ranch_client.list_edits()
     ]
+    if ranch.ranch_id in recorder.operated_ranch_ids:
+        change_ids = [change.id async for change in ranch_client.list_changes()]
+        recorder.write_event(events.ChangeListing(time.monotonic(), ranch.ranch_id, change_ids))
     recorder.write_event(events.EditListing(time.monotonic(), ranch.ranch_id, edits))
     started_at = time.monotonic()
     missing_dev_euis = {collar.dev_eui for herd in ranch.herds for collar in herd.collars}

@@ -26,6 +26,7 @@ class Recorder(SegmentWriter):
         # (ranch_id, dev_eui) of the collars whose status is about to change or has just changed.
         self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
         self.registered_dev_euis: set[str] = set()
+        self.operated_ranch_ids: set[str] = set()
         self._reported_states: set[tuple[str, ReportedState]] = set()
 
     def record_ranch(self, ranch: RanchLayout, queue_limit: int) -> None:
@@ -48,11 +49,17 @@ class Recorder(SegmentWriter):
             )
 
     def record_enforcement(self, ranch_id: str, enforced: FenceEnforced) -> None:
-        geometry = _convert_to_geojson(enforced.fence)
-        open_geometries = tuple(map(_convert_to_geojson, enforced.open_fences))
+        geometry = convert_to_geojson(enforced.fence)
+        open_geometries = tuple(map(convert_to_geojson, enforced.open_fences))
         self.write_event(
             events.Enforcement(
-                time.monotonic(), ranch_id, enforced.dev_eui, enforced.version, geometry, open_geometries
+                time.monotonic(),
+                ranch_id,
+                enforced.dev_eui,
+                enforced.version,
+                geometry,
+                open_geometries,
+                enforced.time_s,
             )
         )
 
@@ -101,6 +108,6 @@ class Recorder(SegmentWriter):
 
 
 @lru_cache(maxsize=1024)
-def _convert_to_geojson(fence: Fence) -> events.Geometry:
+def convert_to_geojson(fence: Fence) -> events.Geometry:
     rings = [[convert_to_degrees(corner) for corner in (*ring, ring[0])] for ring in fence.rings]
     return {"type": "Polygon", "coordinates": rings} if rings else None

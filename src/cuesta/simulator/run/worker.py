@@ -96,7 +96,7 @@ class Worker:
             edits = [edit for edit in plan.edits if edit.cell_index == layout.index]
             cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
             runner = CellRunner(cell, layout, sender, partial(self._publish_time, layout, epoch), recorder)
-            runner.start_farmers(client, edits, epoch)
+            runner.start_farmers(client, plan.scenario, edits, epoch)
             self._runners.append(runner)
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
         self._readers = [

@@ -1,0 +1,1 @@
+"""What a farmer expects of each operation. It follows docs/plans.md, and shares no code with the backend."""

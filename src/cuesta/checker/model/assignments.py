@@ -1,0 +1,33 @@
+"""The fences that each collar may enforce while delivery lags behind the model."""
+
+from collections import defaultdict
+
+from cuesta.checker.model.answers import Geometry
+from cuesta.checker.model.comparison import MismatchError, Shapes, is_fence
+from cuesta.checker.model.state import Fence, RanchModel
+
+_CLOCK_TOLERANCE_S = 2
+
+
+class AssignmentLog:
+    """A dropped move stays in the log, because a collar that has stored it still switches."""
+
+    def __init__(self) -> None:
+        self._earliest_times_s: defaultdict[str, dict[Fence, float]] = defaultdict(dict)
+
+    def record_plans(self, ranch: RanchModel) -> None:
+        for dev_eui, collar in ranch.collars.items():
+            times_s = self._earliest_times_s[dev_eui]
+            due_move = ranch.get_due_move(collar, ranch.now_s)._replace(time_s=ranch.now_s)
+            for move in (due_move, *ranch.list_future_moves(collar)):
+                if move.name or times_s:
+                    times_s[move.fence] = min(move.time_s, times_s.get(move.fence, move.time_s))
+
+    def check_enforcement(self, dev_eui: str, geometry: Geometry, time_s: float, shapes: Shapes) -> None:
+        if not any(
+            earliest_s <= time_s + _CLOCK_TOLERANCE_S and is_fence(geometry, fence, shapes)
+            for fence, earliest_s in self._earliest_times_s[dev_eui].items()
+        ):
+            raise MismatchError(
+                "enforced fence", f"no operation has made it due for {dev_eui} by {time_s:.0f} s"
+            )

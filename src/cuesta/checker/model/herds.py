@@ -1,0 +1,127 @@
+"""Operations on herds and collars. Each function modifies `ranch`."""
+
+from collections.abc import Sequence
+
+from cuesta.checker.model import operations
+from cuesta.checker.model.operations import CollarEntry, RegisterCollars
+from cuesta.checker.model.state import Collar, Delta, RanchModel, RefusalError, Timeline, UnspecifiedError
+
+
+def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
+    before = ranch.copy()
+    for herd_id in sorted({entry.herd_id for entry in registration.collars} - ranch.herd_keys.keys()):
+        dev_euis = [entry.dev_eui for entry in registration.collars if entry.herd_id == herd_id]
+        source_key = _select_source(before, dev_euis, registration.copy_plan_from)
+        _add_herd(ranch, registration.label, herd_id, source_key)
+    for entry in registration.collars:
+        if entry.dev_eui in ranch.retired_dev_euis and not entry.animal_id:
+            raise UnspecifiedError(f"retired collar {entry.dev_eui} may or may not keep its ear tag")
+        collar = ranch.collars.get(entry.dev_eui) or Collar("", f"{entry.dev_eui}:{registration.label}", None)
+        ranch.timelines.setdefault(collar.timeline_key, ())
+        ranch.retired_dev_euis.discard(entry.dev_eui)
+        if (herd_key := ranch.herd_keys[entry.herd_id]) != collar.herd_key:
+            collar = collar._replace(herd_key=herd_key, joined_s=ranch.now_s)
+        ranch.collars[entry.dev_eui] = collar._replace(animal_id=entry.animal_id or collar.animal_id)
+    animal_ids = [collar.animal_id for collar in ranch.collars.values() if collar.animal_id]
+    if len(set(animal_ids)) < len(animal_ids):
+        raise RefusalError("ear_tag_in_use")
+    if not registration.confirm_fence_removal and any(
+        before.get_due_fence(dev_eui) and not ranch.get_due_fence(dev_eui) for dev_eui in before.collars
+    ):
+        raise RefusalError("fence_removal")
+
+
+def _select_source(ranch: RanchModel, dev_euis: Sequence[str], copy_plan_from: str | None) -> str | None:
+    """Return the key of the timeline that a new herd of `dev_euis` copies."""
+    if copy_plan_from:
+        return ranch.get_herd_key(copy_plan_from)
+    keys = sorted({ranch.collars[dev_eui].herd_key for dev_eui in dev_euis if dev_eui in ranch.collars})
+    if len(keys) > 1:
+        current_moves = list(map(ranch.get_current_move, keys))
+        plans = {tuple((move.time_s, move.fence) for move in ranch.list_pending_moves(key)) for key in keys}
+        fences = {move.fence for move in current_moves}
+        if len(plans) > 1 or len(fences) > 1 or any(move.release_label for move in current_moves):
+            raise RefusalError("plans_differ")
+        names = {tuple(move.paddock_name for move in ranch.list_live_moves(key)) for key in keys}
+        if len(names) > 1:
+            raise UnspecifiedError(f"timelines {keys} have equal fences, so any of them may be copied")
+    return keys[0] if keys else None
+
+
+def _add_herd(ranch: RanchModel, label: str, herd_id: str, source_key: str | None) -> None:
+    key = ranch.herd_keys[herd_id] = f"{herd_id}:{label}"
+
+    def copy_moves(moves: Timeline) -> Timeline:
+        return tuple(move._replace(name=f"{key}/{move.name}") for move in moves)
+
+    ranch.timelines[key] = copy_moves(ranch.timelines[source_key]) if source_key else ()
+    for move in ranch.timelines[key]:
+        if source_key and move.release_label:
+            release = ranch.changes[move.release_label]
+            delta = Delta(*map(copy_moves, release.deltas[source_key]))
+            ranch.changes[move.release_label] = release._replace(deltas=release.deltas | {key: delta})
+
+
+def _move_collars(ranch: RanchModel, herd_id: str, dev_euis: Sequence[str], confirms_removal: bool) -> None:
+    entries = tuple(
+        CollarEntry(dev_eui, herd_id, ranch.get_collar(dev_eui).animal_id) for dev_eui in dev_euis
+    )
+    if herd_id not in ranch.herd_keys:
+        raise UnspecifiedError(f"herd {herd_id} does not exist")
+    register_collars(ranch, RegisterCollars("", entries, confirm_fence_removal=confirms_removal))
+
+
+def create_herd(ranch: RanchModel, creation: operations.CreateHerd) -> None:
+    if creation.id in ranch.herd_keys:
+        raise RefusalError("herd_exists")
+    source_key = _select_source(ranch, creation.dev_euis, creation.copy_plan_from)
+    _add_herd(ranch, creation.label, creation.id, source_key)
+    _move_collars(ranch, creation.id, creation.dev_euis, creation.confirm_fence_removal)
+
+
+def join_herd(ranch: RanchModel, joining: operations.JoinHerd) -> None:
+    _move_collars(ranch, joining.herd_id, joining.dev_euis, joining.confirm_fence_removal)
+
+
+def merge_herds(ranch: RanchModel, merge: operations.MergeHerds) -> None:
+    if merge.herd_id in merge.herd_ids:
+        raise UnspecifiedError(f"herd {merge.herd_id} is merged into itself")
+    for herd_id in merge.herd_ids:
+        _move_collars(ranch, merge.herd_id, ranch.list_members(herd_id), merge.confirm_fence_removal)
+        delete_herd(ranch, operations.DeleteHerd(merge.label, herd_id))
+
+
+def rename_herd(ranch: RanchModel, renaming: operations.RenameHerd) -> None:
+    if renaming.id == renaming.herd_id:
+        raise UnspecifiedError(f"herd {renaming.id} keeps its id")
+    if renaming.id in ranch.herd_keys:
+        raise RefusalError("herd_exists")
+    ranch.herd_keys[renaming.id] = ranch.get_herd_key(renaming.herd_id)
+    del ranch.herd_keys[renaming.herd_id]
+
+
+def delete_herd(ranch: RanchModel, deletion: operations.DeleteHerd) -> None:
+    if ranch.list_members(deletion.herd_id):
+        raise RefusalError("herd_not_empty")
+    del ranch.timelines[ranch.herd_keys.pop(deletion.herd_id)]
+
+
+def replace_collar(ranch: RanchModel, replacement: operations.ReplaceCollar) -> None:
+    collar, dev_eui = ranch.get_collar(replacement.old_dev_eui), replacement.dev_eui
+    if dev_eui in ranch.collars:
+        if (
+            dev_eui == replacement.old_dev_eui
+            or ranch.collars[dev_eui].animal_id
+            or ranch.get_due_fence(dev_eui)
+        ):
+            raise RefusalError("collar_in_use")
+        del ranch.timelines[ranch.collars[dev_eui].timeline_key]
+    ranch.collars[dev_eui] = collar
+    del ranch.collars[replacement.old_dev_eui]
+    ranch.retired_dev_euis = ranch.retired_dev_euis - {dev_eui} | {replacement.old_dev_eui}
+
+
+def retire_collar(ranch: RanchModel, retirement: operations.RetireCollar) -> None:
+    del ranch.timelines[ranch.get_collar(retirement.old_dev_eui).timeline_key]
+    del ranch.collars[retirement.old_dev_eui]
+    ranch.retired_dev_euis.add(retirement.old_dev_eui)

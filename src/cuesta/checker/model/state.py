@@ -1,0 +1,170 @@
+"""A ranch's timelines, and the fence that they make due for each collar."""
+
+from collections.abc import Iterable, Iterator
+from copy import copy
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple, Self
+
+Fence = tuple[str, ...]  # Shape names: none for no fence, and several for a transit fence that joins them.
+
+
+class RefusalError(Exception):
+    """The manual requires a refusal. The argument is its `code`."""
+
+
+class UnspecifiedError(Exception):
+    """The operation names something that does not exist, or the manual does not define its result."""
+
+
+class Move(NamedTuple):
+    name: str = ""
+    fence: Fence = ()
+    paddock_name: str | None = None
+    time_s: float = -inf
+    sequence: int = 0  # The order of saving.
+    author: str = ""
+    is_scheduled: bool = False
+    until_s: float = inf
+    ends_at_herd_move: bool = False
+    destination_s: float | None = None  # Set for a transit fence.
+    release_label: str | None = None  # Set for the move of a release.
+
+
+NO_MOVE = Move()
+Timeline = tuple[Move, ...]
+
+
+class Collar(NamedTuple):
+    herd_key: str
+    timeline_key: str  # Of its individual moves. A replacement takes it over.
+    animal_id: str | None
+    joined_s: float = 0.0
+
+
+class Delta(NamedTuple):
+    added: Timeline
+    dropped: Timeline
+
+
+class Change(NamedTuple):
+    sequence: int
+    deltas: dict[str, Delta]  # By timeline key.
+    is_undoable: bool
+    is_individual: bool
+    is_plan: bool
+
+
+@dataclass
+class RanchModel:
+    now_s: float = 0.0
+    author: str = ""  # Of the operation that is being applied.
+    herd_keys: dict[str, str] = field(default_factory=dict)  # Timeline keys by herd id.
+    collars: dict[str, Collar] = field(default_factory=dict)  # The active ones.
+    retired_dev_euis: set[str] = field(default_factory=set)
+    timelines: dict[str, Timeline] = field(default_factory=dict)
+    ended_moves: set[tuple[str, str]] = field(default_factory=set)  # Timeline key and move name.
+    changes: dict[str, Change] = field(default_factory=dict)  # By label.
+    paddock_shapes: dict[str, str] = field(default_factory=dict)
+    max_move_count: int = 0  # Of any timeline so far.
+
+    def copy(self) -> Self:
+        return type(self)(**{name: copy(value) for name, value in vars(self).items()})
+
+    def advance_time(self, time_s: float) -> Self:
+        """Return a copy at `time_s`. Time does not step back, because what has become due stays due."""
+        ranch = self.copy()
+        ranch.now_s = max(self.now_s, time_s)
+        ranch.ended_moves.update(
+            (collar.timeline_key, move.name)
+            for collar in self.collars.values()
+            for move in self.timelines[collar.timeline_key]
+            if self._get_end_time(collar, move) <= ranch.now_s
+        )
+        return ranch
+
+    def get_herd_key(self, herd_id: str) -> str:
+        if herd_id not in self.herd_keys:
+            raise RefusalError("not_found")
+        return self.herd_keys[herd_id]
+
+    def get_herd_id(self, collar: Collar) -> str:
+        return next(herd_id for herd_id, key in self.herd_keys.items() if key == collar.herd_key)
+
+    def get_collar(self, dev_eui: str) -> Collar:
+        if dev_eui not in self.collars:
+            raise UnspecifiedError(f"collar {dev_eui} is not active")
+        return self.collars[dev_eui]
+
+    def list_members(self, herd_id: str) -> list[str]:
+        key = self.get_herd_key(herd_id)
+        return [dev_eui for dev_eui, collar in self.collars.items() if collar.herd_key == key]
+
+    def create_move(self, name: str, shape: str | None, time_s: float) -> Move:
+        fence = (shape,) if shape else ()
+        return Move(name, fence, shape, time_s, len(self.changes), self.author, time_s > self.now_s)
+
+    def add_moves(self, key: str, moves: Iterable[Move]) -> None:
+        merged = {move.name: move for move in (*self.timelines[key], *moves)}
+        self.timelines[key] = tuple(sorted(merged.values(), key=lambda move: (move.time_s, move.sequence)))
+
+    def drop_moves(self, key: str, moves: Iterable[Move]) -> None:
+        names = {move.name for move in moves}
+        self.timelines[key] = tuple(move for move in self.timelines[key] if move.name not in names)
+
+    def list_pending_moves(self, key: str) -> list[Move]:
+        return [move for move in self.timelines[key] if move.time_s > self.now_s]
+
+    def get_latest_move(self, key: str, time_s: float) -> Move:
+        return next((move for move in reversed(self.timelines[key]) if move.time_s <= time_s), NO_MOVE)
+
+    def get_current_move(self, key: str) -> Move:
+        """Return the latest due move of a timeline, unless it has ended."""
+        move = self.get_latest_move(key, self.now_s)
+        return NO_MOVE if move.until_s <= self.now_s or (key, move.name) in self.ended_moves else move
+
+    def list_live_moves(self, key: str) -> list[Move]:
+        return [move for move in (self.get_current_move(key), *self.list_pending_moves(key)) if move.name]
+
+    def get_individual_move(self, collar: Collar, time_s: float) -> Move | None:
+        move = self.get_latest_move(collar.timeline_key, time_s)
+        return move if move.name and time_s < self._get_end_time(collar, move) else None
+
+    def get_due_move(self, collar: Collar, time_s: float) -> Move:
+        return self.get_individual_move(collar, time_s) or self.get_latest_move(collar.herd_key, time_s)
+
+    def get_due_fence(self, dev_eui: str) -> Fence:
+        return self.get_due_move(self.collars[dev_eui], self.now_s).fence if dev_eui in self.collars else ()
+
+    def list_future_moves(self, collar: Collar) -> list[Move]:
+        """Return the moves that will become due for `collar`, each with the time at which it does."""
+        individual_moves = self.timelines[collar.timeline_key]
+        if not individual_moves:
+            return self.list_pending_moves(collar.herd_key)
+        times_s = {move.time_s for move in individual_moves + self.timelines[collar.herd_key]}
+        times_s |= {move.until_s for move in individual_moves}
+        moves = [self.get_due_move(collar, self.now_s)]
+        for time_s in sorted(time_s for time_s in times_s if self.now_s < time_s < inf):
+            if (move := self.get_due_move(collar, time_s)).name != moves[-1].name:
+                moves.append(move._replace(time_s=time_s))
+        return moves[1:]
+
+    def _get_end_time(self, collar: Collar, move: Move) -> float:
+        if (collar.timeline_key, move.name) in self.ended_moves:
+            return -inf
+        if not move.ends_at_herd_move:
+            return move.until_s
+        times_s = (each.time_s for each in self.timelines[collar.herd_key] if each.is_scheduled)
+        return next((time_s for time_s in times_s if time_s > max(move.time_s, collar.joined_s)), inf)
+
+
+def pair_plans(first: RanchModel, second: RanchModel) -> Iterator[tuple[list[Move], list[Move] | None]]:
+    """Yield the future moves of each herd and collar of `first`, with those that it has in `second`."""
+    for key in first.herd_keys.values():
+        yield (
+            first.list_pending_moves(key),
+            second.list_pending_moves(key) if key in second.timelines else None,
+        )
+    for dev_eui, collar in first.collars.items():
+        other = second.collars.get(dev_eui)
+        yield first.list_future_moves(collar), second.list_future_moves(other) if other else None

@@ -1,0 +1,54 @@
+"""Applies an operation to the model, and records its change for a later undo."""
+
+from collections.abc import Callable
+from typing import Any
+
+from cuesta.checker.model import edits, herds, operations, undo
+from cuesta.checker.model.state import Change, Delta, RanchModel
+
+_Handlers = dict[type, Callable[[RanchModel, Any], None]]
+_UNDOABLE_HANDLERS: _Handlers = {
+    operations.SaveEdit: edits.save_edit,
+    operations.SaveTransit: edits.save_transit,
+    operations.ReplacePlan: edits.replace_plan,
+    operations.CancelEdit: edits.cancel_edit,
+    operations.RejoinHerd: edits.rejoin_herd,
+    operations.ReleaseRanch: edits.release_ranch,
+    operations.UndoEdit: undo.undo_edit,
+    operations.UndoChange: undo.undo_change,
+    operations.UndoRelease: undo.undo_release,
+}
+_HANDLERS: _Handlers = {
+    **_UNDOABLE_HANDLERS,
+    operations.CreateHerd: herds.create_herd,
+    operations.JoinHerd: herds.join_herd,
+    operations.MergeHerds: herds.merge_herds,
+    operations.RenameHerd: herds.rename_herd,
+    operations.DeleteHerd: herds.delete_herd,
+    operations.RegisterCollars: herds.register_collars,
+    operations.ReplaceCollar: herds.replace_collar,
+    operations.RetireCollar: herds.retire_collar,
+}
+
+
+def apply_operation(before: RanchModel, operation: operations.Operation, author: str = "") -> RanchModel:
+    """Return the ranch after `operation`, or raise RefusalError or UnspecifiedError."""
+    ranch = before.copy()
+    ranch.author = author
+    _HANDLERS[type(operation)](ranch, operation)
+    keys = [key for key, moves in ranch.timelines.items() if moves != before.timelines.get(key, ())]
+    edits.drop_unused_transits(ranch, keys)
+    ranch.max_move_count = max([ranch.max_move_count, *(len(ranch.timelines[key]) for key in keys)])
+    deltas = {
+        key: Delta(tuple(set(moves).difference(old_moves)), tuple(set(old_moves).difference(moves)))
+        for key in keys
+        if (moves := ranch.timelines[key]) != (old_moves := before.timelines.get(key, ()))
+    }
+    ranch.changes[operation.label] = Change(
+        len(ranch.changes),
+        deltas,
+        is_undoable=type(operation) in _UNDOABLE_HANDLERS,
+        is_individual=deltas.keys().isdisjoint(ranch.herd_keys.values()),
+        is_plan=isinstance(operation, operations.ReplacePlan),
+    )
+    return ranch

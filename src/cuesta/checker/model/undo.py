@@ -1,0 +1,79 @@
+"""Operations that revert a change. Each function modifies `ranch`."""
+
+from cuesta.checker.model import operations
+from cuesta.checker.model.edits import apply_policy, drop_unused_transits
+from cuesta.checker.model.state import Change, Delta, RanchModel, RefusalError, UnspecifiedError, pair_plans
+
+
+def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
+    _revert_change(ranch, _get_change(ranch, undo.change_label))
+
+
+def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
+    change, before = _get_change(ranch, undo.edit_name.partition(".")[0]), ranch.copy()
+    if change.is_plan:
+        deltas = {
+            key: Delta(tuple(move for move in delta.added if move.name == undo.edit_name), ())
+            for key, delta in change.deltas.items()
+        }
+        change = change._replace(deltas=deltas)
+    _revert_change(ranch, change)
+    for key, delta in change.deltas.items():
+        if key not in ranch.timelines or ranch.get_current_move(key) == before.get_current_move(key):
+            continue
+        other_moves = [move for move in before.list_pending_moves(key) if move not in delta.added]
+        is_release = any(move.release_label == undo.edit_name for move in delta.added)
+        apply_policy(ranch, key, other_moves, undo.scheduled_moves or ("keep" if is_release else None))
+    if undo.scheduled_moves == "cancel" and any(
+        move.author != ranch.author and move.sequence > change.sequence
+        for old_moves, moves in pair_plans(before, ranch)
+        for move in set(old_moves).difference(moves or ())
+    ):
+        raise RefusalError("plan_changed")
+
+
+def undo_release(ranch: RanchModel, _: operations.UndoRelease) -> None:
+    if not _list_releases(ranch):
+        raise RefusalError("not_released")
+    while releases := _list_releases(ranch):
+        _revert_change(ranch, max(releases, key=lambda change: change.sequence))
+
+
+def _list_releases(ranch: RanchModel) -> list[Change]:
+    labels = [ranch.get_current_move(key).release_label for key in ranch.herd_keys.values()]
+    return [ranch.changes[label] for label in labels if label]
+
+
+def _get_change(ranch: RanchModel, label: str) -> Change:
+    if label not in ranch.changes:
+        raise UnspecifiedError(f"change {label} was not saved")
+    if not ranch.changes[label].is_undoable:
+        raise RefusalError("not_undoable")
+    return ranch.changes[label]
+
+
+def _revert_change(ranch: RanchModel, change: Change) -> None:
+    keys = [key for key in ranch.herd_keys.values() if _revert_delta(ranch, key, change)]
+    keys += [
+        collar.timeline_key
+        for collar in ranch.collars.values()
+        if (change.is_individual or collar.herd_key in keys)
+        and _revert_delta(ranch, collar.timeline_key, change)
+    ]
+    if not keys:
+        raise RefusalError("superseded")
+
+
+def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
+    """Revert `change` in one timeline, unless it is superseded there. Return whether it was reverted."""
+    added, dropped = change.deltas.get(key, ((), ()))
+    moves, live_moves = ranch.timelines[key], ranch.list_live_moves(key)
+    if added and set(added).isdisjoint(live_moves):
+        return False
+    ranch.drop_moves(key, added)
+    used_times_s = {move.time_s for move in ranch.list_pending_moves(key)}
+    ranch.add_moves(key, [move for move in dropped if move.time_s not in used_times_s])
+    drop_unused_transits(ranch, [key])
+    if ranch.list_live_moves(key) == live_moves:
+        ranch.timelines[key] = moves
+    return ranch.timelines[key] != moves

@@ -1,0 +1,1 @@
+"""Random operations of a farmer, for scenarios and for the model-based test."""

@@ -1,0 +1,158 @@
+"""Performs the farmers' steps on the backend and on the model, and compares the responses."""
+
+import asyncio
+import json
+from dataclasses import replace
+
+from cuesta.checker.model import operations
+from cuesta.checker.model.comparison import MismatchError, check_change_set, check_outcome, require_equal
+from cuesta.checker.model.state import RefusalError, UnspecifiedError
+from cuesta.checker.model.transitions import apply_operation
+from cuesta.client.transport import Request
+from tests.model.world import SHAPES
+
+
+def predict_model(model, step):
+    try:
+        return apply_operation(model, step.operation, step.author)
+    except RefusalError:
+        return model
+
+
+def add_query(request, **query):
+    return replace(request, query={**request.query, **query})
+
+
+class Farmers:
+    def __init__(self, world):
+        self.world = world
+        self._change_times_s = {}  # By label.
+
+    async def operate(self, step):
+        request = self.build_request(step)
+        if step.mode in ("reviewed", "import"):
+            reply = review = await self.send_request(step, add_query(request, dry_run="true"))
+            if any(row["status"] == "unusable" for row in review.json.get("rows", ())):
+                reply.refusal = "unusable_row"  # The farmer does not approve such an import.
+            if not review.refusal:
+                reply = await self._save_reviewed(step, request, review)
+        else:
+            reply = await self.send_request(step, request)
+        if step.mode == "repeated" and not reply.refusal:
+            repetition = await self.send_request(step, request)
+            require_equal("repeated request", "it", repetition.json.get("changes"), reply.json.get("changes"))
+        self.record_replies([(step, reply)])
+
+    async def operate_concurrently(self, step):
+        steps, ranch = [step.first, step.second], self.world.ranches[step.first.ranch_index]
+        requests = list(map(self.build_request, steps))
+        for first, second in (steps, steps[::-1]):
+            predict_model(predict_model(ranch.model, first), second)
+        replies = await asyncio.gather(*map(self.send_request, steps, requests))
+        pairs = list(zip(steps, replies, strict=True))
+        # A transit fence is computed before its transaction, and is refused if the plan has changed by then.
+        pairs = [
+            (each, reply)
+            for each, reply in pairs
+            if not (isinstance(each.operation, operations.SaveTransit) and reply.refusal == "plan_changed")
+        ]
+        if any(reply.refusal for reply in replies):  # Then both orders give the same state.
+            try:
+                return self.record_replies(pairs)
+            except MismatchError:
+                return self.record_replies(pairs[::-1])
+        [latest] = (await self.world.require_success(ranch, "GET", "/changes", limit="1"))["items"]
+        return self.record_replies(pairs if replies[1].json["changes"]["id"] == latest["id"] else pairs[::-1])
+
+    async def interrupt_review(self, step, perform_step):
+        reviewed, ranch = step.reviewed, self.world.ranches[step.reviewed.ranch_index]
+        request = self.build_request(reviewed)
+        review = await self.send_request(reviewed, add_query(request, dry_run="true"))
+        if review.refusal:
+            return self.record_replies([(reviewed, review)])
+        herd_id = isinstance(reviewed.operation, operations.SaveEdit) and reviewed.operation.herd_id
+        if herd_id and step.uses_expected_version:
+            version = (await self.world.require_success(ranch, "GET", f"/herds/{herd_id}"))["version"]
+            key, before = ranch.model.get_herd_key(herd_id), ranch.model
+            await perform_step(step.other)
+            body = json.dumps(json.loads(request.body) | {"expected_version": version}).encode()
+            reply = await self.send_request(reviewed, replace(request, body=body))
+            if not reply.refusal:
+                expected_moves = before.list_live_moves(key)
+                require_equal(
+                    "stale edit was saved", herd_id, ranch.model.list_live_moves(key), expected_moves
+                )
+        else:
+            await perform_step(step.other)
+            predict_model(ranch.model, reviewed)
+            reply = await self._save_reviewed(reviewed, request, review)
+        is_conflict = reply.refusal in ("plan_changed", "stale_version")
+        return None if is_conflict else self.record_replies([(reviewed, reply)])
+
+    def build_request(self, step):
+        """Raise UnspecifiedError if the model has no expectation for `step`."""
+        ranch, operation = self.world.ranches[step.ranch_index], step.operation
+        entries = operation.collars if isinstance(operation, operations.RegisterCollars) else [operation]
+        if any(
+            self.world.find_ranch(getattr(each, "dev_eui", None)) not in (None, ranch) for each in entries
+        ):
+            raise UnspecifiedError("a collar belongs to the other ranch")
+        predict_model(ranch.model, step)
+        request = ranch.translator.build_request(operation)
+        if step.mode not in ("patch", "import"):
+            return request
+        options = json.loads(request.body)
+        rows = options.pop("collars")
+        if step.mode == "patch":
+            ranch.model.get_collar(dev_eui := rows[0].pop("dev_eui"))
+            return Request("PATCH", f"{request.path}/{dev_eui}", body=json.dumps(rows[0] | options).encode())
+        lines = [f"{row['dev_eui']},{row['herd_id']},{row.get('animal_id', '')}" for row in rows]
+        query = {name: str(value).lower() for name, value in (options | {"reactivate": True}).items()}
+        content = "\n".join(["dev_eui,herd,ear_tag", *lines]).encode()
+        return Request("POST", f"{ranch.translator.ranch_path}/imports/collars", query, content, "text/csv")
+
+    async def send_request(self, step, request):
+        return await self.world.send_request(
+            request, self.world.ranches[step.ranch_index].tokens[step.author]
+        )
+
+    async def _save_reviewed(self, step, request, review):
+        digest = review.json.get("digest") or review.json["changes"]["digest"]
+        reply = await self.send_request(step, add_query(request, expected_changes=digest))
+        if "changes" in reply.json:
+            parse_change_set = self.world.ranches[step.ranch_index].translator.parse_change_set
+            actual, expected = (parse_change_set(each.json["changes"]) for each in (reply, review))
+            require_equal("saved changes differ from the dry run", "the response", actual, expected)
+        return reply
+
+    def record_replies(self, pairs):
+        """Compare the replies to steps that ran in this order. After a mismatch, the model is unchanged."""
+        world = self.world
+        ranch = world.ranches[pairs[0][0].ranch_index]
+        models = [ranch.model]
+        for step, reply in pairs:
+            models.append(self._check_reply(ranch, models[-1], step, reply))
+        for (step, reply), model in zip(pairs, models[1:], strict=True):
+            world.set_model(ranch, model)
+            world.counts[f"{type(step.operation).__name__} {reply.refusal or 'saved'}"] += 1
+            world.counts["operations"] += 1
+            self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
+            if "changes" in reply.json:
+                ranch.translator.record_ids(step.operation.label, reply.json)
+            world.stranded_names -= {
+                name
+                for name, collar in model.collars.items()
+                if model.get_due_move(collar, model.now_s).name == step.operation.label
+            }
+
+    def _check_reply(self, ranch, before, step, reply):
+        if self._may_be_pruned(step.operation) and reply.refusal == "history_unavailable":
+            return before
+        after = check_outcome(before, step.operation, reply.refusal, step.author)
+        if "changes" in reply.json:
+            check_change_set(before, after, ranch.translator.parse_change_set(reply.json["changes"]), SHAPES)
+        return after
+
+    def _may_be_pruned(self, operation):
+        label = getattr(operation, "change_label", getattr(operation, "edit_name", "")).partition(".")[0]
+        return self._change_times_s.get(label, 0) <= self.world.prune_cutoff_s

@@ -1,0 +1,117 @@
+"""Steps that are not a farmer's: time, uplinks, collar faults and database maintenance."""
+
+import asyncio
+
+from cuesta.checker.model.comparison import require_equal
+from cuesta.checker.model.state import UnspecifiedError
+from cuesta.storage.connection.database import Database
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.retention import prune_history
+from tests.model.invariants import check_ranch
+from tests.support.cluster import execute_statement
+
+# The version ceiling rises in real time. This adds the versions of a day that is only simulated.
+_AGE_INSTALLATION = "UPDATE installation SET created_at = created_at - interval '1 day'"
+_RELOAD_DELAY_S = 1.5
+
+
+class Faults:
+    def __init__(self, world):
+        self.world = world
+        cluster = world.harness.cluster
+        self._database_url = cluster.database.url
+        self._backup_path = cluster.config.data_directory / "backup.zip"
+        self._backup = None
+
+    def _get_active_ranch(self, name):
+        ranch = self.world.find_ranch(name)
+        if ranch is None or name not in ranch.model.collars:
+            raise UnspecifiedError(f"collar {name} is not active")
+        return ranch
+
+    async def advance_time(self, step):
+        self.world.advance_time(step.duration_s)
+
+    async def step_backend_clock(self, step):
+        """Changes then get earlier times than their true ones, so proofs of those times are not compared."""
+        world = self.world
+        for ranch in world.ranches:
+            await check_ranch(world, ranch)
+            ranch.snapshots = tuple(each for each in ranch.snapshots if each.now_s < world.now_s - step.lag_s)
+        world.set_backend_lag(step.lag_s)
+
+    async def step_network_clock(self, step):
+        self.world.network_offset_s = step.offset_s
+
+    async def exchange_frames(self, step):
+        for _ in range(step.round_count):
+            await self.world.exchange_frames(step.dev_euis, 30, step.loss_probability)
+
+    async def erase_storage(self, step):
+        device = self.world.devices[step.dev_eui]
+        device.firmware.erase_storage()
+        device.reboot()
+        device.add_fault("storage_lost")
+
+    async def reboot_collar(self, step):
+        self.world.devices[step.dev_eui].reboot()
+
+    async def set_collar_clock(self, step):
+        ranch, device = self._get_active_ranch(step.dev_eui), self.world.devices[step.dev_eui]
+        if step.offset_s is None and not device.firmware.is_protocol_2:
+            raise UnspecifiedError("a protocol 1 collar always has a time")
+        device.firmware.clock_offset_s = step.offset_s
+        if step.offset_s == 0:
+            await self.world.require_success(
+                ranch, "PATCH", f"/collars/{step.dev_eui}", {"wrong_clock": False}
+            )
+        else:
+            device.add_fault("wrong_clock", "no_valid_time")
+
+    async def mistype_key(self, step):
+        world, path = self.world, f"/collars/{step.dev_eui}"
+        ranch, device = self._get_active_ranch(step.dev_eui), world.devices[step.dev_eui]
+        device.faults.add("key_mismatch")
+        await world.require_success(ranch, "PATCH", path, {"key": device.key[::-1].hex()})
+        for _ in range(3):
+            await world.exchange_frames([step.dev_eui], 30)
+        await world.require_success(ranch, "PATCH", path, {"key": device.key.hex()})
+
+    async def replay_uplink(self, step):
+        world, name = self.world, step.dev_eui
+        ranch, device = self._get_active_ranch(name), world.devices[name]
+        if not (frames := device.delivered_frames):
+            raise UnspecifiedError(f"collar {name} has sent no uplink")
+        before = ranch.collars[name]
+        await world.send_uplink(name, frames[step.index % len(frames)], step.offset_s)
+        await check_ranch(world, ranch)
+        if before["status"] == "synced" and not (device.has_undetected_fault or name in world.stranded_names):
+            require_equal("status after a duplicate", name, ranch.collars[name]["status"], "synced")
+
+    async def prune_history(self, step):
+        world = self.world
+        now_s = world.now_s - world.backend_lag_s
+        async with Database(self._database_url) as database:
+            await prune_history(database, step.retention_s, world.epoch + now_s)
+        world.prune_cutoff_s = max(world.prune_cutoff_s, now_s - step.retention_s)
+
+    async def write_backup(self, _):
+        async with Database(self._database_url) as database:
+            await write_backup(database, self._backup_path)
+        self._backup = [(ranch.model, ranch.snapshots) for ranch in self.world.ranches]
+
+    async def restore_backup(self, _):
+        if self._backup is None:
+            raise UnspecifiedError("there is no backup with the installation's present age")
+        world, backup, self._backup = self.world, self._backup, None
+        async with Database(self._database_url) as database:
+            await restore_backup(database, self._backup_path, replace=True)
+        await asyncio.to_thread(execute_statement, self._database_url, _AGE_INSTALLATION)
+        await asyncio.sleep(_RELOAD_DELAY_S)
+        for ranch, (model, snapshots) in zip(world.ranches, backup, strict=True):
+            world.set_model(ranch, model.advance_time(world.now_s))
+            ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
+        world.advance_time(1)
+        world.stranded_names = set(world.devices)
+        for device in world.devices.values():
+            device.add_fault("unknown_version")

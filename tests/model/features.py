@@ -1,0 +1,81 @@
+"""Steps that are not an operation on one ranch's plans: transfers, paddocks and hazards."""
+
+from cuesta.checker.model import operations
+from cuesta.checker.model.comparison import check_change_set, require_equal
+from cuesta.checker.model.state import UnspecifiedError
+from cuesta.checker.model.transitions import apply_operation
+from cuesta.protocol.fence import convert_to_degrees
+from cuesta.simulator.operations.shapes import get_shape_center
+from tests.model.world import SHAPES
+from tests.support.fences import CENTER
+
+
+async def transfer_collar(world, step):
+    name = step.dev_eui
+    source, target = world.ranches if name in world.ranches[0].model.collars else world.ranches[::-1]
+    animal_id = source.model.get_collar(name).animal_id
+    if any(collar.animal_id == animal_id for collar in target.model.collars.values()):
+        animal_id = None
+    source_model = apply_operation(source.model, operations.RetireCollar(step.label, name))
+    source_model.retired_dev_euis.remove(name)
+    entry = operations.CollarEntry(name, step.herd_id, animal_id)
+    target_model = apply_operation(target.model, operations.RegisterCollars(step.label, (entry,)))
+    loses_fence = source.model.get_due_fence(name) and not target_model.get_due_fence(name)
+    expected_refusal = "fence_removal" if loses_fence and not step.confirm_fence_removal else None
+
+    body = {
+        "ranch_id": target.id,
+        "herd_id": step.herd_id,
+        "confirm_fence_removal": step.confirm_fence_removal,
+    }
+    reply = await world.send_json(source, "POST", f"/collars/{name}/transfer", body)
+    require_equal("refusal of a transfer", name, reply.refusal, expected_refusal)
+    world.counts["operations"] += 1
+    if not reply.refusal:
+        for ranch, model, key in (
+            (source, source_model, "former_changes"),
+            (target, target_model, "changes"),
+        ):
+            check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
+            world.set_model(ranch, model)
+        world.devices[name].faults.add("unknown_version")  # Its versions are the former ranch's.
+
+
+async def save_paddock(world, step):
+    ranch, path = world.ranches[0], f"/paddocks/{step.paddock_id}"
+    if (step.is_import or not step.shape) and step.paddock_id not in ranch.model.paddock_shapes:
+        raise UnspecifiedError(f"paddock {step.paddock_id} does not exist")
+    ranch.model = ranch.model.copy()
+    ranch.model.paddock_shapes[step.paddock_id] = step.shape
+    world.counts["operations"] += 1
+    if not step.shape:
+        del ranch.model.paddock_shapes[step.paddock_id]
+        await world.require_success(ranch, "DELETE", path)
+    elif step.is_import:
+        feature = {"type": "Feature", "properties": {"name": step.paddock_id}, "geometry": SHAPES[step.shape]}
+        query = {"filename": "map.geojson", "replace": "true"}
+        await world.require_success(ranch, "POST", "/imports/paddocks", feature, **query)
+    else:
+        await world.require_success(
+            ranch, "PUT", path, {"name": step.paddock_id, "geometry": SHAPES[step.shape]}
+        )
+
+
+async def save_hazard(world, step):
+    """A hazard at a shape's centre meets every due and pending fence that has this shape."""
+    ranch = world.ranches[0]
+    model = ranch.model
+    point = {"type": "Point", "coordinates": convert_to_degrees(get_shape_center(CENTER, step.shape))}
+    saved = await world.require_success(ranch, "PUT", "/hazards/well", {"name": "Well", "geometry": point})
+    world.counts["operations"] += 1
+    listed = {
+        (move["herd_id"], move["activate_at"] and ranch.translator.parse_time(move["activate_at"]))
+        for move in saved["conflicting_moves"]
+    }
+    expected = {
+        (model.get_herd_id(collar), move.time_s if move.time_s > model.now_s else None)
+        for collar in model.collars.values()
+        for move in (model.get_due_move(collar, model.now_s), *model.list_future_moves(collar))
+        if step.shape in move.fence
+    }
+    require_equal("conflicting_moves", "the hazard", listed & expected, expected)

@@ -1,0 +1,129 @@
+"""Draws the steps of a sequence, each from the model's state after the preceding ones."""
+
+from random import Random
+
+from cuesta.checker.model import operations
+from cuesta.simulator.operations.generator import HERD_IDS, OperationGenerator
+from cuesta.simulator.operations.shapes import SHAPE_NAMES
+from tests.model import steps
+from tests.model.devices import COLLAR_NAMES
+from tests.model.world import AUTHORS
+
+ANIMAL_IDS = tuple(f"ES{index}" for index in range(12))
+
+
+def _register(ranch_index, herd_id, indexes):
+    entries = tuple(operations.CollarEntry(f"c{index}", herd_id, ANIMAL_IDS[index]) for index in indexes)
+    return steps.Operate(operations.RegisterCollars(f"initial-{herd_id}", entries), ranch_index)
+
+
+INITIAL_STEPS = (_register(0, "cows", (0, 1, 2)), _register(0, "heifers", (3, 4)), _register(1, "cows", (5,)))
+
+
+class StepGenerator:
+    def __init__(self, world, seed):
+        self._world = world
+        self._stream = stream = Random(seed)
+        self._label_count = 0
+        choose, draw_name = stream.choice, lambda: stream.choice(COLLAR_NAMES)
+        optional_weights = {
+            self._draw_concurrent_operations: 5,
+            self._draw_interrupted_review: 4,
+            self._draw_registration: 6,
+            self._draw_collar_removal: 3,
+            self._draw_transfer: 2,
+            self._draw_paddock: 3,
+            lambda: steps.SaveHazard(choose(SHAPE_NAMES)): 1,
+            lambda: steps.StepBackendClock(choose((1, 600, 7200))): 1,
+            lambda: steps.StepNetworkClock(choose((0, 0, 600, 86_400, -86_400))): 1,
+            lambda: steps.EraseStorage(draw_name()): 1,
+            lambda: steps.RebootCollar(draw_name()): 1,
+            lambda: steps.SetCollarClock(draw_name(), choose((0, 0, None, 120, 3600, -3600, 345_600))): 2,
+            lambda: steps.MistypeKey(draw_name()): 0.5,
+            lambda: steps.ReplayUplink(draw_name(), stream.randint(-20, 20), choose((0, 48, 600))): 3,
+            lambda: steps.PruneHistory(choose((60, 3600, 86_400))): 1,
+            lambda: choose((steps.WriteBackup(), steps.RestoreBackup())): 2,
+        }
+        # A sequence omits some kinds of step, so that the others meet more often.
+        self._weights = {
+            **{draw: weight for draw, weight in optional_weights.items() if stream.random() < 0.6},
+            self._draw_operation: 70,
+            lambda: steps.AdvanceTime(choose((600, 1800, 1800, 3600, 3600, 100_000))): 7,
+            self._draw_exchange: 6,
+            steps.Converge: 3,
+            self._draw_proof: 4,
+        }
+
+    def draw_step(self):
+        return self._stream.choices(list(self._weights), list(self._weights.values()))[0]()
+
+    def _create_generator(self, ranch_index=0):
+        self._label_count += 1
+        return OperationGenerator(
+            self._stream, self._world.ranches[ranch_index].model, str(self._label_count)
+        )
+
+    def _draw_operation(self, ranch_index=None, modes=("plain",) * 8 + ("reviewed", "repeated")):
+        stream = self._stream
+        ranch_index = int(stream.random() < 0.08) if ranch_index is None else ranch_index
+        operation = self._create_generator(ranch_index).draw_operation()
+        return steps.Operate(operation, ranch_index, stream.choice(AUTHORS), stream.choice(modes))
+
+    def _draw_concurrent_operations(self):
+        return steps.OperateConcurrently(*(self._draw_operation(0, ["plain"]) for _ in range(2)))
+
+    def _draw_interrupted_review(self):
+        other = self._draw_paddock() if self._stream.random() < 0.3 else self._draw_operation(0)
+        return steps.InterruptReview(self._draw_operation(0, ["plain"]), other, self._stream.random() < 0.4)
+
+    def _draw_registration(self):
+        stream, generator = self._stream, self._create_generator()
+        entries = tuple(
+            operations.CollarEntry(
+                name, stream.choice(HERD_IDS), generator.draw_optional(stream.choice(ANIMAL_IDS), 0.6)
+            )
+            for name in generator.draw_dev_euis(COLLAR_NAMES)
+        )
+        is_new_herd = any(entry.herd_id not in generator.ranch.herd_keys for entry in entries)
+        source_id = generator.draw_optional(generator.draw_herd_id(), 0.3 * is_new_herd)
+        registration = operations.RegisterCollars(
+            generator.label, entries, source_id, generator.draw_flag(0.4)
+        )
+        modes = ["plain", "plain", "reviewed", "repeated", "import"] + ["patch"] * 4 * (len(entries) == 1)
+        return steps.Operate(registration, mode=stream.choice(modes))
+
+    def _draw_collar_removal(self):
+        label, names = self._create_generator().label, self._stream.sample(COLLAR_NAMES, 2)
+        is_replacement = self._stream.random() < 0.8
+        return steps.Operate(
+            operations.ReplaceCollar(label, *names)
+            if is_replacement
+            else operations.RetireCollar(label, names[0])
+        )
+
+    def _draw_transfer(self):
+        stream, generator = self._stream, self._create_generator()
+        herd_id = stream.choice(("cows", *HERD_IDS))
+        return steps.TransferCollar(
+            generator.label, stream.choice(COLLAR_NAMES), herd_id, generator.draw_flag(0.5)
+        )
+
+    def _draw_paddock(self):
+        stream = self._stream
+        paddock_id, shape = stream.choice(("river", "hill")), stream.choice([*SHAPE_NAMES, None])
+        return steps.SavePaddock(paddock_id, shape, stream.random() < 0.15)
+
+    def _draw_exchange(self):
+        stream = self._stream
+        names = tuple(sorted(stream.sample(COLLAR_NAMES, stream.randint(1, len(COLLAR_NAMES)))))
+        return steps.ExchangeFrames(names, stream.randint(1, 3), stream.choice((0.0, 0.3)))
+
+    def _draw_proof(self):
+        stream = self._stream
+        subject, values = stream.choice(
+            [("dev_eui", COLLAR_NAMES), ("animal_id", ANIMAL_IDS), ("herd_id", HERD_IDS)]
+        )
+        age, snapshot_count = stream.choice((0, stream.randrange(100))), stream.choice((1, 10, 1000))
+        return steps.CheckProof(
+            int(stream.random() < 0.15), subject, stream.choice(values), age, snapshot_count
+        )

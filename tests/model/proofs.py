@@ -1,0 +1,70 @@
+"""Compares signed proofs with the model's snapshots, and their receipts with what the collars enforced."""
+
+from math import inf
+
+from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
+from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
+from cuesta.protocol.fence import Fence
+from cuesta.simulator.run.recorder import convert_to_geojson
+from tests.model.world import SHAPES
+
+
+async def check_proof(world, step):
+    ranch = world.ranches[step.ranch_index]
+    snapshots = [snapshot for snapshot in ranch.snapshots if snapshot.now_s > world.prune_cutoff_s]
+    if not (snapshots := snapshots[-1 - step.age :][: step.snapshot_count]):
+        return
+    start, end = (ranch.translator.format_time(snapshots[index].now_s) for index in (0, -1))
+    query = {step.subject: step.value} | ({"at": start} if start == end else {"start": start, "end": end})
+    reply = await world.send_json(ranch, "GET", "/proof", **query)
+    if reply.refusal not in (None, "not_found"):
+        raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
+    entries = [] if reply.refusal else await _verify_proof(world, reply)
+    for snapshot in snapshots:
+        due_entries = [each for each in entries if _is_due(ranch, each, snapshot.now_s)]
+        _check_instant(snapshot, due_entries, _list_subjects(ranch.model, snapshot, step))
+
+
+async def _verify_proof(world, reply):
+    """Return the proof's assignments, each with its edit's `geometry`."""
+    public_key = bytes.fromhex(await world.harness.client.get_public_key())
+    try:
+        statement = verify_signature(reply.text.encode(), public_key).statement
+        verify_receipts(statement, {device.dev_eui: device.key for device in world.devices.values()})
+    except InvalidProofError as error:
+        raise MismatchError("invalid proof", str(error)) from error
+    entries = []
+    for edit in reply.json["statement"]["edits"]:
+        geometry = convert_to_geojson(Fence(tuple(tuple(map(tuple, ring)) for ring in edit["rings"])))
+        for entry in edit["assignments"]:
+            if any(receipt["kind"] == "confirmed" for receipt in entry["receipts"]):
+                enforced = world.devices[entry["dev_eui"]].geometries.get(entry["version"], "no such version")
+                require_equal("proof's receipt", str(entry), geometry, enforced)
+            entries.append(entry | {"geometry": geometry})
+    return entries
+
+
+def _is_due(ranch, entry, time_s):
+    start_s, end_s = (
+        ranch.translator.parse_time(entry[key]) if entry[key] else inf for key in ("due_from", "due_until")
+    )
+    return start_s <= time_s < end_s
+
+
+def _list_subjects(present, snapshot, step):
+    if step.subject == "herd_id":
+        keys = {model.herd_keys.get(step.value) for model in (present, snapshot)}
+        return [name for name, collar in snapshot.collars.items() if collar.herd_key in keys]
+    return [name for name, collar in snapshot.collars.items() if step.value in (name, collar.animal_id)]
+
+
+def _check_instant(snapshot, entries, expected_names):
+    names, instant = sorted(entry["dev_eui"] for entry in entries), f"at {snapshot.now_s} s"
+    expected_names = [name for name in expected_names if name in names or snapshot.get_due_fence(name)]
+    require_equal("proof's collars", f"the proof {instant}", names, sorted(expected_names))
+    for entry in entries:
+        name = entry["dev_eui"]
+        collar, owner = snapshot.collars[name], f"{name} {instant}"
+        require_equal("proof's animal_id", owner, entry["animal_id"], collar.animal_id)
+        require_equal("proof's herd_id", owner, entry["herd_id"], snapshot.get_herd_id(collar))
+        require_fence("proof's fence", owner, entry["geometry"], snapshot.get_due_fence(name), SHAPES)

@@ -1,0 +1,147 @@
+"""The steps of a sequence. They name collars `c0` to `c8`, so that a sequence can run on any database."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from cuesta.checker.model.operations import Operation
+
+
+class _Step(Struct, frozen=True, omit_defaults=True, tag=True):
+    pass
+
+
+class Operate(_Step):
+    """`reviewed` passes a dry run's digest, and `repeated` sends the request twice with one key."""
+
+    operation: Operation
+    ranch_index: int = 0
+    author: str = "Ana"
+    mode: Literal["plain", "reviewed", "repeated", "patch", "import"] = "plain"
+
+
+class SavePaddock(_Step):
+    """Without `shape`, it deletes the paddock."""
+
+    paddock_id: str
+    shape: str | None
+    is_import: bool = False
+
+
+class OperateConcurrently(_Step):
+    first: Operate
+    second: Operate
+
+
+class InterruptReview(_Step):
+    """Performs `other` between the review and the saving of `reviewed`."""
+
+    reviewed: Operate
+    other: Operate | SavePaddock
+    uses_expected_version: bool
+
+
+class TransferCollar(_Step):
+    label: str
+    dev_eui: str
+    herd_id: str
+    confirm_fence_removal: bool
+
+
+class SaveHazard(_Step):
+    shape: str
+
+
+class AdvanceTime(_Step):
+    duration_s: int
+
+
+class StepBackendClock(_Step):
+    """The clock is corrected before the next uplink or `AdvanceTime`."""
+
+    lag_s: int
+
+
+class StepNetworkClock(_Step):
+    offset_s: int
+
+
+class ExchangeFrames(_Step):
+    dev_euis: tuple[str, ...]
+    round_count: int
+    loss_probability: float = 0.0
+
+
+class Converge(_Step):
+    pass
+
+
+class EraseStorage(_Step):
+    dev_eui: str
+
+
+class RebootCollar(_Step):
+    dev_eui: str
+
+
+class SetCollarClock(_Step):
+    """None is a clock without valid time, and 0 a repair."""
+
+    dev_eui: str
+    offset_s: int | None
+
+
+class MistypeKey(_Step):
+    dev_eui: str
+
+
+class ReplayUplink(_Step):
+    dev_eui: str
+    index: int
+    offset_s: int
+
+
+class PruneHistory(_Step):
+    retention_s: int
+
+
+class WriteBackup(_Step):
+    pass
+
+
+class RestoreBackup(_Step):
+    pass
+
+
+class CheckProof(_Step):
+    """The proof covers `snapshot_count` snapshots, from the one that is `age` before the latest."""
+
+    ranch_index: int
+    subject: Literal["dev_eui", "animal_id", "herd_id"]
+    value: str
+    age: int
+    snapshot_count: int
+
+
+Step = (
+    Operate
+    | SavePaddock
+    | OperateConcurrently
+    | InterruptReview
+    | TransferCollar
+    | SaveHazard
+    | AdvanceTime
+    | StepBackendClock
+    | StepNetworkClock
+    | ExchangeFrames
+    | Converge
+    | EraseStorage
+    | RebootCollar
+    | SetCollarClock
+    | MistypeKey
+    | ReplayUplink
+    | PruneHistory
+    | WriteBackup
+    | RestoreBackup
+    | CheckProof
+)

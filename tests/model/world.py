@@ -1,0 +1,152 @@
+"""Two ranches on a real backend, their collars, their clocks, and the model of each."""
+
+import json
+import re
+import secrets
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+from math import inf
+from random import Random
+
+from cuesta.checker.model.assignments import AssignmentLog
+from cuesta.checker.model.comparison import MismatchError
+from cuesta.checker.model.state import RanchModel
+from cuesta.client.transport import Request
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.simulator.operations.shapes import build_shapes
+from cuesta.simulator.operations.translation import Translator
+from cuesta.simulator.world.messages import QueueResponse
+from tests.model.devices import COLLAR_NAMES, Device
+from tests.support.fences import CENTER
+
+AUTHORS = ("Ana", "Ben")
+SHAPES = build_shapes(CENTER)
+
+
+@dataclass
+class Reply:
+    refusal: str | None
+    json: dict  # With collar names in place of DevEUIs.
+    text: str
+
+
+@dataclass
+class Ranch:
+    id: str
+    translator: Translator
+    model: RanchModel = field(default_factory=RanchModel)
+    snapshots: tuple = ()  # The model at earlier times, none of which is the time of a change.
+    tokens: dict = field(default_factory=dict)  # By author.
+    collars: dict = field(default_factory=dict)  # As the API last listed them.
+    checked_plans: dict = field(default_factory=dict)  # By collar: the inputs of its last compared plan.
+
+
+class World:
+    def __init__(self, harness, clock):
+        self.harness, self._clock = harness, clock
+        self._prefix = f"CE{secrets.token_hex(6).upper()}A"
+        self.epoch, self.now_s = int(time.time()), 0
+        self.backend_lag_s = self.network_offset_s = 0
+        self.prune_cutoff_s = -inf
+        ranch_ids = [f"{self._prefix.lower()}-{index}" for index in range(2)]
+        self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
+        self.assignments = AssignmentLog()
+        self.counts = Counter()
+        self.stranded_names = set()  # Collars that may hold a version that a restore has lost.
+        fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
+        self.devices = {}
+        for index, name in enumerate(COLLAR_NAMES):
+            dev_eui = self._insert_dev_euis(name)
+            self.devices[name] = Device(index, dev_eui, derive_collar_key(fleet_key, dev_eui))
+
+    def _insert_dev_euis(self, text):
+        return re.sub(r"(?<![\w-])c(\d)(?![\w-])", rf"{self._prefix}\1", text)
+
+    def update_queue(self, request):
+        device = self.devices.get(request.dev_eui.replace(self._prefix, "c"))
+        return device.update_queue(request) if device else QueueResponse(200)
+
+    def find_ranch(self, name):
+        """Return the ranch in which a collar is active or retired."""
+        return next(
+            (
+                each
+                for each in self.ranches
+                if name in each.model.collars.keys() | each.model.retired_dev_euis
+            ),
+            None,
+        )
+
+    def set_model(self, ranch, model):
+        ranch.model = model
+        self.assignments.record_plans(model)
+
+    def advance_time(self, duration_s):
+        start_s, self.now_s = self.now_s, self.now_s + duration_s
+        self.set_backend_lag(0)
+        for ranch in self.ranches:
+            ranch.snapshots += (ranch.model.advance_time(start_s + duration_s // 2 + 0.5),)
+            ranch.model = ranch.model.advance_time(self.now_s)
+        for device in self.devices.values():
+            device.advance_time(self.epoch + self.now_s)
+
+    def set_backend_lag(self, lag_s):
+        self.backend_lag_s = lag_s
+        for ranch in self.ranches:
+            self._clock.set_time(ranch.id, self.epoch + self.now_s - lag_s, is_running=False)
+
+    async def send_request(self, request, token=None):
+        cluster = self.harness.cluster
+        url = cluster.nodes[0].direct_url + self._insert_dev_euis(request.path)
+        builder = self.harness.http.request(request.method, url).bearer_auth(
+            token or cluster.secrets.admin_token
+        )
+        builder = builder.query({name: self._insert_dev_euis(value) for name, value in request.query.items()})
+        if request.idempotency_key:
+            builder = builder.header("Idempotency-Key", request.idempotency_key)
+        if request.body:
+            builder = builder.header("Content-Type", request.content_type)
+            builder = builder.body_bytes(self._insert_dev_euis(request.body.decode()).encode())
+        response = await builder.build().send()
+        text = await response.text()
+        if response.status >= 429:
+            raise MismatchError(f"status {response.status}", f"{request.method} {request.path}: {text}")
+        document = json.loads(text.replace(self._prefix, "c") or "{}")
+        return Reply(document["code"] if response.status >= 400 else None, document, text)
+
+    async def send_json(self, ranch, method, path, body=None, **query):
+        content = None if body is None else json.dumps(body).encode()
+        return await self.send_request(Request(method, ranch.translator.ranch_path + path, query, content))
+
+    async def require_success(self, ranch, method, path, body=None, **query):
+        reply = await self.send_json(ranch, method, path, body, **query)
+        if reply.refusal:
+            raise MismatchError(f"{method} was refused with {reply.refusal}", f"{path}: {reply.text}")
+        return reply.json
+
+    async def exchange_frames(self, names, interval_s, loss_probability=0.0):
+        """Let each collar send one uplink, and receive one downlink if any is queued."""
+        self.advance_time(interval_s)
+        for name in filter(self.find_ranch, names):
+            device = self.devices[name]
+            frame = device.build_frame()
+            losses = Random(f"{name} {frame.frame_counter}")
+            if losses.random() < loss_probability:
+                continue
+            device.delivered_frames.append(frame)
+            await self.send_uplink(name, frame)
+            if (payload := device.pop_downlink()) and losses.random() >= loss_probability:
+                device.firmware.receive_downlink(payload, self.epoch + self.now_s)
+                device.advance_time(self.epoch + self.now_s)
+
+    async def send_uplink(self, name, frame, offset_s=0):
+        ranch_id, timestamp = (
+            self.find_ranch(name).id,
+            self.epoch + self.now_s + self.network_offset_s + offset_s,
+        )
+        url = f"{self.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch_id}"
+        response = await self.harness.post(url, self.devices[name].encode_uplink(ranch_id, frame, timestamp))
+        self.counts["uplinks"] += 1
+        if response.status >= 300:
+            raise MismatchError(f"webhook status {response.status}", f"{name}: {await response.text()}")
