@@ -5,12 +5,9 @@ import hashlib
 import hmac
 import secrets
 import time
-from datetime import timedelta
 
 import msgspec
-from pyreqwest.client import ClientBuilder
-from pyreqwest.exceptions import PyreqwestError
-from pyreqwest.http import Url
+import requests
 
 from cuesta.notifications.errors import DeliveryError, InvalidDestinationError
 from cuesta.notifications.model import Notification
@@ -24,9 +21,9 @@ def is_webhook_url(url: str) -> bool:
     if not url.lower().startswith(("http://", "https://")):
         return False
     try:
-        Url(url)
-    except ValueError as error:
-        raise InvalidDestinationError(f"url is not a valid HTTP URL: {error}") from None
+        requests.Request("POST", url).prepare()
+    except ValueError:
+        raise InvalidDestinationError("url is an HTTP URL with an invalid host or port") from None
     return True
 
 
@@ -34,18 +31,17 @@ def create_secret() -> str:
     return _SECRET_PREFIX + base64.b64encode(secrets.token_bytes(32)).decode()
 
 
-async def post_notification(url: str, secret: str, notification: Notification, timeout_s: float) -> None:
-    """A redirect is a failure, so requests go only to `url`."""
+def post_notification(url: str, secret: str, notification: Notification, timeout_s: float) -> None:
+    """Blocks. A redirect is a failure, so requests go only to `url`."""
     body = msgspec.json.encode(notification)
-    builder = ClientBuilder().timeout(timedelta(seconds=timeout_s)).follow_redirects(False)
+    headers = _sign_body(body, secret)
     try:
-        async with (
-            builder.build() as client,
-            client.post(url).headers(_sign_body(body, secret)).body_bytes(body).build_streamed() as response,
-        ):
-            if not 200 <= response.status < 300:
-                raise DeliveryError(f"the webhook answered with status {response.status}")
-    except PyreqwestError as error:
+        with requests.post(
+            url, body, headers=headers, timeout=timeout_s, allow_redirects=False, stream=True
+        ) as response:
+            if not 200 <= response.status_code < 300:
+                raise DeliveryError(f"the webhook answered with status {response.status_code}")
+    except requests.RequestException as error:
         raise DeliveryError(f"the webhook's request failed with {type(error).__name__}") from None
 
 

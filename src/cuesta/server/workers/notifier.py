@@ -39,10 +39,9 @@ class Notifier:
         rows, cursor = await outbox.read_undelivered_events(self._database, lease)
         if has_message := bool(rows) or lease.is_test_pending:
             events = msgspec.convert(rows, list[NotifiedEvent])
+            notification = Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events)
             try:
-                await self._send_notification(
-                    lease, Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events)
-                )
+                await asyncio.wrap_future(self._threads.submit(_send_notification, lease, notification))
             except DeliveryError as error:
                 logger.warning(
                     "notification_failed",
@@ -54,11 +53,9 @@ class Notifier:
                 return
         await outbox.record_delivery(self._database, lease, cursor, has_message)
 
-    async def _send_notification(self, lease: outbox.Lease, notification: Notification) -> None:
-        if lease.webhook_secret:
-            await post_notification(lease.url, lease.webhook_secret, notification, SEND_TIMEOUT_S)
-        else:
-            message = compose_message(notification, lease.language)
-            await asyncio.get_running_loop().run_in_executor(
-                self._threads, send_message, lease.url, message, SEND_TIMEOUT_S
-            )
+
+def _send_notification(lease: outbox.Lease, notification: Notification) -> None:
+    if lease.webhook_secret:
+        post_notification(lease.url, lease.webhook_secret, notification, SEND_TIMEOUT_S)
+    else:
+        send_message(lease.url, compose_message(notification, lease.language), SEND_TIMEOUT_S)
