@@ -10,7 +10,7 @@ from cuesta.simulator.world.gateway import TRANSMIT_GUARD_S
 
 
 def list_downlink_channels(radio: RadioSettings, spreading_factor: int) -> list[Channel]:
-    """Return the channels on which an uplink with `spreading_factor` can be answered."""
+    """Return the channels on which an uplink with `spreading_factor` can be answered, RX2's first."""
     region = REGIONS[radio.region]
     return [
         region.get_rx2_channel(radio.rx2_spreading_factor),

@@ -38,7 +38,8 @@ class Demand:
     # frame is above it.
     uplink_margins_db: Floats
     uplink_probabilities: Floats
-    downlink_probabilities: Floats
+    downlink_probabilities: Floats  # In the better receive window.
+    rx1_probabilities: Floats
 
     @property
     def collar_count(self) -> int:
@@ -113,10 +114,10 @@ def _find_min_fragment_count(result: EditResult) -> int:
 
 def _compute_link_probabilities(
     radio: RadioSettings, spreading_factor: int, losses_db: Floats
-) -> tuple[Floats, Floats, Floats]:
+) -> tuple[Floats, Floats, Floats, Floats]:
     region = REGIONS[radio.region]
     uplink_budget_db = region.device_eirp_dbm - get_gateway_sensitivity_dbm(DataRate(spreading_factor))
-    downlink_budget_db = max(
+    rx2_budget_db, *rx1_budgets_db = (
         region.get_sub_band(frequency_hz).gateway_eirp_dbm - get_device_sensitivity_dbm(data_rate)
         for frequency_hz, data_rate in list_downlink_channels(radio, spreading_factor)
     )
@@ -129,5 +130,6 @@ def _compute_link_probabilities(
     return (
         uplink_budget_db - losses_db,
         compute_probabilities(uplink_budget_db),
-        compute_probabilities(downlink_budget_db),
+        compute_probabilities(max(rx2_budget_db, *rx1_budgets_db)),
+        compute_probabilities(max(rx1_budgets_db)),
     )

@@ -25,12 +25,13 @@ def sample_latencies(
     """Return `samples_per_collar` latencies for each collar of `demand`, sorted.
 
     With `can_select_gateway`, a downlink uses the hearing gateway that is most likely to succeed, given the
-    true path loss and all earlier outcomes. Otherwise it uses the network server's first choice.
+    true path loss and all earlier outcomes. Otherwise it uses the network server's first choice, in RX1.
     """
     radio, jitter = scenario.radio, scenario.collar.interval_jitter
     entry_probability, persistence_probability = compute_loss_transitions(radio)
     mean_margins_db = np.repeat(demand.uplink_margins_db, samples_per_collar, axis=0)
-    reach = np.repeat(demand.downlink_probabilities, samples_per_collar, axis=0)
+    probabilities = demand.downlink_probabilities if can_select_gateway else demand.rx1_probabilities
+    reach = np.repeat(probabilities, samples_per_collar, axis=0)
     # The probability that the link's next frame falls into a loss burst.
     uplink_risks = np.full(reach.shape, radio.frame_loss_probability)
     downlink_risks = np.minimum(uplink_risks, entry_probability if demand.has_earlier_edit else 1)

@@ -39,8 +39,10 @@ def compute_lower_bound(
         )
         for each in all_demands
     }
-    # A Poisson count with this mean is within 1% of the assignments less than once in 1,000 runs.
-    required_count = assignment_count - (sqrt(0.01 * assignment_count + 1) + 1.65) ** 2
+    late_count = 0.01 * assignment_count
+    if can_select_gateway:
+        late_count = (sqrt(late_count + 1) + 1.65) ** 2  # A Poisson count falls that far once in 1,000 runs.
+    required_count = assignment_count - late_count
     uncongested_from_s = [inf] * len(cells)  # From this latency on, a cell needs no linear program.
 
     def count_timely_collars(demand: Demand, latency_s: float) -> float:

@@ -1,0 +1,33 @@
+# A lower bound for rollout latency
+
+**Problem.** The report's ideal latency pools a cell's gateways and has no loss. It is no bound: on a tenth of `dawn` it is
+39.6 min, above what the capacity argument below allows. On `field` it is 8 min against a measured 44, which says nothing
+about what a scheduler could gain.
+
+Figures are p99 in minutes, from single in-process runs before the scheduler was retuned: a tenth of `dawn` (seed 1), and 8
+of `field`'s 20 ranches (seed 6).
+
+| | A tenth of dawn | Field | Field, no per-minute limit | The same, no bursts |
+|---|---|---|---|---|
+| Measured | 47.3 | 43.7 | 30.8 | 15.3 |
+| Links alone, any gateway | 8.7 | 9.5 | 9.5 | 9.4 |
+| With capacity: the bound | 36.5 | 9.5 | 9.5 | 9.4 |
+| The server's gateway, better window, statistical margin | 36.5 | 17.2 | 18.3 | 9.5 |
+| The server's gateway, RX1, no margin: the reference | 40.3 | 26.4 | not run | not run |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A maximum flow over the links above a fixed margin | Not built. Any threshold is wrong: fading makes every link work sometimes. The program instead limits each gateway's deliveries to a herd by how often it hears that herd. |
+| A variable per collar and gateway | Not built. One per edit and gateway needs 110 times fewer, and gives up only the differences in a herd's downlink loss. |
+| A constraint per pair of arrival times | Not needed. All edits have the same time to finish, so order of arrival is optimal and one finish time per edit and gateway suffices. |
+| Solving every cell at every step of the search | 2.0 s of CPU for 14 cells. Skipping a cell above a latency at which it was uncongested: 0.6 s. |
+
+**Wrong guess.** We expected the bound to be close to the measured p99 on `field`. It is 4.6 times lower. A true bound has
+to let the scheduler leave a link that is in a loss burst, because The Things Stack does pass over a busy gateway. No backend
+can ask for that: the server answers through the strongest receiver, in RX1, so a burst costs 300 s per frame. The report
+therefore also gives `server_routing_p99_s`, which keeps the server's choice and is a reference, not a bound.
+
+The statistical margin also costs much where the tail is heavy. For about 2,000 assignments it turns p99 into p98, which
+was 24.6 against 30.8 min in the third column.
