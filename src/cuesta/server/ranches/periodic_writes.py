@@ -22,7 +22,6 @@ from cuesta.storage.notifications.conditions import announce_conditions
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
 CONDITION_INTERVAL_S = 60.0
-CONDITION_BATCH_SIZE = 20  # Ranches per transaction.
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
 
 
@@ -72,10 +71,15 @@ class PeriodicWrites:
             self._checked_ranch_ids.remove(ranch_id)
 
     async def write_condition_events(self) -> None:
-        ranch_ids = [ranch.ranch_id for ranch in self._ranches.list_owned()]
-        for index in range(0, len(ranch_ids), CONDITION_BATCH_SIZE):
-            batch = ranch_ids[index : index + CONDITION_BATCH_SIZE]
-            await announce_conditions(self._database, {each: self._clock.get_time(each) for each in batch})
+        for ranch in self._ranches.list_owned():
+            try:
+                await announce_conditions(
+                    self._database, ranch.ranch_id, self._clock.get_time(ranch.ranch_id)
+                )
+            except StoreUnavailableError:
+                raise
+            except Exception as error:
+                self._tasks.record_failure("announce_conditions", error, ranch_id=ranch.ranch_id)
 
     async def _write_contact_batches(self, min_batch_size: int) -> None:
         contacts = self._ranches.unwritten_contacts

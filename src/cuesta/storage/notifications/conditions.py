@@ -3,8 +3,6 @@
 A state has a row for as long as it holds, and yields one event after it has held for its delay.
 """
 
-from collections.abc import Mapping
-
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE
 from cuesta.protocol.report import Containment, HandoverState
@@ -21,7 +19,7 @@ RECHARGED_BATTERY_PERCENT = 25  # A solar collar's charge varies during a day.
 _UPDATE_CONDITIONS = f"""
     WITH present AS (
         SELECT ranch_id, dev_eui, type, now + delay_s AS due_at, may_start
-        FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
+        FROM (VALUES ($1::text, $2::float8)) AS times (ranch_id, now)
         JOIN collars USING (ranch_id) JOIN contacts USING (dev_eui) LEFT JOIN gateways g USING (gateway_id),
         LATERAL (SELECT seen_at < now - {links.SILENCE_S} AS is_unheard) AS silence,
         LATERAL (VALUES
@@ -35,7 +33,7 @@ _UPDATE_CONDITIONS = f"""
         ) AS states (type, delay_s, holds, may_start)
         WHERE retired_at IS NULL AND holds
     ), ended AS (
-        DELETE FROM collar_conditions c WHERE ranch_id = ANY ($1) AND NOT EXISTS (
+        DELETE FROM collar_conditions c WHERE ranch_id = $1 AND NOT EXISTS (
             SELECT FROM present p WHERE (p.ranch_id, p.dev_eui, p.type) = (c.ranch_id, c.dev_eui, c.type)
         )
     )
@@ -45,7 +43,7 @@ _UPDATE_CONDITIONS = f"""
 
 _CLAIM_DUE_CONDITIONS = f"""
     UPDATE collar_conditions c SET due_at = NULL
-    FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now), contacts
+    FROM (VALUES ($1::text, $2::float8)) AS times (ranch_id, now), contacts
     WHERE c.ranch_id = times.ranch_id AND contacts.dev_eui = c.dev_eui AND due_at <= now
     RETURNING c.ranch_id, type, now, c.dev_eui, NULL, jsonb_strip_nulls(jsonb_build_object(
         'battery_percent', battery_percent,
@@ -56,10 +54,8 @@ _CLAIM_DUE_CONDITIONS = f"""
 """
 
 
-async def announce_conditions(database: Database, times: Mapping[str, float]) -> None:
-    """Append the events that are due at `times`, by ranch id."""
-    arguments = list(times), list(times.values())
+async def announce_conditions(database: Database, ranch_id: str, now: float) -> None:
     async with database.write() as connection:
-        await connection.execute(_UPDATE_CONDITIONS, *arguments)
-        rows = await connection.fetch(_CLAIM_DUE_CONDITIONS, *arguments)
+        await connection.execute(_UPDATE_CONDITIONS, ranch_id, now)
+        rows = await connection.fetch(_CLAIM_DUE_CONDITIONS, ranch_id, now)
         await append_events(connection, [NewEvent(*row) for row in rows])
