@@ -9,7 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.support.api import ADMIN_TOKEN
+from tests.support.api import ADMIN_TOKEN, HERD_ID
 
 QUICK_OPTIONS = "--phases examples,fuzzing --max-examples 4 --seed 1"
 CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
@@ -19,6 +19,7 @@ async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path)
     edit = await ranch.move_herd()
     # With existing ids, requests get past the lookups that would answer 404.
     parameters = {"ranch_id": ranch.id, "dev_eui": ranch.dev_euis[0], "edit_id": edit.id, "feature_id": "f"}
+    parameters |= {"herd_id": HERD_ID, "change_id": edit.changes.id}
     lines = [f'"path.{name}" = "{value}"' for name, value in parameters.items()]
     (tmp_path / "schemathesis.toml").write_text("\n".join(["[parameters]", *lines]))
     command = [

@@ -36,7 +36,7 @@ async def put_ranch(
 ) -> bool:
     """Create or update a ranch, and return whether it was created. None keeps a value."""
     async with database.write() as connection:
-        is_created = await insert_ranch(connection, ranch_id, ranch_id, DEFAULT_TIME_ZONE)
+        is_created = await insert_ranch(connection, ranch_id, name or ranch_id, DEFAULT_TIME_ZONE)
         await connection.execute(
             """
             UPDATE ranches SET name = coalesce($2, name), time_zone = coalesce($3, time_zone),
