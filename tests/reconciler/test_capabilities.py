@@ -10,7 +10,7 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.report import decode_report
 from tests.reconciler.harness import START, Ranch
-from tests.support.fences import CENTER, KEY, advance_strip, create_paddock
+from tests.support.fences import CENTER, KEY, advance_strip, build_payloads, create_paddock
 
 PADDOCKS = [create_paddock(seed) for seed in range(64)]
 DAY_S = 86_400
@@ -76,6 +76,15 @@ def test_collar_without_valid_time_gets_each_move_when_it_is_due(ranch, collar):
         ranch.now = move.activate_at - 31
         assert ranch.run_transfer(collar) == 0
         assert (ranch.run_transfer(collar), collar.flash.active) == (1, move)
+
+
+def test_plan_after_a_restore_replaces_an_earlier_move_that_the_backup_lacks(ranch, collar):
+    lost, *plan = create_plan(4)
+    for payload in build_payloads(lost, dev_eui=collar.dev_eui):
+        collar.receive_downlink(payload, ranch.now)
+    ranch.update_record(collar, assignments=tuple(plan), may_be_ahead_of_backup=True)
+    ranch.run_transfer(collar)
+    assert [move.version for move in collar.flash.stored_moves] == [move.version for move in plan]
 
 
 def test_short_report_gives_the_position_and_confirms_nothing(ranch, collar):

@@ -31,6 +31,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     uplink_order: bytes = b""  # Of its latest contact.
     gateway_id: str | None = None  # The same.
     capabilities: Capabilities | None = None  # None for a protocol 1 collar, or one that has not been heard.
+    may_be_ahead_of_backup: bool = False  # It has acknowledged no version from after the latest restore.
     confirmed_fence: Fence | None = None  # None if it is unknown.
 
 

@@ -38,14 +38,23 @@ def plan_delivery(
     transfer = collar.progress.transfer
     has_started = transfer and transfer.version == target.version  # Only a full encoding is ever partial.
     library = () if has_started else library[: capabilities.known_fence_count]
-    if len(moves) == 1 and moves[0].previous_fingerprint is None and not (kept_moves or is_marked_due):
-        return plan_transfer(
-            moves[0], is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes
-        )
+    is_plain = len(moves) == 1 and moves[0].previous_fingerprint is None and not is_marked_due
+    if not kept_moves and (is_plain or (target.activate_at and _may_hold_lost_move(collar))):
+        return plan_transfer(target, is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes)
     return plan_move_list(
         MoveList(tuple(moves), is_marked_due),
         is_raw=is_raw,
         held_fences=library,
         preceding_fingerprint=preceding_fence.fingerprint if preceding_fence else None,
         max_payload_bytes=max_payload_bytes,
+    )
+
+
+def _may_hold_lost_move(collar: CollarState) -> bool:
+    """A restore can lose a move that precedes the plan. Only a fence body is certain to replace it."""
+    record = collar.record
+    return (
+        record.may_be_ahead_of_backup
+        and collar.holds_withdrawn_move
+        and collar.newest_version > record.stored_version
     )

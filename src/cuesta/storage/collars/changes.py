@@ -32,6 +32,8 @@ _SELECT_COLLARS = """
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
         capabilities IS NOT NULL AND (SELECT ranch_id = $1 FROM receipts r
             WHERE r.dev_eui = collars.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
+        greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
+            AS may_be_ahead_of_backup,
         has_wrong_clock, containment, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
 """
@@ -131,6 +133,7 @@ async def _build_records(
             assignments=get_assignments(pending),
             held_fences=get_held_fences(held),
             capabilities=row["capabilities"] and decode_capabilities(row["capabilities"]),
+            may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),
             has_wrong_clock=row["has_wrong_clock"],
             is_escaped=row["containment"] == Containment.ESCAPED,

@@ -1,0 +1,24 @@
+"""Rotations on the real cluster."""
+
+from tests.support.simulation import assert_success, run_scenario
+
+
+async def test_mixed_herd_follows_moves_and_a_plan(tmp_path):
+    report = await run_scenario("mixed_rotation", tmp_path, replays_webhooks=True)
+    assert_success(report)
+    handovers = report.handovers
+    assert report.protocol_1_latency_s.max and handovers.completed_count
+    assert (handovers.premature_closing_count, handovers.passage_stimulus_count) == (0, 0)
+    assert handovers.closing_delay_s.max <= 600
+
+
+async def test_plan_continues_without_gateways_and_leaves_no_animal_unfenced(tmp_path):
+    overrides = [
+        "collar.protocol_1_fraction=0",
+        "collar.invalid_clock_fraction=0",
+        'faults=[{at_s=11800, duration_s=5000, action="kill", target="gateway", count=2}]',
+    ]
+    report = await run_scenario("mixed_rotation", tmp_path, overrides)
+    assert_success(report)
+    assert (report.scheduled_moves.within_5_s_ratio, report.unfenced_animal_s) == (1, 0)
+    assert report.latency_s.max > 6700
