@@ -18,7 +18,7 @@ from cuesta.domain.timelines import (
     list_pending_moves,
     sort_moves,
 )
-from cuesta.domain.transits import drop_stale_transits, get_transit_origin
+from cuesta.domain.transits import TransitBasis, TransitOutdatedError, drop_stale_transits, get_transit_origin
 
 ScheduledMovePolicy = Literal["cancel", "keep"]
 
@@ -66,15 +66,16 @@ def add_transit_move(
     state: PlanState,
     herd: Herd,
     drafts: Sequence[EditDraft],
-    origin_digest: str,
+    basis: TransitBasis,
     policy: ScheduledMovePolicy | None,
 ) -> PlanState:
-    """`drafts` are the transit fence, which was built from the fence `origin_digest`, and the destination."""
+    """`drafts` are the transit fence and the destination."""
     state, [corridor, destination] = _create_moves(state, drafts, herd.key)
     if destination.starts_at <= corridor.starts_at:
         raise InvalidInputError("the destination must activate after the transit starts", "end_before_start")
-    if get_transit_origin(herd.moves, state.now, corridor.starts_at).fence_digest != origin_digest:
-        raise ConflictError("the fence before the transit has just changed", "plan_changed")
+    origin_digest = get_transit_origin(herd.moves, state.now, corridor.starts_at).fence_digest
+    if basis != (herd.version, origin_digest):
+        raise TransitOutdatedError
     moves = tuple(move for move in herd.moves if move.starts_at != destination.starts_at)
     if policy == "keep" and any(
         corridor.starts_at < move.starts_at < destination.starts_at for move in moves

@@ -1,11 +1,24 @@
 """When a transit fence starts, and when it has lost its purpose."""
 
 import math
+from typing import NamedTuple
 
 from cuesta.domain.errors import ConflictError
 from cuesta.domain.timelines import NO_MOVE, Move, Timeline, get_due_move, list_due_moves
 
 DEFAULT_TRANSIT_S = 3600
+
+
+class TransitBasis(NamedTuple):
+    """What a transit fence and its start were derived from, before the transaction that saves them."""
+
+    herd_version: int
+    origin_digest: str
+
+
+class TransitOutdatedError(ConflictError):
+    def __init__(self) -> None:
+        super().__init__("the herd's plan changed while the transit fence was built", "plan_changed")
 
 
 def choose_transit_start(timeline: Timeline, now: float, destination_time: float) -> int | None:

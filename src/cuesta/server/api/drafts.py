@@ -9,7 +9,7 @@ from typing import Any, get_args
 from zoneinfo import ZoneInfo
 
 from cuesta.domain.state import EditDraft
-from cuesta.domain.transits import choose_transit_start, get_transit_origin
+from cuesta.domain.transits import TransitBasis, choose_transit_start, get_transit_origin
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.projection import Position
@@ -110,17 +110,15 @@ async def prepare_edit(context: ApiContext, ranch_id: str, request: EditRequest)
 
 async def prepare_transit_move(
     context: ApiContext, ranch_id: str, request: TransitMoveRequest
-) -> tuple[Target, list[EditDraft], str]:
-    """Return the target, the transit fence and the destination, and the digest of the fence before them."""
+) -> tuple[Target, list[EditDraft], TransitBasis]:
+    """Return the target, the transit fence and the destination, and their basis."""
     async with context.read_ranch(ranch_id) as ranch:
         drafter = await _load_drafter(ranch, request, [request], request.herd_id)
-        moves = (
-            (await load_plans(ranch, [request.herd_id], with_collars=False)).get_herd(request.herd_id).moves
-        )
+        herd = (await load_plans(ranch, [request.herd_id], with_collars=False)).get_herd(request.herd_id)
         ends_at = drafter.resolve_time(request.activate_at or request.activate_at_local) or 0
         starts_at = drafter.resolve_time(request.transit_start_at or request.transit_start_at_local)
-        starts_at = starts_at or choose_transit_start(moves, drafter.now, ends_at)
-        origin_move = get_transit_origin(moves, drafter.now, starts_at or 0)
+        starts_at = starts_at or choose_transit_start(herd.moves, drafter.now, ends_at)
+        origin_move = get_transit_origin(herd.moves, drafter.now, starts_at or 0)
         origin = (await fetch_edit(ranch, origin_move.edit_id)).fence
 
     def build_drafts() -> list[EditDraft]:
@@ -131,7 +129,8 @@ async def prepare_transit_move(
         transit = EditDraft(kind="transit", fence=fence, activate_at=starts_at, urgent=request.urgent)
         return [drafter.add_warnings(transit), destination]
 
-    return _build_target(request), await asyncio.to_thread(build_drafts), origin_move.fence_digest
+    basis = TransitBasis(herd.version, origin_move.fence_digest)
+    return _build_target(request), await asyncio.to_thread(build_drafts), basis
 
 
 async def prepare_plan(

@@ -1,5 +1,6 @@
 """Routes that save edits and transit moves, and their dry runs."""
 
+from cuesta.domain.transits import TransitOutdatedError
 from cuesta.schema.base import RanchId
 from cuesta.schema.edits import (
     EditPreview,
@@ -20,6 +21,8 @@ from cuesta.storage.plans import editing
 from cuesta.storage.plans.submissions import Outcome, Submission
 
 router = create_router("edits")
+
+_TRANSIT_RETRY_COUNT = 3
 
 
 @router.post("/edits", status_code=201, responses={200: {"model": SavedEdit}})
@@ -52,9 +55,14 @@ async def save_transit_move(
     """Atomically save a fence that covers both paddocks, and the scheduled move to the destination."""
     operation = operation.bind_key(key, ["transit", request.model_dump(exclude_defaults=True)])
 
-    async def prepare_and_save() -> Outcome:
+    async def prepare_and_save(retry_count: int = _TRANSIT_RETRY_COUNT) -> Outcome:
         arguments = await prepare_transit_move(operation.context, operation.ranch_id, request)
-        return await operation.run(editing.save_transit_move, *arguments)
+        try:
+            return await operation.run(editing.save_transit_move, *arguments)
+        except TransitOutdatedError:
+            if not retry_count:
+                raise
+            return await prepare_and_save(retry_count - 1)
 
     outcome = await operation.recall_if_refused(prepare_and_save())
     transit, destination = map(convert_saved_edit, outcome.edits[:2])

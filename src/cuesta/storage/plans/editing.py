@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from cuesta.domain import editing
 from cuesta.domain.editing import ScheduledMovePolicy
 from cuesta.domain.state import EditDraft, Herd, PlanState
+from cuesta.domain.transits import TransitBasis
 from cuesta.storage.collars.ear_tags import resolve_collars
 from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.plans.change_records import build_conflict
@@ -44,10 +45,10 @@ async def save_transit_move(
     submission: Submission,
     target: Target,
     drafts: Sequence[EditDraft],
-    origin_digest: str,
+    basis: TransitBasis,
 ) -> Outcome:
     before, herd = await _load_herd(ranch, target)
-    after = editing.add_transit_move(before, herd, drafts, origin_digest, target.scheduled_moves)
+    after = editing.add_transit_move(before, herd, drafts, basis, target.scheduled_moves)
     return await save_change(ranch, submission, "transit", before, after)
 
 
