@@ -23,6 +23,11 @@ class Schedule(NamedTuple):
         return Schedule(self.versions[index:], self.start_times[index:], self.move_keys[index:])
 
 
+def invalidate_versions(schedule: Schedule) -> Schedule:
+    """Require new versions for the steps that have one. A collar without a due fence gets no removal."""
+    return schedule._replace(move_keys=[_UNKNOWN_MOVE_KEY if version else 0 for version in schedule.versions])
+
+
 def build_unknown_schedule(highest_version: int) -> Schedule:
     """Return the schedule of a collar that needs its whole plan under versions above `highest_version`."""
     return Schedule([highest_version], [0.0], [_UNKNOWN_MOVE_KEY if highest_version else 0])

@@ -13,6 +13,7 @@ from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.foreign_versions import record_refused_receipts
 from cuesta.storage.collars.repairs import record_storage_loss
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
@@ -61,6 +62,9 @@ class Receipts:
         try:
             with self._metrics.commit_duration.time():
                 results = await record_claims(self._database, [claim for _, claim in batch], self._fleet_key)
+            outcomes = zip(batch, results, strict=True)
+            if refused := [claim for (_, claim), result in outcomes if result is not ClaimResult.RECORDED]:
+                await record_refused_receipts(self._database, refused)
         except StoreUnavailableError:
             self._metrics.receipt_claims.labels("failed").inc(len(batch))
             return ()

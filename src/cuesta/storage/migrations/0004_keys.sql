@@ -11,3 +11,9 @@ ALTER TABLE tokens ADD is_suspended boolean NOT NULL DEFAULT false;
 
 -- The end of the latest base backup in the archive.
 ALTER TABLE installation ADD backed_up_at timestamptz;
+
+-- See storage/collars/foreign_versions.py.
+CREATE TABLE refused_receipts (
+    dev_eui text COLLATE "C" PRIMARY KEY,
+    received_at float8 NOT NULL
+);

@@ -1,6 +1,6 @@
 """Versions: what they assign, and a ranch's counter.
 
-The version ceiling depends only on the age of the installation, and a restore sets every counter to it. That
+The version ceiling depends only on the time, and a restore sets every counter to it. That
 is at or above every version issued before, whichever backup is restored, provided that the database's clock
 does not go backwards. Only after a restore is a counter near the ceiling. It may then exceed the ceiling by
 `VERSION_BURST`, so that farmers can restore their plans at once (journal/versions-after-restore.md).
@@ -16,9 +16,11 @@ from cuesta.storage.ranches.transactions import LockedRanch
 # A later release may raise the ceiling, but must never lower it.
 INITIAL_VERSION_CEILING = 500_000
 VERSION_INTERVAL_S = 4  # The ceiling reaches MAX_VERSION after 34 years.
+# No installation is older, so the ceiling also bounds the versions that a collar has from another database.
+_CEILING_START = "least(created_at, '2026-01-01 00:00Z')"
 VERSION_CEILING = (
     f"({INITIAL_VERSION_CEILING} + "
-    f"floor(date_part('epoch', clock_timestamp() - created_at) / {VERSION_INTERVAL_S}))::integer"
+    f"floor(date_part('epoch', clock_timestamp() - {_CEILING_START}) / {VERSION_INTERVAL_S}))::integer"
 )
 
 

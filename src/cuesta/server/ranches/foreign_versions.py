@@ -1,0 +1,16 @@
+"""Periodically continues the owned ranches above the versions of another database."""
+
+from cuesta.domain.clock import Clock
+from cuesta.server.observability.logs import logger
+from cuesta.server.ranches.registry import Ranches
+from cuesta.storage.collars.foreign_versions import list_overtaken_ranches, skip_foreign_versions
+from cuesta.storage.connection.database import Database
+
+FOREIGN_VERSION_INTERVAL_S = 2.0
+
+
+async def check_foreign_versions(database: Database, ranches: Ranches, clock: Clock) -> None:
+    owned_ids = [ranch.ranch_id for ranch in ranches.list_owned()]
+    for ranch_id in await list_overtaken_ranches(database, owned_ids):
+        await skip_foreign_versions(database, ranch_id, clock.get_time(ranch_id))
+        logger.warning("foreign_versions_skipped", ranch_id=ranch_id)

@@ -1,0 +1,57 @@
+"""Versions continue above those of another database, and a forged report cannot exhaust them."""
+
+import pytest
+
+from cuesta.protocol.fence import MAX_VERSION
+from cuesta.protocol.records import ReceiptClaim
+from cuesta.protocol.tags import ReceiptKind
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.foreign_versions import (
+    list_overtaken_ranches,
+    record_refused_receipts,
+    skip_foreign_versions,
+)
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, HOUR, START, build_contact
+
+
+async def report_version(ranch, version, uplink_count=2):
+    claim = ReceiptClaim(COW_1, ReceiptKind.CONFIRMED, version, b"tag!", START, ())
+    await record_refused_receipts(ranch.database, [claim])
+    contact = build_contact(COW_1, START + 30 * (uplink_count - 1), reported_version=version)
+    await write_contacts(ranch.database, [contact])
+    for ranch_id in await list_overtaken_ranches(ranch.database, [ranch.id]):
+        await skip_foreign_versions(ranch.database, ranch_id, START)
+    assert await list_overtaken_ranches(ranch.database, [ranch.id]) == []
+
+
+async def test_first_edit_is_above_a_version_that_was_reported_before_it(ranch):
+    await report_version(ranch, 700_000, uplink_count=1)
+    assert await ranch.list_pending(COW_1) == []
+    assert (await ranch.save("cows", FENCE_A)).version == 700_001
+
+
+@pytest.mark.parametrize("activate_at", [None, START + HOUR])
+async def test_only_the_plan_of_the_reporting_collar_is_reissued(ranch, activate_at):
+    await ranch.save("cows", FENCE_A, activate_at=activate_at)
+    await report_version(ranch, 40)
+    assert [await ranch.list_pending(cow) for cow in (COW_1, COW_2)] == [[(41, FENCE_A)], [(1, FENCE_A)]]
+
+
+@pytest.mark.parametrize(
+    ("version", "uplink_count", "has_receipt"), [(MAX_VERSION, 2, False), (40, 1, False), (40, 2, True)]
+)
+async def test_implausible_report_changes_nothing(ranch, version, uplink_count, has_receipt):
+    await ranch.save("cows", FENCE_A)
+    if has_receipt:
+        await ranch.acknowledge(COW_1)
+    await report_version(ranch, version, uplink_count)
+    assert (await ranch.save("cows", FENCE_B)).version == 2
+
+
+async def test_fence_of_a_backup_does_not_replace_a_version_that_the_restore_lost(ranch, tmp_path):
+    await ranch.save("cows", FENCE_A)
+    await write_backup(ranch.database, tmp_path / "backup.zip")
+    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True)
+    await report_version(ranch, 2)
+    assert (await ranch.get_collar(COW_1)).desired_version == 1
