@@ -111,9 +111,11 @@ async def test_standby_that_needs_removed_wal_is_copied_again(store):
             await connection.execute("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
         for statement in ("CHECKPOINT", "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()"):
             await connection.execute(statement)
+        await connection.execute("CREATE VIEW after_removal AS SELECT true")
     async with asyncio.timeout(CATCH_UP_TIMEOUT_S):
         await store.recover_fault(fault)
-        await store.database.wait_until_healthy()
+        url = store.database.nodes[standby_index].superuser_url
+        await wait_until("the last commit is replayed", lambda: query_condition(url, "TABLE after_removal"))
 
 
 async def test_standby_with_more_wal_is_promoted_so_that_no_commit_waits_for_a_rewind(store):

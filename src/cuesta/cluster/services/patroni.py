@@ -6,6 +6,7 @@ from typing import Literal
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.services.postgres import DatabaseNode
+from cuesta.cluster.tasks import run_concurrently
 from cuesta.deploy.configuration import (
     POSTGRESQL_PARAMETERS,
     SYNCHRONOUS_NODE_COUNT,
@@ -17,6 +18,7 @@ from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
+from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
 from cuesta.deploy.recovery.standby_repair import repair_standby_forever
 from cuesta.deploy.recovery.wal_position import Peer
 
@@ -63,7 +65,8 @@ class PatroniNode(DatabaseNode):
         return Command(["/bin/sh", "-c", LAUNCH_SCRIPT, "sh", program], ISOLATED_ENVIRONMENT, self.directory)
 
     async def run_maintenance(self) -> None:
-        await repair_standby_forever(await self._build_start_config())
+        config = await self._build_start_config()
+        await run_concurrently([repair_standby_forever(config), expire_leases_forever(config)])
 
     async def _build_start_config(self) -> DatabaseStartConfig:
         password = self._context.secrets.superuser_password

@@ -59,7 +59,7 @@ class Deployment:
         return [
             self._build_etcd_unit(index),
             self._build_database_unit(index),
-            Unit("maintenance", "database", "base backups and standby repair", "cuesta deploy maintain"),
+            Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain"),
             self._build_backend_unit(index),
             self.build_nginx_unit(str(self.https_port), f"{CONFIG_ROOT}/nginx", len(self.hosts)),
         ]

@@ -45,6 +45,10 @@ class DatabaseStartConfig(msgspec.Struct, frozen=True):
     required_parameters: dict[str, str]
     """PostgreSQL parameters that the running nodes must have too, so that this node can connect to them."""
 
+    @property
+    def local_etcd_address(self) -> str:
+        return self.etcd_addresses[sorted([self.name, *self.peers]).index(self.name)]
+
 
 async def prepare_database_start(config: DatabaseStartConfig, log: TextIO) -> None:
     """Wait, without a timeout, until starting Patroni cannot lose an acknowledged commit."""

@@ -33,13 +33,13 @@ class LeaderState:
     async def compare_and_set(self, client: Client, changes: Changes) -> bool:
         """Apply `changes` atomically, unless any key has changed since the read."""
         comparisons = [
-            {"key": _encode_key(key), "target": "MOD", "mod_revision": revision}
+            {"key": encode_key(key), "target": "MOD", "mod_revision": revision}
             for key, revision in self.revisions.items()
         ]
         requests = [
-            {"request_delete_range": {"key": _encode_key(key)}}
+            {"request_delete_range": {"key": encode_key(key)}}
             if value is None
-            else {"request_put": {"key": _encode_key(key), "value": _encode_text(json.dumps(value))}}
+            else {"request_put": {"key": encode_key(key), "value": _encode_text(json.dumps(value))}}
             for key, value in changes.items()
         ]
         result = await fetch_json(client, self.transaction_url, {"compare": comparisons, "success": requests})
@@ -49,7 +49,7 @@ class LeaderState:
 async def fetch_leader_state(client: Client, etcd_addresses: list[str]) -> LeaderState | None:
     """Try each etcd member in turn. Return None if none has a quorum."""
     keys = get_args(Key)
-    requests = [{"request_range": {"key": _encode_key(key)}} for key in keys]
+    requests = [{"request_range": {"key": encode_key(key)}} for key in keys]
     for address in etcd_addresses:
         url = f"https://{address}/v3/kv/txn"
         if result := await fetch_json(client, url, {"success": requests}):
@@ -62,7 +62,7 @@ async def fetch_leader_state(client: Client, etcd_addresses: list[str]) -> Leade
     return None
 
 
-def _encode_key(key: Key) -> str:
+def encode_key(key: Key) -> str:
     return _encode_text(KEY_PREFIX + key)
 
 

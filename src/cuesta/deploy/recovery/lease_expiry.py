@@ -1,0 +1,40 @@
+"""Ends the lease of a failed primary early, because Patroni accepts no TTL below 20 s.
+
+Safety does not depend on the lease: a former primary cannot commit without its synchronous standbys
+(journal/database-failover.md).
+"""
+
+import asyncio
+
+import structlog
+from pyreqwest.client import Client
+
+from cuesta.deploy.probes import create_client, fetch_json
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.leader_state import encode_key
+
+CHECK_INTERVAL_S = 1
+RENEWAL_TIMEOUT_S = 10  # Patroni renews every second, and within about 6 s if its etcd member fails.
+
+logger = structlog.get_logger()
+
+
+async def expire_leases_forever(config: DatabaseStartConfig) -> None:
+    async with create_client(config.identity) as client:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            await _revoke_overdue_lease(client, config)
+
+
+async def _revoke_overdue_lease(client: Client, config: DatabaseStartConfig) -> None:
+    api_url = f"https://{config.local_etcd_address}/v3"
+    for entry in (await fetch_json(client, f"{api_url}/kv/range", {"key": encode_key("leader")})).get(
+        "kvs", []
+    ):
+        lease = await fetch_json(client, f"{api_url}/lease/timetolive", {"ID": entry["lease"]})
+        if int(lease.get("grantedTTL", 0)) - int(lease.get("TTL", 0)) <= RENEWAL_TIMEOUT_S:
+            continue
+        status = await fetch_json(client, f"https://{config.local_node.api_address}/patroni")
+        if status.get("role") == "replica" and status.get("replication_state") != "streaming":
+            logger.warning("leader_lease_revoked", node=config.name)
+            await fetch_json(client, f"{api_url}/lease/revoke", {"ID": entry["lease"]})
