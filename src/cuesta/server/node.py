@@ -6,6 +6,7 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from math import nan
 
 from cuesta.domain.clock import Clock
@@ -17,6 +18,7 @@ from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.overload import DELIVERY_POOL_SIZE
 from cuesta.server.ranches import periodic_writes
+from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
 from cuesta.server.ranches.owner_view import OwnerView
 from cuesta.server.ranches.registry import POLL_INTERVAL_S, Ranches
 from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
@@ -115,6 +117,10 @@ class Node:
             (self._poll_store, POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
+            (
+                partial(check_foreign_versions, self.database, self.ranches, self.clock),
+                FOREIGN_VERSION_INTERVAL_S,
+            ),
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
