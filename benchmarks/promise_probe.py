@@ -23,9 +23,8 @@ from pyreqwest.exceptions import PyreqwestError
 from cuesta.bench.tts_bodies import encode_uplink_copies
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import RetryPolicy, UnavailableError
-from cuesta.protocol.collar import Collar, Flash
 from cuesta.protocol.fence import Assignment, Fence, snap_point
-from cuesta.protocol.report import Receipt
+from cuesta.protocol.report import NO_TRANSFER, ActiveSection, Containment, Receipt, Report, encode_report
 from cuesta.protocol.tags import KEY_BYTES, ReceiptKind, compute_receipt_tag
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
@@ -71,9 +70,8 @@ class Probe:
         ring = tuple(snap_point(*corner) for corner in edit.geometry["coordinates"][0][:-1])
         assignment = Assignment(edit.version, Fence((ring,)))
         tag = compute_receipt_tag(ReceiptKind.CONFIRMED, self.key, self.dev_eui, assignment)
-        collar = Collar(self.dev_eui, self.key)
-        collar.flash = Flash(assignment, Receipt(edit.version, tag))
-        payload = collar.build_report(position=None, battery_percent=100)
+        active = ActiveSection(Receipt(edit.version, tag), Containment.NOT_ENTERED)
+        payload = encode_report(Report(active, NO_TRANSFER))
         return encode_uplink_copies(
             self.ranch_id, self.dev_eui, time.time(), len(self.edits), payload, 7, [("probe", -90)]
         )[0]

@@ -63,7 +63,7 @@ async def replace_the_machine_of_the_primary(operator):
 
 
 async def run_outages(operator, bench_options):
-    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 150, [upgrade_hosts])
+    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 130, [upgrade_hosts])
     steps = [
         cut_power_of_the_primary,
         cut_all_power_and_return_one_old_disk,
@@ -71,7 +71,7 @@ async def run_outages(operator, bench_options):
         replace_the_machine_of_the_primary,
         rotate_node_token_and_signing_key,
     ]
-    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 390, steps)
+    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 330, steps)
 
 
 async def _run_under_load(operator, client_release, bench_options, duration_s, steps):
@@ -105,5 +105,5 @@ def _report_probes(intervals, save_times, read_counts, violations):
     for name, (started_at, ended_at) in intervals.items():
         gap_s = max(later - earlier for earlier, later in gaps if later > started_at and earlier < ended_at)
         print(f"{name}: healthy after {ended_at - started_at:.0f} s, longest write gap {gap_s:.1f} s")
-    assert not any(violations), violations
+    assert not any(violations), [found[:10] for found in violations]
     print(f"P1 and P3 held for {sum(map(len, save_times))} edits and {sum(read_counts)} reads", flush=True)
