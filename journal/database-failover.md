@@ -47,3 +47,25 @@ acknowledged rows was lost.
 
 An earlier partial run gave 24.8 s for a paused machine. The floor is the lease, and Patroni accepts no `ttl`
 below 20 s.
+
+## Reserve for the 30 s
+
+| Cause | Change | Effect |
+|---|---|---|
+| The asynchronous standby was ahead of the promoted one, and commits waited for its rewind ([43 s](separate-machines.md)). | `synchronous_node_count: 2`, so that Patroni promotes the standby with more WAL. | A test that holds back one standby finds a rewind on 0.1.0, and none now. The silent failure of either standby now blocks commits for about 6 s, and each commit waits for the slower one. |
+| The lease takes 20 s. Under systemd, a silent power loss still gave 29.3 s. | A standby that is not streaming revokes a lease that has not been renewed for 10 s. | Below. |
+| A search for the primary waited 3 s for the silent host before it asked the others again. | They are asked every 0.5 s. | Not measured by itself. |
+| An idle API worker failed its first request two minutes after a silent failure. | A heartbeat on each pool. | Found by `cuesta deploy check`; the request now succeeds. |
+
+A `pre_promote` script that fetches the other standby's WAL was considered for the first row. It needs no second
+synchronous standby, but adds code to the path of every failover. Deleting the leader key was considered for the second;
+revoking the lease was preferred because Patroni cannot tell it from an expiry.
+
+`python -m benchmarks.database_failover` with all four, one run on a shared 8-core machine at a load average of 18, with
+no lost row:
+
+| Target | kill | pause | partition | wipe |
+|---|---|---|---|---|
+| Primary | 10.0 s | 12.5 s | 12.1 s | 10.2 s |
+| A standby | 0.6 s | 5.6 s | 6.3 s | 2.4 s |
+| The primary's machine | 10.2 s | 12.0 s | 14.7 s | 10.5 s |

@@ -68,3 +68,27 @@ cores; one run. None of 3,768 acknowledged rows was lost.
 | The primary is killed and restarts at once | 1.5 s |
 | All database nodes and etcd members are killed | 7.6 s |
 | An inconsistent standby blocks the comparison, and is emptied | 5.3 s |
+
+## etcd members
+
+The check above trusts etcd. In release 0.1.0, a member with an old disk and a member that had missed a commit formed a
+quorum, and the commit was gone. In production an empty disk needed six manual commands.
+
+| Option | Verdict |
+|---|---|
+| Replace a member only after it panics | Not built. It panics only under a leader that remembers its log, and votes otherwise. |
+| Compare `raftIndex` of a member that is started in isolation | Not built. That is the commit index, and elections compare the last entry. |
+| Join as a learner, and promote it | Not built. It lengthens the time with two voters. A new id has no forgotten votes. |
+| Replace it on every start through the others' quorum; without one, compare the three logs | Chosen. It reads the term and index from etcd's WAL. |
+
+The cost: after a loss of quorum, two machines no longer suffice. Two current disks cannot be told from an old disk and a
+member that stopped when that image was taken. `disk-is-current` lets an operator who knows say so. An etcd member whose
+log is corrupt, but long enough to be selected at a cold start, would crash until its directory is removed; no test covers that.
+
+## A standby whose WAL is gone
+
+`archive_timeout` pads a segment every 30 s, so the 1 GB of `wal_keep_size` covers 32 minutes and a slot's 4 GB two hours.
+What used to need `patronictl reinit` after weeks would now follow most repairs. A `restore_command` on standbys was
+rejected without a trial, because a standby runs it before it streams, which puts the object store into every failover.
+`standby_repair.py` requests the copy instead. The first version of its test passed on the release too, since it only
+waited for Patroni to report the roles; it now reads a commit from the standby.

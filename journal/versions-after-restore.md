@@ -41,3 +41,19 @@ The rule is one condition in the view `collar_states`, on the collar's latest co
 and a farmer's next edit is above it, so in both cases no report can end `synced`. Between a restore and that edit a
 forged report can, until the collar's next real one. Delivery needed no change: it already skips assignments at or
 below the version that a collar reports.
+
+## A new database under collars that hold versions
+
+Without a backup, versions started at 1 again, and every collar ignored them.
+
+| Option | Result |
+|---|---|
+| Start every new database at the ceiling | Not built. Every installation would pay the extra header byte. |
+| Take any reported version | Not built. One forged uplink exhausts the counter. |
+| Take a reported version only from a collar without a valid receipt, up to a ceiling that is common to all installations | Chosen. |
+
+The ceiling therefore counts from 2026 instead of the installation's first start, and every restore now costs the extra
+byte. A forger can still raise one ranch to the ceiling while it has a collar without a receipt; that costs the same byte,
+and leaves the ranch as after a restore. A saved fence is reissued only when a later uplink reports such a version too,
+so a single forged acknowledgement still changes no status. A collar with only scheduled moves keeps its foreign fence
+until the first of them: the usual reissue would have sent it a removal.

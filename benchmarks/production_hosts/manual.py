@@ -82,11 +82,11 @@ class Operator:
         name = "network-server" if host is self.workstation else host.address
         return await host.run(f"/srv/current/install.sh /mnt/deployment/{name} 2>&1")
 
-    async def restore_to_time(self, time):
+    async def restore_archive(self, options):
         for host in self.hosts:
             await host.run("systemctl stop cuesta-backend cuesta-database cuesta-etcd")
         for host in self.hosts:
-            await host.run(f"cuesta deploy restore --time {time.isoformat(timespec='seconds')}")
+            await host.run(f"cuesta deploy restore {options}")
 
     async def wait_until_checks_pass(self):
         problems = []
@@ -106,6 +106,9 @@ class Operator:
         finally:
             for problem in problems:
                 print(problem)
+
+    async def get_timeline(self):
+        return max(member["TL"] for member in await self._list_database_members())
 
     async def find_primary(self):
         [leader] = [member for member in await self._list_database_members() if member["Role"] == "Leader"]

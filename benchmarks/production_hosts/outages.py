@@ -63,7 +63,7 @@ async def replace_the_machine_of_the_primary(operator):
 
 
 async def run_outages(operator, bench_options):
-    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 130, [upgrade_hosts])
+    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 150, [upgrade_hosts])
     steps = [
         cut_power_of_the_primary,
         cut_all_power_and_return_one_old_disk,
@@ -71,7 +71,7 @@ async def run_outages(operator, bench_options):
         replace_the_machine_of_the_primary,
         rotate_node_token_and_signing_key,
     ]
-    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 330, steps)
+    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 420, steps)
 
 
 async def _run_under_load(operator, client_release, bench_options, duration_s, steps):

@@ -79,11 +79,14 @@ async def restore_an_earlier_time(operator, ranch):
     await asyncio.sleep(1)
     target_time = datetime.now(UTC)
     undone_edit = await ranch.save_edit(EDIT)
-    started_at = time.time()
-    await operator.restore_to_time(target_time)
+    timeline, started_at = await operator.get_timeline(), time.time()
+    await operator.restore_archive(f"--time {target_time.isoformat(timespec='seconds')}")
     assert max([edit.version async for edit in ranch.list_edits()]) == kept_edit.version
     assert (await ranch.save_edit(EDIT)).version > undone_edit.version
     print(f"restore_an_earlier_time: saved again after {time.time() - started_at:.0f} s", flush=True)
+    await operator.wait_until_checks_pass()
+    await operator.restore_archive(f"--timeline {timeline}")
+    assert max([edit.version async for edit in ranch.list_edits()]) == undone_edit.version
     await operator.wait_until_checks_pass()
 
 

@@ -5,10 +5,17 @@ from datetime import UTC, datetime
 
 import pytest
 
-from cuesta.deploy.archive.barman import Archive, BaseBackup
+from cuesta.cluster.tasks import wait_until
+from cuesta.deploy.archive.barman import (
+    MAX_PENDING_SEGMENT_COUNT,
+    Archive,
+    BaseBackup,
+    limit_pending_segments,
+)
 from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_private_file
+from cuesta.deploy.probes import query_condition
 
 
 def mock_archive(directory, scripts):
@@ -35,6 +42,26 @@ async def test_no_empty_database_is_created_unless_the_archive_is_known_to_be_em
     with pytest.raises(ClusterError, match="barman-cloud"):
         await create_data_directory(mock_archive(tmp_path, scripts), tmp_path / "data", finish_restore=None)
     assert not (tmp_path / "data").exists()
+
+
+async def test_segments_are_not_padded_while_uploads_fail(postgres):
+    url, data_directory = postgres.nodes[0].superuser_url, postgres.nodes[0].directory / "data"
+
+    async def wait_for_archive_timeout(expected):
+        async def has_expected_value():
+            await limit_pending_segments(url)
+            return await query_condition(url, f"SELECT current_setting('archive_timeout') = '{expected}'")
+
+        await wait_until(f"archive_timeout is {expected}", has_expected_value)
+
+    with (data_directory / "postgresql.conf").open("a") as config:
+        config.write("archive_timeout = 30s\n")
+    await wait_for_archive_timeout("30s")
+    for index in range(MAX_PENDING_SEGMENT_COUNT + 1):
+        (marker := data_directory / f"pg_wal/archive_status/{index:024X}.ready").touch()
+    await wait_for_archive_timeout("0")
+    marker.unlink()
+    await wait_for_archive_timeout("30s")
 
 
 def test_recovery_starts_from_the_latest_backup_before_its_target():

@@ -6,7 +6,6 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 
 import asyncio
 from contextlib import suppress
-from functools import partial
 from math import nan
 
 from cuesta.domain.clock import Clock
@@ -117,10 +116,7 @@ class Node:
             (self._poll_store, POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
-            (
-                partial(check_foreign_versions, self.database, self.ranches, self.clock),
-                FOREIGN_VERSION_INTERVAL_S,
-            ),
+            (self._check_foreign_versions, FOREIGN_VERSION_INTERVAL_S),
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
@@ -186,6 +182,9 @@ class Node:
                 logger.error("clock_skew", reason=fault)
             else:
                 logger.info("clock_valid")
+
+    async def _check_foreign_versions(self) -> None:
+        await check_foreign_versions(self.database, self.ranches, self.clock)
 
     async def _poll_standbys(self) -> None:
         standby_count = None

@@ -1,0 +1,37 @@
+# Continuous archiving
+
+## Problem
+
+With nightly backup files, the loss of all disks lost up to a day of edits. The target is 60 s.
+
+## Tool
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| pgBackRest | No conda-forge package was found, and Debian 12's version 2.45 is older than PostgreSQL 18. |
+| WAL-G | No conda-forge package was found. |
+| `pg_receivewal` on a fourth machine | It would lose less, but needs another machine and our own retention. |
+| Barman Cloud | Chosen. It installs from PyPI, and needs only a bucket. |
+
+## Decisions
+
+| Risk | Decision |
+|---|---|
+| With `archive_mode = on`, nobody uploads a segment that a failed primary had not. | `always`: all three hosts upload the same objects, at three times the traffic. |
+| Barman exits with 2 after a network error. PostgreSQL takes that for the end of the WAL, and promotes. | The restore command maps every status but "not found" to 255. |
+| A new installation would overwrite the archive's segments. | The first start restores the archive if it has a backup, and creates a database only if it is empty. |
+| With Patroni's own recovery, a crash before `post_bootstrap` leaves a primary whose versions were not advanced. | The recovery runs in a staging directory without a TCP port, and is renamed after the counters have advanced. |
+| While uploads fail, padded segments take 46 GB a day. | `archive_timeout` is suspended above 16 pending segments. Dropping segments would leave a gap. |
+
+## What systemd found
+
+`python -m benchmarks.production_hosts` was the first run of the units under systemd.
+
+- The maintenance unit crashed, because `ProtectSystem=strict` made the database's directory read-only for it.
+- nginx's graceful stop waited for idle connections with its port closed. A restart now uses the fast stop.
+- A failover of 29.3 s, and idle pools that had missed it: see [failover](database-failover.md#reserve-for-the-30-s).
+
+The bucket was Moto on the same machine, so upload times across the Internet are not included. Replay was timed only for
+some minutes of WAL, not for a whole day.
