@@ -50,12 +50,6 @@ class Farmers:
             predict_model(predict_model(ranch.model, first), second)
         replies = await asyncio.gather(*map(self.send_request, steps, requests))
         pairs = list(zip(steps, replies, strict=True))
-        # A transit fence is computed before its transaction, and is refused if the plan has changed by then.
-        pairs = [
-            (each, reply)
-            for each, reply in pairs
-            if not (isinstance(each.operation, operations.SaveTransit) and reply.refusal == "plan_changed")
-        ]
         if any(reply.refusal for reply in replies):  # Then both orders give the same state.
             try:
                 return self.record_replies(pairs)
@@ -146,13 +140,20 @@ class Farmers:
             }
 
     def _check_reply(self, ranch, before, step, reply):
-        if self._may_be_pruned(step.operation) and reply.refusal == "history_unavailable":
+        if self._is_optional_refusal(before, step, reply.refusal):
             return before
         after = check_outcome(before, step.operation, reply.refusal, step.author)
         if "changes" in reply.json:
             check_change_set(before, after, ranch.translator.parse_change_set(reply.json["changes"]), SHAPES)
         return after
 
-    def _may_be_pruned(self, operation):
+    def _is_optional_refusal(self, model, step, refusal):
+        """Return whether the manual permits this refusal of an undo, although it may not require it."""
+        operation = step.operation
         label = getattr(operation, "change_label", getattr(operation, "edit_name", "")).partition(".")[0]
-        return self._change_times_s.get(label, 0) <= self.world.prune_cutoff_s
+        if refusal == "plan_changed" and label in model.changes:
+            later_changes = list(model.changes.values())[model.changes[label].sequence + 1 :]
+            has_other_author = any(change.author != step.author for change in later_changes)
+            return has_other_author and getattr(operation, "scheduled_moves", None) == "cancel"
+        may_be_pruned = self._change_times_s.get(label, 0) <= self.world.prune_cutoff_s
+        return may_be_pruned and (refusal == "history_unavailable" or (label and refusal == "not_found"))

@@ -8,10 +8,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from tests.model.invariants import check_ranch
-from tests.support.cluster import execute_statement
 
-# The version ceiling rises in real time. This adds the versions of a day that is only simulated.
-_AGE_INSTALLATION = "UPDATE installation SET created_at = created_at - interval '1 day'"
 _RELOAD_DELAY_S = 1.5
 
 
@@ -102,13 +99,12 @@ class Faults:
 
     async def restore_backup(self, _):
         if self._backup is None:
-            raise UnspecifiedError("there is no backup with the installation's present age")
-        world, backup, self._backup = self.world, self._backup, None
+            raise UnspecifiedError("there is no backup")
+        world = self.world
         async with Database(self._database_url) as database:
             await restore_backup(database, self._backup_path, replace=True)
-        await asyncio.to_thread(execute_statement, self._database_url, _AGE_INSTALLATION)
         await asyncio.sleep(_RELOAD_DELAY_S)
-        for ranch, (model, snapshots) in zip(world.ranches, backup, strict=True):
+        for ranch, (model, snapshots) in zip(world.ranches, self._backup, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))
             ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
         world.advance_time(1)

@@ -6,14 +6,11 @@ from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, check_herds, require_equal, require_fence
 from cuesta.simulator.operations.translation import get_geometry
-from cuesta.simulator.run.recorder import convert_to_geojson
+from tests.model.stored_moves import check_stored_moves
 from tests.model.world import SHAPES
 
-# Each round is one uplink of every collar that has not converged. The total exceeds 12 hours.
-CONVERGENCE_INTERVALS_S = [30] * 12 + [300] * 30 + [1200] * 40
-_ROUNDS_PER_READ = 3
-_CONTACT_WRITE_DELAY_S = 0.6  # A node writes flags and last contacts in batches.
-_VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
+CONTACT_WRITE_DELAY_S = 0.6  # A node writes flags and last contacts in batches.
+VERSION_FIELDS = ("desired_version", "due_version", "confirmed_version", "stored_version")
 _ATTENTION_FLAGS = {"unknown_version", "key_mismatch", "malformed_report"}
 _LINK_FLAGS = {"never_heard", "silent", "not_receiving"}
 
@@ -29,15 +26,30 @@ async def check_ranch(world, ranch):
     for name, collar in ranch.collars.items():
         await _check_plan(world, ranch, name)
         _check_collar(world, model, name, collar)
-        for field in _VERSION_FIELDS:
+        for field in VERSION_FIELDS:
             if collar[field] < previous_collars.get(name, collar)[field]:
                 raise MismatchError(f"{field} fell", f"{collar}, after {previous_collars[name]}")
     for herd in herds:
         if not _has_expected_readiness(ranch, herd):
             await _recheck_readiness(world, ranch, herd["id"])
-        for name in model.list_members(herd["id"]):
-            if herd["stored_until"] and not model.list_live_moves(model.collars[name].timeline_key):
-                _check_stored_moves(world, model, name, ranch.translator.parse_time(herd["stored_until"]))
+        _check_progress(world, ranch, herd)
+
+
+def _check_progress(world, ranch, herd):
+    model = ranch.model
+    names = model.list_members(herd["id"])
+    require_equal(
+        "penned_count",
+        herd["id"],
+        herd["penned_count"],
+        sum(ranch.collars[name]["is_penned"] for name in names),
+    )
+    for name in names if herd["stored_until"] else ():
+        if not (
+            world.devices[name].has_undetected_fault
+            or model.list_live_moves(model.collars[name].timeline_key)
+        ):
+            check_stored_moves(world, model, name, ranch.translator.parse_time(herd["stored_until"]))
 
 
 async def _check_plan(world, ranch, name):
@@ -81,7 +93,7 @@ def _check_collar(world, model, name, collar):
         require_fence("has_due_fence", name, geometry, model.get_due_fence(name), SHAPES)
 
 
-def _get_readiness(collar):
+def get_readiness(collar):
     if collar["has_due_fence"]:
         return "ready"
     flags = set(collar["flags"])
@@ -91,7 +103,7 @@ def _get_readiness(collar):
 
 def _has_expected_readiness(ranch, herd):
     model = ranch.model
-    counts = Counter(_get_readiness(ranch.collars[name]) for name in model.list_members(herd["id"]))
+    counts = Counter(get_readiness(ranch.collars[name]) for name in model.list_members(herd["id"]))
     counts["no_fence"] = not model.get_current_move(model.herd_keys[herd["id"]]).fence
     expected = next((each for each in ("needs_attention", "waiting", "no_fence") if counts[each]), "ready")
     actual = herd["readiness"], herd["waiting_count"], herd["attention_count"]
@@ -100,68 +112,10 @@ def _has_expected_readiness(ranch, herd):
 
 async def _recheck_readiness(world, ranch, herd_id):
     """A batch of contacts may have been written between the two lists."""
-    await asyncio.sleep(2 * _CONTACT_WRITE_DELAY_S)
+    await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
     herd = await world.require_success(ranch, "GET", f"/herds/{herd_id}")
     collars = (await world.require_success(ranch, "GET", "/collars", herd_id=herd_id))["items"]
     ranch.collars |= {collar["dev_eui"]: collar for collar in collars}
     if not _has_expected_readiness(ranch, herd):
         counts = {key: value for key, value in herd.items() if key.endswith("_count")}
         raise MismatchError(f"readiness {herd['readiness']}", f"{herd_id} has {counts} for {collars}")
-
-
-def _check_stored_moves(world, model, name, until_s):
-    """Without any further downlink, the collar must enforce the due fence at all times up to `until_s`."""
-    device, collar = world.devices[name], model.collars[name]
-    if device.has_undetected_fault or name in world.stranded_names:
-        return
-    flash = device.firmware.flash
-    times_s = [move.time_s for move in model.list_future_moves(collar)]
-    for time_s in times_s + [move.activate_at - world.epoch for move in flash.stored_moves]:
-        if time_s <= until_s:
-            moves = [
-                flash.active,
-                *(move for move in flash.stored_moves if move.activate_at - world.epoch <= time_s),
-            ]
-            geometry, expected = convert_to_geojson(moves[-1].fence), model.get_due_move(collar, time_s).fence
-            require_fence("stored plan", f"{name} at {time_s} s", geometry, expected, SHAPES)
-
-
-def _check_convergence(world, ranch, name):
-    model, collar, device = ranch.model, ranch.collars[name], world.devices[name]
-    if name in world.stranded_names and not collar["has_due_fence"] and "unknown_version" in collar["flags"]:
-        return
-    flash = device.firmware.flash
-    versions = [move.version for move in (flash.active, *flash.stored_moves)]
-    shown = {key: collar[key] for key in ("status", "flags", *_VERSION_FIELDS)}
-    owner = f"{name}, which holds versions {versions} and is shown as {shown},"
-    require_fence("final fence", owner, device.geometry, model.get_due_fence(name), SHAPES)
-    require_equal("final readiness", owner, _get_readiness(collar), "ready")
-    require_equal("final confirmed_version", owner, collar["confirmed_version"], flash.active.version)
-    if device.firmware.clock_offset_s == 0:
-        device.has_undetected_fault = False
-        times_s = [move.activate_at - world.epoch for move in flash.stored_moves]
-        if "wrong_clock" not in collar["flags"]:
-            times_s += [move.time_s for move in model.list_future_moves(model.collars[name])[:1]]
-        _check_stored_moves(world, model, name, max(times_s, default=0))
-
-
-async def converge(world):
-    """Exchange frames until every collar enforces its due fence, stores its next move, and is shown so."""
-    names = [name for ranch in world.ranches for name in ranch.model.collars]
-    for round_count, interval_s in enumerate(CONVERGENCE_INTERVALS_S, start=1):
-        await world.exchange_frames(names, interval_s)
-        if round_count % _ROUNDS_PER_READ:
-            continue
-        if round_count > 2 * _ROUNDS_PER_READ:
-            await asyncio.sleep(_CONTACT_WRITE_DELAY_S / 2)
-        errors = {}
-        for ranch in world.ranches:
-            await check_ranch(world, ranch)
-            for name in ranch.collars:
-                try:
-                    _check_convergence(world, ranch, name)
-                except MismatchError as error:
-                    errors[name] = error
-        if not (names := list(errors)):
-            return
-    raise errors[names[0]]

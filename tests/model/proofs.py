@@ -19,13 +19,13 @@ async def check_proof(world, step):
     reply = await world.send_json(ranch, "GET", "/proof", **query)
     if reply.refusal not in (None, "not_found"):
         raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
-    entries = [] if reply.refusal else await _verify_proof(world, reply)
+    entries = [] if reply.refusal else await _verify_proof(world, ranch, reply)
     for snapshot in snapshots:
         due_entries = [each for each in entries if _is_due(ranch, each, snapshot.now_s)]
         _check_instant(snapshot, due_entries, _list_subjects(ranch.model, snapshot, step))
 
 
-async def _verify_proof(world, reply):
+async def _verify_proof(world, ranch, reply):
     """Return the proof's assignments, each with its edit's `geometry`."""
     public_key = bytes.fromhex(await world.harness.client.get_public_key())
     try:
@@ -40,6 +40,8 @@ async def _verify_proof(world, reply):
             if any(receipt["kind"] == "confirmed" for receipt in entry["receipts"]):
                 enforced = world.devices[entry["dev_eui"]].geometries.get(entry["version"], "no such version")
                 require_equal("proof's receipt", str(entry), geometry, enforced)
+            elif entry["version"] == ranch.collars.get(entry["dev_eui"], {}).get("confirmed_version"):
+                raise MismatchError("proof lacks a receipt", str(entry))
             entries.append(entry | {"geometry": geometry})
     return entries
 

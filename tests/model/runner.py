@@ -12,10 +12,11 @@ from cuesta.checker.model.comparison import MismatchError
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.simulator.run.shared_clock import SharedClock
 from tests.model import features, steps
+from tests.model.convergence import converge
 from tests.model.farmers import Farmers
 from tests.model.faults import Faults
 from tests.model.generator import INITIAL_STEPS, StepGenerator
-from tests.model.invariants import check_ranch, converge
+from tests.model.invariants import check_ranch
 from tests.model.proofs import check_proof
 from tests.model.world import AUTHORS, World
 from tests.support.node_harness import start_harness

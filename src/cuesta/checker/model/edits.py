@@ -12,8 +12,9 @@ _DEFAULT_TRANSIT_S = 3600
 
 def save_edit(ranch: RanchModel, edit: operations.SaveEdit) -> None:
     move = ranch.create_move(edit.label, edit.shape, _resolve_time(ranch, edit.activate_at_s))
-    if edit.is_unnamed:
-        move = move._replace(paddock_name=None)
+    move = move._replace(
+        paddock_name=None if edit.is_unnamed else edit.shape, allows_handover=not edit.urgent
+    )
     if edit.paddock_id:
         if edit.paddock_id not in ranch.paddock_shapes:
             raise RefusalError("not_found")

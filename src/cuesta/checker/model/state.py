@@ -25,6 +25,7 @@ class Move(NamedTuple):
     sequence: int = 0  # The order of saving.
     author: str = ""
     is_scheduled: bool = False
+    allows_handover: bool = True
     until_s: float = inf
     ends_at_herd_move: bool = False
     destination_s: float | None = None  # Set for a transit fence.
@@ -49,6 +50,7 @@ class Delta(NamedTuple):
 
 class Change(NamedTuple):
     sequence: int
+    author: str
     deltas: dict[str, Delta]  # By timeline key.
     is_undoable: bool
     is_individual: bool
@@ -63,7 +65,6 @@ class RanchModel:
     collars: dict[str, Collar] = field(default_factory=dict)  # The active ones.
     retired_dev_euis: set[str] = field(default_factory=set)
     timelines: dict[str, Timeline] = field(default_factory=dict)
-    ended_moves: set[tuple[str, str]] = field(default_factory=set)  # Timeline key and move name.
     changes: dict[str, Change] = field(default_factory=dict)  # By label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)
     max_move_count: int = 0  # Of any timeline so far.
@@ -75,13 +76,16 @@ class RanchModel:
         """Return a copy at `time_s`. Time does not step back, because what has become due stays due."""
         ranch = self.copy()
         ranch.now_s = max(self.now_s, time_s)
-        ranch.ended_moves.update(
-            (collar.timeline_key, move.name)
-            for collar in self.collars.values()
-            for move in self.timelines[collar.timeline_key]
-            if self._get_end_time(collar, move) <= ranch.now_s
-        )
+        ranch.drop_ended_moves()
         return ranch
+
+    def drop_ended_moves(self) -> None:
+        """Drop each individual move that has ended, with all the earlier ones."""
+        for collar in self.collars.values():
+            moves = self.timelines[collar.timeline_key]
+            for index, move in enumerate(moves):
+                if self._get_end_time(collar, move) <= self.now_s:
+                    self.timelines[collar.timeline_key] = moves[index + 1 :]
 
     def get_herd_key(self, herd_id: str) -> str:
         if herd_id not in self.herd_keys:
@@ -119,9 +123,7 @@ class RanchModel:
         return next((move for move in reversed(self.timelines[key]) if move.time_s <= time_s), NO_MOVE)
 
     def get_current_move(self, key: str) -> Move:
-        """Return the latest due move of a timeline, unless it has ended."""
-        move = self.get_latest_move(key, self.now_s)
-        return NO_MOVE if move.until_s <= self.now_s or (key, move.name) in self.ended_moves else move
+        return self.get_latest_move(key, self.now_s)
 
     def list_live_moves(self, key: str) -> list[Move]:
         return [move for move in (self.get_current_move(key), *self.list_pending_moves(key)) if move.name]
@@ -150,8 +152,6 @@ class RanchModel:
         return moves[1:]
 
     def _get_end_time(self, collar: Collar, move: Move) -> float:
-        if (collar.timeline_key, move.name) in self.ended_moves:
-            return -inf
         if not move.ends_at_herd_move:
             return move.until_s
         times_s = (each.time_s for each in self.timelines[collar.herd_key] if each.is_scheduled)

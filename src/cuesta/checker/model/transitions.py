@@ -46,6 +46,7 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
     }
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
+        author,
         deltas,
         is_undoable=type(operation) in _UNDOABLE_HANDLERS,
         is_individual=deltas.keys().isdisjoint(ranch.herd_keys.values()),

@@ -1,0 +1,54 @@
+"""Lets the collars communicate until they have what the model expects."""
+
+import asyncio
+
+from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
+from tests.model.invariants import CONTACT_WRITE_DELAY_S, VERSION_FIELDS, check_ranch, get_readiness
+from tests.model.stored_moves import check_stored_handovers, check_stored_moves
+from tests.model.world import SHAPES
+
+# Each round is one uplink of every collar that has not converged. The total exceeds 12 hours.
+CONVERGENCE_INTERVALS_S = [30] * 12 + [300] * 30 + [1200] * 40
+_ROUNDS_PER_READ = 3
+
+
+def _check_convergence(world, ranch, name):
+    model, collar, device = ranch.model, ranch.collars[name], world.devices[name]
+    if name in world.stranded_names and not collar["has_due_fence"] and "unknown_version" in collar["flags"]:
+        return
+    flash = device.firmware.flash
+    versions = [move.version for move in (flash.active, *flash.stored_moves)]
+    shown = {key: collar[key] for key in ("status", "flags", *VERSION_FIELDS)}
+    owner = f"{name}, which holds versions {versions} and is shown as {shown},"
+    require_fence("final fence", owner, device.geometry, model.get_due_fence(name), SHAPES)
+    require_equal("final readiness", owner, get_readiness(collar), "ready")
+    require_equal("final confirmed_version", owner, collar["confirmed_version"], flash.active.version)
+    if device.firmware.clock_offset_s == 0:
+        times_s = [move.activate_at - world.epoch for move in flash.stored_moves]
+        if "wrong_clock" not in collar["flags"]:
+            times_s += [move.time_s for move in model.list_future_moves(model.collars[name])[:1]]
+        check_stored_moves(world, model, name, max(times_s, default=0))
+        check_stored_handovers(world, model, name)
+        device.has_undetected_fault = False
+
+
+async def converge(world):
+    """Exchange frames until every collar enforces its due fence, stores its next move, and is shown so."""
+    names = [name for ranch in world.ranches for name in ranch.model.collars]
+    for round_count, interval_s in enumerate(CONVERGENCE_INTERVALS_S, start=1):
+        await world.exchange_frames(names, interval_s)
+        if round_count % _ROUNDS_PER_READ:
+            continue
+        if round_count > 2 * _ROUNDS_PER_READ:
+            await asyncio.sleep(CONTACT_WRITE_DELAY_S / 2)
+        errors = {}
+        for ranch in world.ranches:
+            await check_ranch(world, ranch)
+            for name in ranch.collars:
+                try:
+                    _check_convergence(world, ranch, name)
+                except MismatchError as error:
+                    errors[name] = error
+        if not (names := list(errors)):
+            return
+    raise errors[names[0]]

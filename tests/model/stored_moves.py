@@ -1,0 +1,38 @@
+"""Compares the moves in a collar's flash with the model."""
+
+from itertools import pairwise
+
+from cuesta.checker.model.comparison import require_equal, require_fence
+from cuesta.simulator.run.recorder import convert_to_geojson
+from tests.model.world import SHAPES
+
+_JOINED_SHAPES = [set(pair) for pair in pairwise("ABCD")]
+
+
+def check_stored_moves(world, model, name, until_s):
+    """Without any further downlink, the collar must enforce the due fence at all times up to `until_s`."""
+    flash, collar = world.devices[name].firmware.flash, model.collars[name]
+    stored = {move.activate_at - world.epoch: move for move in flash.stored_moves}
+    move = flash.active
+    for time_s in sorted(stored.keys() | {each.time_s for each in model.list_future_moves(collar)}):
+        if time_s <= until_s:
+            move, expected = stored.get(time_s, move), model.get_due_move(collar, time_s).fence
+            require_fence(
+                "stored plan", f"{name} at {time_s} s", convert_to_geojson(move.fence), expected, SHAPES
+            )
+
+
+def check_stored_handovers(world, model, name):
+    """A stored herd move keeps the preceding fence open exactly if the two join and the edit allows it."""
+    firmware, collar = world.devices[name].firmware, model.collars[name]
+    if not firmware.capabilities.handover or model.list_live_moves(collar.timeline_key):
+        return
+    for previous, stored in pairwise((firmware.flash.active, *firmware.flash.stored_moves)):
+        time_s = stored.activate_at - world.epoch
+        first, second = model.get_due_move(collar, time_s - 0.5), model.get_due_move(collar, time_s)
+        if len(first.fence) > 1 or len(second.fence) > 1:
+            continue  # The outline of a transit fence is not specified.
+        has_handover = second.allows_handover and set(first.fence + second.fence) in _JOINED_SHAPES
+        expected = previous.fence.fingerprint if has_handover else None
+        owner = f"the move of {name} from {first.fence} to {second.fence} at {time_s} s"
+        require_equal("stored handover", owner, stored.previous_fingerprint, expected)
