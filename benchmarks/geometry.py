@@ -22,8 +22,10 @@ RUN_COUNT = 3
 
 def make_farm_kml(generator, paddock_count, corner_count):
     rings = (
-        make_polygon(make_star(generator, corner_count, 500, 0.02))["coordinates"][0]
-        for _ in range(paddock_count)
+        make_polygon(make_star(generator, corner_count, 500, 0.02, (index % 50 * 1100, index // 50 * 1100)))[
+            "coordinates"
+        ][0]
+        for index in range(paddock_count)
     )
     return make_kml(*(make_placemark(f"Paddock {index}", ring) for index, ring in enumerate(rings)))
 

@@ -23,6 +23,7 @@ ADMINISTRATOR_OPERATIONS = {
     "delete_destination",
     "list_nodes",
     "list_collar_keys",
+    "import_cooperative",
     "transfer_collar",
 }
 PRIVATE_NAME = "Private name"

@@ -3,7 +3,7 @@
 import pytest
 
 from cuesta.schema.collars import CollarUpdate
-from tests.support.api import HERD_ID, allocate_dev_euis, collect_items, expect_refusal
+from tests.support.api import EAST_PADDOCK, HERD_ID, allocate_dev_euis, collect_items, expect_refusal
 from tests.support.paddock_files import read_input
 
 
@@ -142,3 +142,33 @@ async def test_importing_the_status_export_changes_nothing(ranch):
         await ranch.client.update_collar(dev_eui, CollarUpdate(animal_id=tag))
     result = await ranch.client.import_collars(await ranch.client.export_status())
     assert summarize_rows(result) == [("unchanged",)] * 3
+
+
+async def test_a_fence_is_kept_in_a_new_herd_and_removed_only_on_confirmation(ranch):
+    await ranch.client.import_collars(make_csv("dev_eui", allocate_dev_euis(1)), herd_id="unfenced")
+    edit = await ranch.move_herd()
+    await ranch.move_herd(EAST_PADDOCK, activate_at="2090-01-01T00:00:00Z")
+    content = make_csv("dev_eui,herd", *zip(ranch.dev_euis, ["split", "unfenced"], strict=False))
+    preview = await ranch.client.import_collars(content, dry_run=True)
+    assert summarize_rows(preview) == [
+        ("changed", "herd_changed"),
+        ("changed", "herd_changed", "fence_removed"),
+    ]
+    assert [(note.code, note.parameters) for note in preview.file_notes] == [
+        ("herd_created", {"herd_id": "split", "copied_from": HERD_ID}),
+        ("lose_moves", {"herd_id": HERD_ID, "count": 1}),
+    ]
+    with expect_refusal(409, "fence_removal"):
+        await ranch.client.import_collars(content, expected_changes=preview.digest)
+    assert [herd.id async for herd in ranch.client.list_herds()] == [HERD_ID, "unfenced"]
+    await ranch.client.import_collars(content, expected_changes=preview.digest, confirm_fence_removal=True)
+    assert await list_herd_ids(ranch.client) == ["split", "unfenced", HERD_ID, "unfenced"]
+    assert (await ranch.client.get_herd("split")).current_edit.geometry == edit.geometry
+
+
+async def test_a_preview_is_outdated_by_a_move_of_the_herd(ranch):
+    content = make_csv("dev_eui", allocate_dev_euis(1))
+    preview = await ranch.client.import_collars(content, herd_id=HERD_ID, dry_run=True)
+    await ranch.move_herd()
+    with expect_refusal(409, "import_changed"):
+        await ranch.client.import_collars(content, herd_id=HERD_ID, expected_changes=preview.digest)

@@ -1,6 +1,7 @@
 """The commands that call the API."""
 
 import asyncio
+import io
 import json
 import shlex
 import stat
@@ -212,3 +213,29 @@ async def test_bad_input_exits_with_2_and_names_the_cause(run_as_farmer):
 def test_help_shows_no_value_for_a_flag(arguments):
     output = subprocess.check_output([sys.executable, "-m", "cuesta", *arguments, "--help"], text=True)
     assert "--help" in output and "<bool>" not in output
+
+
+async def test_one_list_creates_ranches_with_their_collars_on_approval(run_command, server):
+    first, second = allocate_dev_euis(2)
+    await asyncio.to_thread(Path("all.csv").write_text, f"DevEUI,Finca\n{first},La Cañada\n{second},El Soto")
+    options = f"--url {server.url} --token {ADMIN_TOKEN}"
+    command = f"collars import all.csv --all-ranches --herd cows --time-zone Europe/Madrid {options}"
+    assert "--dry-run" in await run_command(command, 2)
+    digest = (await run_command(f"{command} --dry-run")).split()[-1]
+    assert "la-canada" not in await run_command(f"cooperative ranches {options}")
+    assert "2 new" in await run_command(f"{command} --expected-changes {digest}")
+    created = await run_command(f"ranch show --json --ranch la-canada {options}")
+    assert (created["name"], created["time_zone"], created["collar_count"]) == (
+        "La Cañada",
+        "Europe/Madrid",
+        1,
+    )
+    assert second in await run_command(f"collars list --ranch el-soto {options}")
+
+
+async def test_import_on_a_terminal_saves_only_after_a_yes(run_as_farmer, monkeypatch):
+    monkeypatch.setattr("cuesta.cli.imports.flow._has_terminal", lambda: True)
+    for answer, status, expected_names in [("n", 1, []), ("y", 0, ["West"])]:
+        monkeypatch.setattr(sys, "stdin", io.StringIO(answer))
+        await run_as_farmer("hazards import west.json", status)
+        assert [each["name"] for each in await run_as_farmer("hazards list --json")] == expected_names

@@ -108,6 +108,15 @@ async def test_roads_and_troughs_are_offered_saved_and_exported(ranch):
         assert (feature["properties"]["kind"], feature["geometry"]) == (kind, geometry)
 
 
+async def test_an_imported_hazard_names_the_fence_that_it_meets_and_raises_one_event(ranch):
+    await ranch.move_herd(WEST_PADDOCK)
+    content = make_geojson({"Quarry": WEST_PADDOCK})
+    for dry_run in (True, False, False):
+        result = await ranch.client.import_paddocks("a.json", content, default_kind="hazard", dry_run=dry_run)
+        assert result.notes == ["Quarry: meets a present or scheduled fence of herd 'heifers'"]
+    assert [event.type async for event in ranch.client.list_events()].count("hazard_conflict") == 1
+
+
 @pytest.mark.parametrize("query", ["skip=2", "skip=1&hazards=1", "skip=x", "skip=1-999999999", "dryrun=true"])
 async def test_bad_options_save_nothing(ranch, query):
     path = f"/imports/paddocks?filename=farm.gpkg&{query}"

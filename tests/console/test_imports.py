@@ -62,3 +62,27 @@ def test_collar_list_with_a_chosen_column_and_a_bad_row_in_spanish(ranch, browse
     assert [each["dev_eui"] for each in ranch.list_items("collars") if each["herd_id"] == "terneros"] == [
         first
     ]
+
+
+def test_regrouping_asks_for_a_plan_and_for_the_removal_of_a_fence(ranch, desktop):
+    collars = sorted(ranch.list_items("collars"), key=lambda collar: collar["herd_id"])
+    fenced_id, unfenced_id = collars[0]["herd_id"], collars[-1]["herd_id"]
+    ranch.move_herd(fenced_id, ranch.list_items("paddocks")[0]["id"])
+    rows = (
+        f"{each['animal_id']},{herd_id}"
+        for each, herd_id in zip(collars, [unfenced_id, "mixed", "mixed"], strict=False)
+    )
+    ranch.sign_in(desktop)
+    follow_link(desktop, "Animals", "Import collars")
+    upload_file(desktop, "herds.csv", "\n".join(["Ear tag,Herd", *rows]).encode())
+    click_button(desktop, "Preview")
+    desktop.get_by_label("New herds follow the plan of").select_option(fenced_id)
+    click_button(desktop, "Preview")
+    desktop.get_by_label("Change the registered collars").check()
+    click_button(desktop, "Save 3 collars")
+    check_screen(desktop, "regrouping-import")
+    assert ranch.get_collar(collars[0]["animal_id"])["herd_id"] == fenced_id
+    desktop.get_by_label("Remove the fence of 1 animal").check()
+    click_button(desktop, "Save 3 collars")
+    desktop.wait_for_url("**/animals")
+    assert ranch.get_collar(collars[0]["animal_id"])["herd_id"] == unfenced_id

@@ -15,6 +15,7 @@ from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
 from cuesta.schema.base import Page
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
+from cuesta.schema.imports import CollarImportResult, CooperativeImportOptions
 from cuesta.schema.people import CreatedToken, Identity
 from cuesta.schema.proof import PublicKeys
 from cuesta.schema.ranches import Node, Ranch
@@ -65,6 +66,11 @@ class CuestaClient:
 
     async def get_public_keys(self) -> PublicKeys:
         return await (self._root / "proof-key").get(PublicKeys)
+
+    async def import_collars(self, content: bytes, **options: object) -> CollarImportResult:
+        """Import a list for several ranches. ``options`` are the fields of CooperativeImportOptions."""
+        query = CooperativeImportOptions.model_validate(options).model_dump(exclude_defaults=True)
+        return await (self._root / "imports" / "collars").upload(content, CollarImportResult, **query)
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
         return (self._root / "ranches").iterate(Page[Ranch])

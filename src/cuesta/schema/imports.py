@@ -13,6 +13,7 @@ from cuesta.schema.base import (
     ResponseModel,
 )
 from cuesta.schema.features import FeatureKind
+from cuesta.schema.ranches import TimeZoneName
 
 ImportKind = FeatureKind | Literal["exclusion_zone"]
 
@@ -71,6 +72,12 @@ class CollarImportOptions(ImportOptions):
     key_column: ColumnName = None
     ranch_column: ColumnName = None
     reactivate: bool = Field(default=False, description="Otherwise retired collars are skipped.")
+    confirm_fence_removal: bool = Field(default=False, description="Required if a collar loses its fence.")
+    copy_plan_from: ResourceId | None = Field(default=None, description="The herd that new herds copy.")
+
+
+class CooperativeImportOptions(CollarImportOptions):
+    time_zone: TimeZoneName | None = Field(default=None, description="Of new ranches. Default: UTC.")
 
 
 class ImportNote(ResponseModel):

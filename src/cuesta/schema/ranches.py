@@ -19,12 +19,15 @@ def _require_known_time_zone(name: str) -> str:
     return name
 
 
+TimeZoneName = Annotated[Name, AfterValidator(_require_known_time_zone)]
+
+
 class RanchRequest(RequestModel):
     """An omitted field keeps its value, or takes the default in a new ranch."""
 
     name: Name | None = Field(default=None, description="By default, the id.")
     queue_limit: Annotated[int, Field(strict=True, ge=1, le=10_000_000)] | None = None
-    time_zone: Annotated[Name, AfterValidator(_require_known_time_zone)] | None = None
+    time_zone: TimeZoneName | None = None
 
 
 class Ranch(ResponseModel):

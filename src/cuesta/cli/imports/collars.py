@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import read_upload
 from cuesta.cli.common.output import print_table
 from cuesta.cli.common.session import Session, api_command
@@ -30,10 +31,25 @@ async def import_collars(
     key_column: flow.ColumnOption = None,
     ranch_column: flow.ColumnOption = None,
     reactivate: Annotated[bool, typer.Option("--reactivate", help="Include retired collars.")] = False,
+    confirm_fence_removal: Annotated[
+        bool,
+        typer.Option("--confirm-fence-removal", help="Let fenced collars join a herd that has no fence."),
+    ] = False,
+    copy_plan_from: Annotated[
+        str | None, typer.Option(metavar="HERD", help="The plan for new herds.")
+    ] = None,
+    all_ranches: Annotated[
+        bool, typer.Option("--all-ranches", help="Use only the ranch column, and create missing ranches.")
+    ] = False,
+    time_zone: Annotated[str | None, typer.Option(help="Of the ranches that --all-ranches creates.")] = None,
 ) -> None:
     """Register collars, or regroup animals by ear tag, after a preview. Missing herds are created."""
+    if time_zone and not all_ranches:
+        raise CommandError("--time-zone requires --all-ranches")
     upload_file = partial(
-        (await session.select_ranch()).import_collars,
+        partial(session.client.import_collars, time_zone=time_zone)
+        if all_ranches
+        else (await session.select_ranch()).import_collars,
         read_upload(file),
         herd_id=herd,
         skip=skip,
@@ -43,6 +59,8 @@ async def import_collars(
         key_column=key_column,
         ranch_column=ranch_column,
         reactivate=reactivate,
+        confirm_fence_removal=confirm_fence_removal,
+        copy_plan_from=copy_plan_from,
     )
     await flow.ImportFlow(upload_file, _print_rows, session.as_json).run(dry_run, yes, expected_changes)
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
 from typing import NamedTuple
 
+from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.geometry.errors import quote_value
 from cuesta.geometry.files.collars.items import CollarRow
 from cuesta.geometry.files.notes import create_note, fold_name
@@ -55,7 +56,7 @@ def _iterate_included(rows: Sequence[CollarRow]) -> Iterator[CollarRow]:
 
 
 def _compute_tag_key(collar: CollarRow | RegisteredCollar) -> Hashable:
-    return collar.animal_id and (collar.ranch_id, "".join(collar.animal_id.split()).casefold())
+    return collar.animal_id and (collar.ranch_id, normalize_ear_tag(collar.animal_id))
 
 
 def _find_wearer(row: CollarRow, wearers: Sequence[RegisteredCollar]) -> None:

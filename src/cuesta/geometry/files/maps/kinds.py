@@ -1,12 +1,13 @@
 """What each part of a file becomes: the user's choice, else its declared kind, else a guess."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 
+import numpy as np
 import shapely
 from shapely import LineString, Point, Polygon
 
 from cuesta.geometry.errors import quote_value
+from cuesta.geometry.files.limits import MAX_PADDOCK_COUNT, check_count
 from cuesta.geometry.files.maps.items import KINDS, MapItem, MapOptions
 from cuesta.geometry.files.maps.parts import Part, is_boundary
 from cuesta.geometry.files.notes import LEFT_OUT, convert_error, create_note
@@ -32,6 +33,7 @@ def assign_kinds(items: Sequence[MapItem], parts: Sequence[Part], options: MapOp
         elif item.kind is None:
             _guess_kind(item, part)
             guessed_indices.add(index)
+    check_count(sum(item.kind == "paddock" for item in items), MAX_PADDOCK_COUNT, "paddocks")
     for inner_index, outer_index in _find_inner_boundaries(items, parts).items():
         if inner_index in guessed_indices:
             inner, outer = parts[inner_index].feature, parts[outer_index].feature
@@ -53,22 +55,24 @@ def _guess_kind(item: MapItem, part: Part) -> None:
 
 def _find_inner_boundaries(items: Sequence[MapItem], parts: Sequence[Part]) -> dict[int, int]:
     """Return the index of the paddock around each paddock that may be a hole in it."""
-    polygons = [
-        part.shape if item.kind == "paddock" and isinstance(part.shape, Polygon) else Polygon()
-        for item, part in zip(items, parts, strict=True)
-    ]
-    areas = shapely.area(polygons)
-    inner_indices = defaultdict(list)
-    for outer, inner in shapely.STRtree(polygons).query(polygons, "contains").T.tolist():
-        if areas[inner] < areas[outer]:
-            inner_indices[outer].append(inner)
-    return {
-        inner: outer
-        for outer, indices in sorted(inner_indices.items(), key=lambda entry: -areas[entry[0]])
-        for is_subdivided in [areas[indices].sum() > MAX_INNER_AREA_FRACTION * areas[outer]]
-        for inner in indices
-        if not is_subdivided or len(indices) == 1 or parts[inner].feature is parts[outer].feature
-    }
+    polygons = np.array(
+        [
+            part.shape if item.kind == "paddock" and isinstance(part.shape, Polygon) else Polygon()
+            for item, part in zip(items, parts, strict=True)
+        ]
+    )
+    areas, bounds = shapely.area(polygons), shapely.bounds(polygons) * (-1, -1, 1, 1)
+    shapely.prepare(polygons)
+    outer_indices = {}
+    # The smallest polygon around another comes last. Comparing bounds first keeps overlapping layers fast.
+    for outer in np.argsort(-areas, kind="stable")[: np.count_nonzero(areas)].tolist():
+        indices = np.flatnonzero((areas < areas[outer]) & (bounds <= bounds[outer]).all(axis=1))
+        indices = indices[shapely.contains(polygons[outer], polygons[indices])]
+        is_subdivided = len(indices) > 1 and areas[indices].sum() > MAX_INNER_AREA_FRACTION * areas[outer]
+        for inner in indices.tolist():
+            if not is_subdivided or parts[inner].feature is parts[outer].feature:
+                outer_indices[inner] = outer
+    return outer_indices
 
 
 def _offer_exclusion_zone(inner: MapItem, outer: MapItem, has_own_name: bool) -> None:

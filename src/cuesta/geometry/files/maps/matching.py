@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import Any, Protocol
 
+import numpy as np
 import shapely
 from shapely.geometry import shape
 
@@ -78,19 +79,16 @@ class _Matcher:
     def assign_overlapping_namesakes(self) -> None:
         """Match repeated names by position: the bounding boxes share over half of their union."""
         features = list(self._unmatched.values())
+        base_names = np.array([get_base_name(feature.name) for feature in features], object)
         boxes = shapely.STRtree([shape(feature.geometry).envelope for feature in features])
         for item in self._items:
             if item.id is not None or item.geometry is None or not self._unmatched:
                 continue
             box = shape(item.geometry).envelope
-            for index in sorted(boxes.query(box)):
+            indices = np.sort(boxes.query(box))
+            for index in indices[base_names[indices] == get_base_name(item.name)]:
                 feature, other = features[index], boxes.geometries[index]
-                is_namesake = get_base_name(feature.name) == get_base_name(item.name)
-                if (
-                    is_namesake
-                    and feature.id in self._unmatched
-                    and 2 * (box & other).area > (box | other).area
-                ):
+                if feature.id in self._unmatched and 2 * (box & other).area > (box | other).area:
                     self.assign_feature(item, feature)
                     break
 

@@ -3,7 +3,7 @@
 from pathlib import PureWindowsPath
 
 from cuesta.geometry.errors import InputError, prefix_errors
-from cuesta.geometry.files.limits import MAX_FEATURE_COUNT, MAX_PADDOCK_COUNT, check_count
+from cuesta.geometry.files.limits import MAX_FEATURE_COUNT, check_count
 from cuesta.geometry.files.maps.features import Reading
 from cuesta.geometry.files.maps.formats import read_features
 from cuesta.geometry.files.maps.items import MapFile, MapItem, MapOptions
@@ -37,7 +37,6 @@ def read_map(content: bytes, options: MapOptions) -> MapFile:
         for number, part in enumerate(parts, start=1)
     ]
     assign_kinds(items, parts, options)
-    check_count(sum(item.kind == "paddock" for item in items), MAX_PADDOCK_COUNT, "paddocks")
     propose_geometries(items, parts)
     return MapFile(items, columns, reading.notes)
 

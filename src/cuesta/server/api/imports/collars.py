@@ -8,11 +8,11 @@ from typing import Annotated
 from fastapi import Query, Request
 from pydantic import ValidationError
 
-from cuesta.domain.regrouping import Regrouping
+from cuesta.domain.regrouping import FenceRemovalError
 from cuesta.geometry.files.collars.items import CollarFile, CollarRow, import_collar_list
 from cuesta.geometry.files.collars.matching import RegisteredCollar, match_rows
 from cuesta.geometry.files.collars.ranches import assign_ranches
-from cuesta.geometry.files.notes import LEFT_OUT, create_note
+from cuesta.geometry.files.notes import LEFT_OUT, Note, create_note
 from cuesta.geometry.files.tables.rows import format_location
 from cuesta.schema.base import (
     Name,
@@ -25,21 +25,27 @@ from cuesta.schema.base import (
 from cuesta.schema.imports import (
     CollarImportOptions,
     CollarImportResult,
+    CooperativeImportOptions,
     parse_numbers,
 )
 from cuesta.schema.people import Identity
-from cuesta.server.api.access import Caller
+from cuesta.schema.ranches import RanchRequest
+from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.imports import approval
+from cuesta.server.api.imports.fence_effects import FENCE_REMOVED, register_rows
+from cuesta.server.api.problems import validate_input
 from cuesta.server.api.route_class import FILE_BODY, RANCH_PATH, RequestId, UploadRoute, create_router
-from cuesta.storage.collars import imports, registration
+from cuesta.storage.collars import imports
+from cuesta.storage.collars.registration import TIMEOUT_PER_COLLAR_S
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
-from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.applied_requests import claim_request
-from cuesta.storage.ranches.ranch_records import RanchNotFoundError
-from cuesta.storage.ranches.transactions import lock_ranch
+from cuesta.storage.ranches.ranch_records import DEFAULT_TIME_ZONE, RanchNotFoundError, insert_ranch
+from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
 
 router = create_router("files", "", UploadRoute)
+
+_TIMEOUT_PER_RANCH_S = 0.2
 
 
 class _RowValues(ResponseModel):
@@ -58,7 +64,20 @@ async def import_collars(
     options: Annotated[CollarImportOptions, Query()],
 ) -> CollarImportResult:
     """Preview or save a list of collars, or of ear tags and herds."""
-    return await _import_file(context, caller, await request.body(), request_id, options, ranch_id)
+    return await _import_file(context, caller, await request.body(), request_id, options, ranch_id, None)
+
+
+@router.post("/imports/collars", openapi_extra=FILE_BODY, dependencies=ADMINISTRATOR_ONLY)
+async def import_cooperative(
+    context: Context,
+    caller: Caller,
+    request: Request,
+    request_id: RequestId,
+    options: Annotated[CooperativeImportOptions, Query()],
+) -> CollarImportResult:
+    """Preview or save a list of collars with a `ranch` column. Missing ranches are created."""
+    content = await request.body()
+    return await _import_file(context, caller, content, request_id, options, None, options.time_zone)
 
 
 async def _import_file(
@@ -68,29 +87,47 @@ async def _import_file(
     request_id: bytes | None,
     options: CollarImportOptions,
     default_ranch_id: str | None,
+    time_zone: str | None,
 ) -> CollarImportResult:
     ranch_names = await imports.list_ranch_names(context.database, caller.ranch_id)
     if default_ranch_id and default_ranch_id not in ranch_names:
         raise RanchNotFoundError(default_ranch_id)
     file = await asyncio.to_thread(_read_file, content, options)
-    await asyncio.to_thread(assign_ranches, file.rows, ranch_names, default_ranch_id)
+    new_ranches = await asyncio.to_thread(assign_ranches, file.rows, ranch_names, default_ranch_id)
     rows_by_ranch = await asyncio.to_thread(_group_valid_rows, file.rows)
-    timeout_s = TIMEOUT_S + len(file.rows) * registration.TIMEOUT_PER_COLLAR_S
-    async with context.database.write(timeout_s, lock_key=default_ranch_id) as connection:
-        ranches = [
-            await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id))
-            for ranch_id in sorted(rows_by_ranch)
+    ranch_ids = sorted(rows_by_ranch)
+    timeout_s = TIMEOUT_S + len(file.rows) * TIMEOUT_PER_COLLAR_S + len(ranch_ids) * _TIMEOUT_PER_RANCH_S
+    async with (
+        context.database.write(timeout_s, lock_key=default_ranch_id) as connection,
+        roll_back_if(connection, options.dry_run),
+    ):
+        ranches = []
+        for ranch_id in ranch_ids:
+            if ranch_id in new_ranches:
+                zone = time_zone or DEFAULT_TIME_ZONE
+                file.notes.append(await _create_ranch(connection, ranch_id, new_ranches[ranch_id], zone))
+            ranches.append(await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id)))
+        await _match_file(connection, file, ranch_ids, options)
+        if not options.dry_run and not await claim_request(connection, request_id):
+            return await asyncio.to_thread(_build_result, file, [])
+        change_digests = [
+            await register_rows(
+                ranch, rows_by_ranch[ranch.ranch_id], caller.name, options.copy_plan_from, file.notes
+            )
+            for ranch in ranches
         ]
-        await _match_file(connection, file, list(rows_by_ranch), options)
-        result = await asyncio.to_thread(_build_result, file)
-        if not options.dry_run and await claim_request(connection, request_id):
+        result = await asyncio.to_thread(_build_result, file, change_digests)
+        if not options.dry_run:
             approval.check_digest(options, result.digest)
-            if options.expected_changes is None:
-                _check_approval(file)
-            for ranch in ranches:
-                records = _list_registrations(rows_by_ranch[ranch.ranch_id])
-                await registration.register_collars(ranch, Submission(caller.name), records, Regrouping())
+            _check_approval(file, options)
     return result
+
+
+async def _create_ranch(connection: Connection, ranch_id: str, name: str, time_zone: str) -> Note:
+    validate_input(RanchRequest, {"name": name}, f"ranch {ranch_id!r}")
+    await insert_ranch(connection, ranch_id, name, time_zone)
+    message = f"ranch {name!r} is created, with id {ranch_id} and time zone {time_zone}"
+    return create_note("ranch_created", message, ranch_id=ranch_id, name=name, time_zone=time_zone)
 
 
 def _read_file(content: bytes, options: CollarImportOptions) -> CollarFile:
@@ -136,30 +173,33 @@ async def _match_file(
     )
 
 
-def _list_registrations(rows: Sequence[CollarRow]) -> list[registration.Registration]:
-    return [
-        registration.Registration(row.dev_eui, row.herd_id, row.key, row.animal_id)
-        for row in rows
-        if row.status in ("new", "changed") and row.dev_eui and row.herd_id
-    ]
-
-
-def _build_result(file: CollarFile) -> CollarImportResult:
+def _build_result(file: CollarFile, change_digests: Sequence[str | None]) -> CollarImportResult:
     values = {
         "rows": file.rows,
         "collar_count": sum(not row.is_left_out for row in file.rows),
         "created_count": sum(row.status == "new" for row in file.rows),
         "columns": file.columns,
         "file_notes": file.notes,
-        "digest": approval.compute_digest(file),
+        "digest": approval.compute_digest(file, change_digests),
     }
     return CollarImportResult.model_validate(values)
 
 
-def _check_approval(file: CollarFile) -> None:
+def _check_approval(file: CollarFile, options: CollarImportOptions) -> None:
+    if options.expected_changes is None:
+        _require_only_additions(file)
+    unfenced_herd_ids = [row.herd_id or "" for row in file.rows if FENCE_REMOVED in row.notes]
+    if unfenced_herd_ids and not options.confirm_fence_removal:
+        raise FenceRemovalError(unfenced_herd_ids[0], unfenced_herd_ids.count(unfenced_herd_ids[0]))
+
+
+def _require_only_additions(file: CollarFile) -> None:
     for row in file.rows:
         if row.status == "unusable":
             raise approval.create_unusable_error(format_location(row.sheet, row.line_number), row.notes[0])
     if changed_count := sum(row.status == "changed" for row in file.rows):
         detail = f"the file changes {changed_count:,} of the registered collars"
         raise approval.create_approval_error(409, "approval_required", detail)
+    for note in file.notes:
+        if note.code == "ranch_created":
+            raise approval.create_approval_error(409, "approval_required", note.message)

@@ -1,6 +1,7 @@
 """The import of paddocks, hazards and water points."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -8,15 +9,18 @@ from fastapi import Query, Request
 
 from cuesta.geometry.files.maps.items import Kind, MapFile, MapItem, MapOptions, import_map
 from cuesta.geometry.files.maps.matching import match_items
+from cuesta.geometry.files.notes import create_note
 from cuesta.schema.base import RanchId
 from cuesta.schema.features import COLLECTION_PATHS, derive_feature_id
 from cuesta.schema.imports import ImportResult, MapImportOptions, parse_numbers
-from cuesta.server.api.context import Context
+from cuesta.server.api.context import ApiContext, Context
+from cuesta.server.api.hazards import find_hazard_conflicts
 from cuesta.server.api.imports import approval
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import FILE_BODY, RequestId, UploadRoute, create_router
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.applied_requests import claim_request
+from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.features import FeatureRecord
 
 router = create_router("files", route_class=UploadRoute)
@@ -35,6 +39,7 @@ async def import_paddocks(
 ) -> ImportResult:
     """Preview or save the paddocks, hazards and water points of a map."""
     file = await _read_file(await request.body(), options)
+    events = await _check_hazards(context, ranch_id, file.items)
     if options.dry_run:
         saved = await features.list_features(context.database, ranch_id, list(COLLECTION_PATHS))
         return await asyncio.to_thread(_build_result, file, saved)
@@ -51,6 +56,8 @@ async def import_paddocks(
                 if item.status in _SAVED_STATUSES and item.id and item.kind and item.geometry
             ]
             await features.upsert_features(connection, ranch_id, records)
+            saved_numbers = {item.number for item in file.items if item.status in _SAVED_STATUSES}
+            await append_events(connection, [event for numbers, event in events if numbers & saved_numbers])
     return result
 
 
@@ -74,6 +81,32 @@ async def _read_file(content: bytes, options: MapImportOptions) -> MapFile:
     for numbers in choices.values():
         approval.check_numbers(numbers, len(file.items))
     return file
+
+
+async def _check_hazards(
+    context: ApiContext, ranch_id: str, items: Sequence[MapItem]
+) -> list[tuple[set[int], NewEvent]]:
+    """Note each herd's fence that a hazard meets. Return the events, each with the numbers of its hazards."""
+    hazards_by_name = defaultdict(list)
+    records = []
+    for item in items:
+        if item.kind == "hazard" and item.geometry:
+            hazards_by_name[item.name].append(item)
+            records.append(FeatureRecord("", item.kind, item.name, item.geometry, None))
+    conflicts, events = await find_hazard_conflicts(context, ranch_id, records)
+    for name, herd_id, paddock_name in dict.fromkeys(
+        (each.hazard_name, each.herd_id, each.paddock_name) for each in conflicts
+    ):
+        message = f"meets a present or scheduled fence of herd {herd_id!r}" + (
+            f", {paddock_name!r}" if paddock_name else ""
+        )
+        for item in hazards_by_name[name]:
+            item.notes.append(create_note("hazard_conflict", message, herd_id=herd_id, name=paddock_name))
+    return [
+        ({item.number for item in hazards_by_name[str(event.details["hazard_name"])]}, event)
+        for event in events
+        if event.details
+    ]
 
 
 def _build_result(file: MapFile, saved: Sequence[FeatureRecord]) -> ImportResult:

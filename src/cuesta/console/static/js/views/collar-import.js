@@ -23,6 +23,8 @@ export function createCollarImportView(context) {
       ["key_column", "key", translate("Column with the keys")],
       ["ranch_column", "ranch_id", translate("Column with the ranches")],
     ],
+    // The review requires its own confirmation for each preview that removes a fence.
+    saveQuery: { confirm_fence_removal: true },
     buildQuery: (formData) => ({ herd_id: formData.get("herd_id").trim() || null }),
     createReview: (preview, query) => createReview(context.store.state.ranch.id, preview, query),
   });
@@ -45,6 +47,13 @@ function createReview(ranchId, { rows }, query) {
       createItemList(rows, (row) => createCollarRow(ranchId, row, query)),
     ],
     approvals: [
+      countRows("fence_removed") > 0 &&
+        createChoice(
+          { type: "checkbox", required: true },
+          translate("Remove the fence of {count} animal|Remove the fences of {count} animals", {
+            count: countRows("fence_removed"),
+          }),
+        ),
       rows.some(({ status }) => status === "changed") &&
         createChoice({ type: "checkbox", required: true }, translate("Change the registered collars")),
     ],

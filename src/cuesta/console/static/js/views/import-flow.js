@@ -26,11 +26,13 @@ export function createImportView(context, definition) {
     type: "file",
     name: "file",
     onchange: () => {
-      chosenColumns = {};
+      answers = {};
       setChildren(columnChoices);
+      setChildren(planChoice);
     },
   });
   const columnChoices = createStack();
+  const planChoice = createStack();
   const fileForm = createForm(
     { submitLabel: translate("Preview"), onSubmit: readFile },
     createHint(hint),
@@ -39,22 +41,34 @@ export function createImportView(context, definition) {
     columnChoices,
   );
   const step = createStack(fileForm);
-  let chosenColumns = {};
+  let answers = {};
 
-  async function readFile(formData) {
-    try {
-      await showPreview(formData.get("file"), { ...buildQuery(formData), ...chosenColumns });
-    } catch (error) {
-      if (error.code === "missing_column" && !columnChoices.hasChildNodes()) {
-        const columns = error.parameters.columns.map((name) => ({ name }));
-        setChildren(columnChoices, createColumnChoices(columnFields, columns, chosenColumns));
-      }
-      throw error;
+  function readFile(formData) {
+    return showPreview(formData.get("file"), { ...buildQuery(formData), ...answers });
+  }
+
+  /** Add the fields that answer a refusal to the current form. */
+  function askQuestions({ code, parameters }) {
+    if (code === "missing_column" && !columnChoices.hasChildNodes()) {
+      const columns = parameters.columns.map((name) => ({ name }));
+      setChildren(columnChoices, createColumnChoices(columnFields, columns, answers));
+    } else if (code === "plans_differ") {
+      const onchange = (event) => (answers.copy_plan_from = event.target.value);
+      const select = createSelect(
+        { onchange, required: true },
+        ["", ...parameters.herd_ids].map((id) => [id, id]),
+      );
+      setChildren(planChoice, createField(translate("New herds follow the plan of"), select));
+      step.querySelector(".form-footer").before(planChoice);
     }
   }
 
-  async function showPreview(file, query, warning) {
-    const preview = await context.api.uploadFile(path, file, { ...query, dry_run: true });
+  async function showPreview(file, choices, warning) {
+    const query = { ...choices, copy_plan_from: answers.copy_plan_from };
+    const preview = await context.api.uploadFile(path, file, { ...query, dry_run: true }).catch((error) => {
+      askQuestions(error);
+      throw error;
+    });
     if (!step.isConnected) return;
     const nextQuery = { ...query };
     const isOutdated = () => JSON.stringify(nextQuery) !== JSON.stringify(query);

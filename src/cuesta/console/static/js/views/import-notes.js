@@ -1,6 +1,6 @@
 // Text for the statuses and notes of a preview.
 
-import { formatPercent } from "../format.js";
+import { formatPercent, joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
 import { IMPORT_PROBLEMS } from "./import-problems.js";
 
@@ -42,6 +42,8 @@ const NOTES = {
     translate("It loses {percent} of its area. Consider dividing it.", { percent: formatPercent(fraction) }),
   renamed: () => translate("Renamed, because its name is repeated or too long."),
   name_kept: (parameters) => translate("The file calls it {name}. It keeps its name.", parameters),
+  hazard_conflict: (parameters) =>
+    joinDetails(translate("It touches a present or planned fence of {herd_id}", parameters), parameters.name),
   replaces: () => translate("It replaces the saved shape of this name."),
 
   retired: () => translate("This collar is retired, and stays so."),
@@ -51,6 +53,23 @@ const NOTES = {
   ear_tag_changed: (parameters) =>
     parameters.name ? translate("Its ear tag was {name}.", parameters) : translate("It had no ear tag."),
   formatted_ear_tag: () => translate("Check the ear tag: it looks like a formatted number."),
+  fence_removed: () => translate("Its fence is removed: that herd has none."),
+  fence_changed: ({ name }) => joinDetails(translate("It gets that herd's fence"), name),
+  penned: () => translate("It keeps its own fence."),
+  herd_created: (parameters) =>
+    parameters.copied_from
+      ? translate("The new herd {herd_id} gets the fence and plan of {copied_from}.", parameters)
+      : translate("The new herd {herd_id} has no fence yet.", parameters),
+  lose_moves: (parameters) =>
+    translate(
+      "Collars that leave {herd_id} lose {count} planned move.|Collars that leave {herd_id} lose {count} planned moves.",
+      parameters,
+    ),
+  gain_moves: (parameters) =>
+    translate(
+      "Collars that join {herd_id} get {count} planned move.|Collars that join {herd_id} get {count} planned moves.",
+      parameters,
+    ),
   key_changed: () => translate("Its key changes."),
 };
 

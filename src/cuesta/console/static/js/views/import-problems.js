@@ -31,6 +31,8 @@ export const IMPORT_PROBLEMS = {
     translate("A spreadsheet rounded the ear tag to {value}. Format the column as text.", parameters),
   invalid_key: () => translate("The key does not have 32 hexadecimal digits."),
   invalid_request: () => translate("A name is too long, or has a character such as / that is not allowed."),
+  plans_differ: (parameters) =>
+    translate("The animals of the new herd {herd_id} have different plans. Choose one.", parameters),
   missing_herd: () => translate("It has no herd."),
   unknown_ranch: (parameters) => translate("{name} is not a ranch that you can change.", parameters),
   other_ranch: () => translate("The collar belongs to another ranch."),
