@@ -19,7 +19,7 @@ from cuesta.geometry.errors import InputError, prefix_errors
 from cuesta.geometry.files.limits import MAX_BOUNDARY_POSITION_COUNT
 from cuesta.geometry.files.maps.features import Feature
 from cuesta.geometry.files.notes import Note, create_note
-from cuesta.geometry.polygons import build_polygon
+from cuesta.geometry.polygons import build_polygon, measure_polygon_area_ha
 from cuesta.geometry.projection import Coordinates, LocalProjection
 from cuesta.geometry.repair import MAX_LOOP_AREA_FRACTION, fill_ring, list_main_pieces, repair_rings
 
@@ -30,6 +30,8 @@ MIN_LONGITUDE_DEG = -179
 MAX_DRAWN_GAP_FRACTION = 0.05
 # A route that lists only the corners of a triangle or a long rectangle leaves a gap near half its length.
 MAX_RECORDED_GAP_FRACTION = 0.75
+# A line that encircles less than this has position noise, not an exclusion zone.
+MAX_NOISE_LOOP_AREA_HA = 0.0025
 
 
 @dataclass(slots=True)
@@ -88,7 +90,9 @@ def enclose_area(part: Part) -> Polygon:
             raise
         part.original = Polygon(path)
         part.notes.append(create_repair_note(error))
-        return pieces[0]
+        min_hole_area = MAX_NOISE_LOOP_AREA_HA * area.area / measure_polygon_area_ha(area)
+        holes = [ring for ring in pieces[0].interiors if Polygon(ring).area > min_hole_area]
+        return Polygon(pieces[0].exterior, holes)
 
 
 def create_repair_note(error: InputError) -> Note:
