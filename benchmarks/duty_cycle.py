@@ -1,8 +1,9 @@
 """Measures the duty cycle behind a ChirpStack that does not enforce it. Each run is a `cuesta simulate`.
 
-    python -m benchmarks.duty_cycle faults backlog --output results --jobs 8
+    python -m benchmarks.duty_cycle faults failover backlog --output results --jobs 8
 
 `faults` has three ranches in a cell, whose owner is killed, paused and partitioned while gateways transmit.
+`failover` loses a machine with the database primary instead.
 `backlog` has one gateway with more than four hours of fragments. The exit status is 1 if any run failed.
 """
 
@@ -35,7 +36,7 @@ RX1_ALLOWANCE_S = 72
 
 
 def build_arguments(suite, spreading_factor, seed):
-    ranch_count, hour_count = (3, 2) if suite == "faults" else (1, MEASURED_HOURS + 1)
+    ranch_count, hour_count = (1, MEASURED_HOURS + 1) if suite == "backlog" else (3, 2)
     overrides = {
         **NETWORK,
         **{f"fleet.{key}": ranch_count for key in ("ranch_count", "gateway_count", "ranches_per_cell")},
@@ -48,6 +49,10 @@ def build_arguments(suite, spreading_factor, seed):
         for at_s, action in zip((10, 90, 3640), stream.sample(["kill", "pause", "partition"], 3), strict=True)
         if suite == "faults"
     ]
+    if suite == "failover":
+        overrides["backend.database_node_count"] = 3
+        action = "kill" if seed % 2 else "partition"
+        faults = [{"at_s": stream.randint(10, 90), "duration_s": 40, "action": action, "target": "machine"}]
     return ["dawn", f"--seed={seed}", *format_overrides(overrides), format_faults(faults)]
 
 
@@ -63,7 +68,7 @@ def compute_utilization(history_path):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `cuesta simulate`.")
-    parser.add_argument("suites", nargs="+", choices=["faults", "backlog"])
+    parser.add_argument("suites", nargs="+", choices=["faults", "failover", "backlog"])
     parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 11))
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs")

@@ -4,7 +4,7 @@ It is deterministic and several times faster than `cuesta simulate`, which suits
 ignores faults and collar replacements, and gives each webhook a response time of zero.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from math import inf
 
 from msgspec import structs
@@ -41,6 +41,8 @@ class CellRun:
             ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
         }
         self.herds = {}
+        self.timers = deque()
+        self.receipts = set()
         self.histories = defaultdict(list)
         for ranch in layout.ranches:
             for herd in ranch.herds:
@@ -54,9 +56,11 @@ class CellRun:
     def advance(self, until_s):
         cell = self.cell
         while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
-            for output in cell.advance(until_s):
+            for output in cell.advance(min(until_s, self.timers[0][0] if self.timers else inf)):
                 if isinstance(output, Webhook):
                     self._handle_webhook(output)
+            while self.timers and self.timers[0][0] <= cell.time_s:
+                self._update_queue(*self.timers.popleft()[1:])
 
     def save_edit(self, edit):
         now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
@@ -72,8 +76,9 @@ class CellRun:
         )
         past = [item for item in history[:-1] if (item.activate_at or 0) <= now]
         assignments = tuple(history[max(len(past) - 1, 0) :] if activate_at else history[-1:])
-        held_fences = tuple(dict.fromkeys(item.fence for item in reversed(past)))
         for index, record in enumerate(records):
+            held = [item for item in reversed(past) if (record.dev_eui, item.version) in self.receipts]
+            held_fences = tuple(dict.fromkeys(item.fence for item in held))
             records[index] = structs.replace(record, assignments=assignments, held_fences=held_fences)
             self._update_queue(reconciler, record.dev_eui, reconciler.update_collar(records[index]))
         estimate = reconciler.estimate_completion(assignment.version, now)
@@ -83,9 +88,14 @@ class CellRun:
         reconciler = self.reconcilers[webhook.ranch_id]
         event = self.parse_webhook(webhook.body, webhook.content_type.encode(), webhook.query.encode())
         if event and (commands := reconciler.handle_event(event, EPOCH + webhook.time_s)):
-            self._update_queue(reconciler, webhook.dev_eui, commands.queue_update)
+            arguments = reconciler, webhook.dev_eui, commands.queue_update
+            if commands.enqueue_at:
+                self.timers.append((commands.enqueue_at - EPOCH, *arguments))
+            else:
+                self._update_queue(*arguments)
             for claim in commands.claims:
                 reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+                self.receipts.add((claim.dev_eui, claim.version))
         self.cell.complete_webhook(webhook, succeeded=True)
 
     def _update_queue(self, reconciler, dev_eui, update):

@@ -6,6 +6,7 @@ from cuesta.lorawan.events import DownlinkSent, Reception, Uplink
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord
+from cuesta.reconciler.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import Commands, RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from tests.support.fences import CENTER, KEY
@@ -16,8 +17,10 @@ NO_COMMANDS = Commands(None, [], None)
 
 
 class Ranch:
-    def __init__(self, **settings):
-        self.reconciler = RanchReconciler(DeliverySettings(**{"max_downlinks_per_minute": 6} | settings))
+    def __init__(self, gateways=None, **options):
+        settings = DeliverySettings(**{"max_downlinks_per_minute": 6} | options)
+        self.gateways = GatewayTable(settings) if gateways is None else gateways
+        self.reconciler = RanchReconciler(settings, RanchGateways(self.gateways))
         self.now = START
         self.is_overloaded = False
         self.records = {}
@@ -71,4 +74,4 @@ class Ranch:
 
     def run_transfer(self, collar, **options):
         """Exchange frames until an uplink gets no answer, and return the downlink count."""
-        return next(count for count in range(50) if not self.exchange_frames(collar, **options))
+        return next(count for count in range(200) if not self.exchange_frames(collar, **options))

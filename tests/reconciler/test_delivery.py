@@ -80,7 +80,7 @@ def test_collar_without_progress_is_flagged_and_gets_few_downlinks(key, is_lost,
 
 
 def test_weak_collar_gets_more_attempts_than_a_deaf_one_and_recovers():
-    ranch = Ranch()
+    ranch = Ranch(rx1_delay_s=0)
     deaf, weak = ranch.add_collar(FIRST), ranch.add_collar(FIRST)
     weak_count = ranch.run_transfer(weak, is_lost=True, receptions=[Reception("far", -117.0, -8.0)])
     assert weak_count > 2 * ranch.run_transfer(deaf, is_lost=True)
@@ -117,3 +117,20 @@ def test_large_fragments_shrink_when_the_data_rate_drops():
     collar = ranch.add_collar(FIRST)
     assert 51 < len(ranch.exchange_frames(collar, spreading_factor=9)) <= 115
     assert (ranch.run_transfer(collar, spreading_factor=10), collar.flash.active) == (5, FIRST)
+
+
+def test_fragment_that_is_never_sent_shrinks_and_then_flags_the_collar():
+    ranch = Ranch(rx2_spreading_factor=12, encoding=EncodingName.RAW)
+    collar = ranch.add_collar(FIRST)
+    ranch.exchange_frames(collar, spreading_factor=12)
+    payloads = list(filter(None, (ranch.request_payload(collar, spreading_factor=12) for _ in range(720))))
+    assert len(payloads[0]) > 36 >= max(map(len, payloads[2:]))
+    assert len(payloads) < 60
+    assert ranch.reconciler.drain_contacts()[0].condition is Condition.NOT_RECEIVING
+
+
+def test_collar_in_a_long_loss_burst_is_flagged_but_misses_no_attempt():
+    ranch = Ranch()
+    collar = ranch.add_collar(FIRST)
+    assert all(ranch.exchange_frames(collar, is_lost=True, after_s=300) for _ in range(22))
+    assert ranch.reconciler.drain_contacts()[0].condition is Condition.NOT_RECEIVING

@@ -1,8 +1,10 @@
+from dataclasses import replace
+
 import pytest
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
-from cuesta.lorawan.events import Reception
-from cuesta.protocol.fence import Assignment
+from cuesta.lorawan.events import DownlinkSent, Reception
+from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.fragment import NO_HINT, PollHint, decode_fragment
 from tests.reconciler.harness import START, STRONG, Ranch
 from tests.support.fences import create_paddock
@@ -10,6 +12,7 @@ from tests.support.fences import create_paddock
 OLD = Assignment(1, create_paddock(1), assigned_at=START - 900)
 NEW = Assignment(2, create_paddock(2), assigned_at=START)
 URGENT = Assignment(3, create_paddock(3), urgent=True, assigned_at=START)
+DISTANT = Reception("b", -117, -11)
 
 
 def start_transfers(ranch, assignment, count, after_s=2, **options):
@@ -28,12 +31,25 @@ def test_window_limits_the_half_received_collars():
 
 
 @pytest.mark.parametrize(
-    ("fallback", "expected"), [(Reception("b", -105, 8), True), (Reception("b", -117, -11), False)]
+    ("fallback", "rx1_delay_s", "expected"),
+    [(Reception("b", -105, 8), 5, (True, 0)), (DISTANT, 5, (True, 5)), (DISTANT, 0, (False, 0))],
 )
-def test_second_gateway_is_used_only_if_the_collar_can_hear_it(fallback, expected):
-    ranch = Ranch()
+def test_second_gateway_is_used_in_a_window_that_the_collar_can_hear(fallback, rx1_delay_s, expected):
+    ranch = Ranch(rx1_delay_s=rx1_delay_s)
     start_transfers(ranch, NEW, 6)
-    assert start_transfers(ranch, NEW, 1, receptions=[fallback, STRONG]) == [expected]
+    commands = ranch.handle_event(ranch.build_uplink(ranch.add_collar(NEW), 2, [fallback, STRONG]))
+    assert (bool(commands.queue_update), round((commands.enqueue_at or ranch.now) - ranch.now)) == expected
+
+
+def test_enqueues_are_rarely_delayed_once_delayed_items_stay_unsent():
+    ranch, delays = Ranch(), []
+    for _ in range(100):
+        collar = ranch.add_collar(NEW)
+        delays.append(bool(ranch.handle_event(ranch.build_uplink(collar, 30, [DISTANT])).enqueue_at))
+        if not delays[-1]:
+            ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 1))
+    assert delays[1]
+    assert 1 <= sum(delays[10:]) <= 4
 
 
 def test_unsent_items_do_not_use_capacity():
@@ -49,18 +65,31 @@ def test_under_overload_an_item_without_a_sent_event_uses_capacity():
     assert sum(bool(ranch.request_payload(ranch.add_collar(NEW), after_s=4)) for _ in range(12)) == 5
 
 
-def test_last_slots_go_to_the_older_edit():
-    ranch = Ranch()
-    admissions = [start_transfers(ranch, NEW, 1, 1) + start_transfers(ranch, OLD, 1, 1) for _ in range(120)]
-    new_count, old_count = map(sum, zip(*admissions[30:], strict=True))
-    assert old_count >= 15
-    assert new_count <= 2
+def run_neighbours(first_assignment, second_assignment):
+    """Let two ranches report through one gateway for 15 minutes, and count each one's served collars."""
+    first_ranch = Ranch()
+    ranches = first_ranch, Ranch(gateways=first_ranch.gateways)
+    triangle = Fence((first_assignment.fence.rings[0][:3],))  # It takes one fragment.
+    herds = [
+        [ranch.add_collar(replace(assignment, fence=triangle)) for _ in range(75)]
+        for ranch, assignment in zip(ranches, (first_assignment, second_assignment), strict=True)
+    ]
+    for step in range(450):
+        ranch = ranches[step % 2]
+        ranch.now = START + 2 * step
+        ranch.exchange_frames(herds[step % 2][step // 2 % 75], after_s=0)
+    return [sum(collar.flash.active.version > 0 for collar in herd) for herd in herds]
 
 
-def test_urgent_edit_displaces_an_older_one():
-    ranch = Ranch()
-    admissions = [start_transfers(ranch, OLD, 4) + start_transfers(ranch, URGENT, 1, 4) for _ in range(20)]
-    assert admissions[-8:] == [[False] * 4 + [True]] * 8
+def test_older_edit_precedes_a_neighbours_newer_one():
+    new_count, old_count = run_neighbours(NEW, OLD)
+    assert old_count > 1.4 * new_count
+    assert old_count + new_count >= 80  # Of 90 slots.
+
+
+def test_urgent_edit_precedes_a_neighbours_older_one():
+    old_count, urgent_count = run_neighbours(OLD, URGENT)
+    assert urgent_count > 3 * old_count
 
 
 def test_slot_is_held_for_the_last_collar_of_an_older_edit():

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from cuesta.cli.simulation.node import run_node
 from cuesta.protocol.fence import Fence
+from cuesta.reconciler.airtime_ledger import AirtimeAccount, AirtimeClaim
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
 from cuesta.storage.collars import claims
@@ -69,6 +70,11 @@ def cancel_kept_moves():
     EditRequest.scheduled_moves = property(lambda _: "cancel")
 
 
+def ignore_spent_airtime():
+    AirtimeAccount.get_used_s = lambda *_: 0.0
+    AirtimeClaim.pay_airtime = lambda *_: True
+
+
 DEFECTS = {
     "P1": acknowledge_edit_without_commit,
     "P2": deliver_fences_without_last_corner,
@@ -76,6 +82,7 @@ DEFECTS = {
     "P4": omit_collars_from_delivery,
     "P5": ignore_queue_limit,
     "P6": cancel_kept_moves,
+    "P7": ignore_spent_airtime,
 }
 
 if __name__ == "__main__":

@@ -33,3 +33,9 @@ async def test_checker_reports_the_defect(tmp_path, promise, expected_text):
     )
     messages = [violation["message"] for violation in report.violations if violation["promise"] == promise]
     assert any(expected_text in message for message in messages), messages
+
+
+async def test_checker_reports_downlinks_beyond_the_duty_cycle(tmp_path):
+    overrides, command = ["backend.node_count=1", "faults=[]"], [sys.executable, DEFECTIVE_NODE, "P7"]
+    report = await run_scenario("shared_duty_cycle", tmp_path, overrides, backend_command=command)
+    assert {violation["promise"] for violation in report.violations} == {"P7"}

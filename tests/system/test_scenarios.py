@@ -1,7 +1,13 @@
 """Rollouts converge behind both dialects, in every region, and with scheduled moves."""
 
+from statistics import fmean
+
 import pytest
 
+from cuesta.checker.events import GatewayLog
+from cuesta.checker.history import read_history
+from cuesta.lorawan.regions import EU868
+from cuesta.simulator.run.simulation import HISTORY_FILENAME
 from tests.support.simulation import assert_success, run_scenario
 
 CHIRPSTACK = ["network_server.dialect=chirpstack", "network_server.retry_delays_s=[]"]
@@ -42,3 +48,10 @@ async def test_shared_gateways_keep_their_duty_cycle_through_takeovers(tmp_path)
     assert_success(report)
     assert report.latency_s.max > 3600  # The allowance was exhausted.
     assert report.duty_cycle_violation_count == 0
+
+
+async def test_delayed_enqueues_reach_rx2_on_an_accelerated_clock(tmp_path):
+    overrides = ["backend.node_count=1", "radio.link_margin_db=0", "radio.path_loss_1km_db=140"]
+    assert_success(await run_scenario("small", tmp_path, [*overrides, "radio.max_downlinks_per_minute=0"]))
+    logs = [event for event in read_history(tmp_path / HISTORY_FILENAME) if isinstance(event, GatewayLog)]
+    assert fmean(frame.frequency_hz == EU868.rx2_frequency_hz for log in logs for frame in log.frames) > 0.2

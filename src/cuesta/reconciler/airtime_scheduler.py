@@ -1,143 +1,130 @@
 """The default policy: spend each gateway's scarce downlinks where they shorten the rollout most.
 
 A gateway's capacity cannot be saved up, and a collar that is refused may not be heard again for 300 s. So an
-uplink is refused only if its downlink would probably be lost, or if the gateway's last free slots will
-probably be needed within seconds by collars of higher priority. journal/scheduler.md has the measurements
-behind each constant.
+uplink is refused only if its downlink would probably be lost, or if collars of higher priority, of any ranch,
+are expected before the gateway has another slot. journal/scheduling-by-cell.md has the measurements behind
+each constant.
 """
 
-from math import inf
+from math import exp, log, log1p
 
+from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import PollHint
+from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.downlink_routes import Route
-from cuesta.reconciler.gateways import MAX_DEMAND_COUNT, Gateway
-from cuesta.reconciler.poll_hints import (
-    CONGESTED_FRAMES_PER_UPLINK,
-    choose_acknowledgement_count,
-    choose_interval_s,
+from cuesta.reconciler.expected_uplinks import (
+    IDLE_INTERVAL_S,
+    INTERVAL_JITTER,
+    TRANSFER_INTERVAL_S,
+    ExpectedUplink,
 )
+from cuesta.reconciler.gateways import Gateway
+from cuesta.reconciler.poll_hints import choose_hint
 from cuesta.reconciler.scheduler import Opportunity, Scheduler
 
-# Priority is first in, first out by edit, which keeps a herd together. Bonuses are in seconds of waiting.
-STARTED_BONUS_S = 120.0
-MISSED_UPLINK_BONUS_S = 180.0  # For each frame that a collar loses per uplink heard.
-FULL_PRECEDENCE_S = 300.0  # A smaller lead counts in proportion.
+# Priority is first in, first out by edit, which keeps a herd together. Its terms are in seconds of waiting.
+SUCCESS_WEIGHT_S = 500.0  # Times the logarithm of the chance that the downlink arrives.
+# A started collar returns in 30 s, so the last unstarted ones go first when the backlog is about to end.
+ENDING_PENALTY_S = 330.0
+ENDING_BACKLOG_S = 600.0
+# Where uplinks collide, finishing a transfer ends its polling. For each frame that is lost per uplink heard.
+CONGESTED_STARTED_BONUS_S = 600.0
+UNCONGESTED_FRAMES_PER_UPLINK = 1.1
+RARELY_HEARD_BONUS_S = 150.0
+RARELY_HEARD_FRAMES_PER_UPLINK = 1.3
+STRAGGLER_BONUS_S = 150.0  # For an edit's last unstarted collars.
+STRAGGLER_COUNT = 40.0
 
-# With n free slots, yield above PRECEDING_RATE * n ** SLOT_EXPONENT uplinks per second of higher priority.
-PRECEDING_RATE = 0.15
-SLOT_EXPONENT = 1.6
-URGENT_RESERVE_S = 180.0  # Keep a free slot for each urgent uplink expected in this time.
-DEMAND_PERIOD_S = 120.0
+# An uplink yields a gateway's last slot if the expected uplinks lead it by more than this in sum. The
+# threshold rises with the backlog and with the time for which the slot may stay idle.
+YIELD_THRESHOLD_S = 300.0
+IDLE_SLOT_COST_S = 200.0
+FREE_SLOT_EXPONENT = 2.0
+MAX_LEAD_S = 3000.0
+MAX_CONTESTED_SLOT_COUNT = 12
+URGENT_SLOT_COUNT = 3.0  # Kept free for each urgent uplink that is expected within a minute.
+URGENT_TOLERANCE = 0.1
 
-# A gateway's last slot needs this chance of success. The bar falls with each further free slot, and in
-# proportion to the backlog below FULL_BACKLOG_S.
-LAST_SLOT_SUCCESS = 0.85
-SUCCESS_STEP_PER_SLOT = 0.09
-FULL_BACKLOG_S = 540.0
-MIN_FALLBACK_SUCCESS = 0.35  # For any gateway but the collar's best.
-INTERFERENCE_PENALTY = 0.7  # Two downlinks that overlap can destroy each other.
-
-STRAGGLER_COUNT = 60  # Slots are held for this many last collars of an edit.
+MIN_FALLBACK_SUCCESS = 0.4  # For any gateway but the collar's best.
+_MIN_SUCCESS = 0.01
 
 
 class AirtimeScheduler(Scheduler):
+    def add_delivery(self, delivery: Delivery) -> None:
+        if delivery.assignment.urgent and delivery.gateway:
+            _expect_uplink(delivery, delivery.gateway, IDLE_INTERVAL_S, -delivery.queued_at, 1.0)
+
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
-        priority = (
-            STARTED_BONUS_S * opportunity.has_started
-            + MISSED_UPLINK_BONUS_S * (opportunity.frames_per_uplink - 1)
-            - delivery.queued_at
-        )
-        dev_eui, gateways = delivery.collar.record.dev_eui, opportunity.gateways
-        for reception in opportunity.candidates:
-            gateways[reception.gateway_id].holds.remove_hold(dev_eui)
-        is_admitted = False
-        for route in routes:
-            if self._may_use_route(opportunity, route, priority):
-                is_admitted = True
-                break
-        now, rx1, is_urgent = opportunity.now, opportunity.windows[0], delivery.assignment.urgent
-        for reception in opportunity.candidates:
-            gateways[reception.gateway_id].demands.append(
-                (now, priority, rx1.predict_success(reception), is_urgent)
-            )
-            if routes and reception.gateway_id == routes[-1].gateway.gateway_id:
-                break  # The network server would not reach the others.
-        # An admitted fragment may be lost too. If it arrives, the next poll removes the hold.
-        if delivery.missing_count > is_admitted and _is_straggler(opportunity):
-            gateways[opportunity.candidates[0].gateway_id].holds.add_hold(
-                dev_eui, _get_rank(opportunity), now
-            )
+        delivery.withdraw_expected_uplinks()
+        priority = _compute_priority(opportunity)
+        is_admitted = any(_may_use_route(opportunity, route, priority) for route in routes)
+        is_polling = is_admitted or opportunity.has_started  # Then only an urgent one is worth a free slot.
+        is_waiting = delivery.missing_count > is_admitted and delivery.condition is None
+        if is_waiting and (delivery.assignment.urgent or not is_polling):
+            interval_s = TRANSFER_INTERVAL_S if is_polling else IDLE_INTERVAL_S
+            for index, reception in enumerate(opportunity.candidates):
+                success = opportunity.predict_success(reception)
+                if index == 0 or success > MIN_FALLBACK_SUCCESS:
+                    gateway = opportunity.gateways[reception.gateway_id]
+                    _expect_uplink(delivery, gateway, interval_s, priority, success)
+                if routes and reception is routes[-1].reception:
+                    break  # The network server would not reach the others.
         return is_admitted
 
     def choose_hint(self, opportunity: Opportunity) -> PollHint:
-        gateway = opportunity.delivery.gateway or opportunity.routes[0].gateway
-        load = (
-            opportunity.frames_per_uplink,
-            gateway.frame_gap.value,
-            _compute_backlog_s(opportunity, gateway),
-        )
-        if opportunity.delivery.missing_count > 1:
-            return PollHint(interval_s=choose_interval_s(*load))
-        return PollHint(acknowledgement_count=choose_acknowledgement_count(*load))
-
-    def _may_use_route(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
-        if not _is_likely_to_arrive(opportunity, route):
-            return False
-        is_held = route.free_slot_count <= 1 and route.gateway.holds.is_held_against(
-            _get_rank(opportunity), opportunity.now
-        )
-        return not is_held and not self._must_yield(opportunity, route, priority)
-
-    def _must_yield(self, opportunity: Opportunity, route: Route, priority: float) -> bool:
-        demands = route.gateway.demands
-        period_s = DEMAND_PERIOD_S
-        if len(demands) == MAX_DEMAND_COUNT:
-            oldest_time = demands[0][0]
-            period_s = min(max(opportunity.now - oldest_time, 1.0), period_s)
-        is_urgent = opportunity.delivery.assignment.urgent
-        since = opportunity.now - period_s
-        urgent_count = preceding_count = 0.0
-        for time, other_priority, success_probability, is_other_urgent in reversed(demands):
-            if time < since:
-                break
-            if is_other_urgent > is_urgent:
-                urgent_count += success_probability
-            elif other_priority > priority and is_other_urgent == is_urgent:
-                lead = (other_priority - priority) / FULL_PRECEDENCE_S
-                preceding_count += success_probability * (lead if lead < 1 else 1)
-        max_preceding_rate: float = PRECEDING_RATE * route.free_slot_count**SLOT_EXPONENT
-        return (
-            urgent_count / period_s * URGENT_RESERVE_S > route.free_slot_count
-            or preceding_count / period_s > max_preceding_rate
-        )
+        return choose_hint(opportunity)
 
 
-def _get_rank(opportunity: Opportunity) -> float:
-    return -inf if opportunity.delivery.assignment.urgent else opportunity.delivery.queued_at
+def _compute_priority(opportunity: Opportunity) -> float:
+    delivery = opportunity.delivery
+    bonus_s = RARELY_HEARD_BONUS_S * max(opportunity.frames_per_uplink - RARELY_HEARD_FRAMES_PER_UPLINK, 0.0)
+    if opportunity.has_started:
+        congestion = max(opportunity.best_gateway.frame_gap.value - UNCONGESTED_FRAMES_PER_UPLINK, 0.0)
+        bonus_s += CONGESTED_STARTED_BONUS_S * congestion
+        bonus_s -= ENDING_PENALTY_S * exp(-opportunity.backlog_s / ENDING_BACKLOG_S)
+    else:
+        bonus_s += STRAGGLER_BONUS_S * exp(-opportunity.version_pending_count / STRAGGLER_COUNT)
+    return bonus_s - delivery.queued_at
 
 
-def _is_straggler(opportunity: Opportunity) -> bool:
-    """Exclude a collar whose next report will probably be lost, because its slot would stay idle."""
-    return (
-        (opportunity.version_pending_count <= STRAGGLER_COUNT or opportunity.delivery.assignment.urgent)
-        and not opportunity.has_started
-        and opportunity.frames_per_uplink < CONGESTED_FRAMES_PER_UPLINK
+def _weigh_success(success_probability: float) -> float:
+    return SUCCESS_WEIGHT_S * log(max(success_probability, _MIN_SUCCESS))
+
+
+def _expect_uplink(
+    delivery: Delivery, gateway: Gateway, interval_s: float, priority: float, success_probability: float
+) -> None:
+    heard_at = delivery.collar.last_seen_at
+    uplink = ExpectedUplink(
+        heard_at + interval_s * (1 - INTERVAL_JITTER),
+        heard_at + interval_s * (1 + INTERVAL_JITTER) + 1,
+        priority + _weigh_success(success_probability),
+        success_probability,
+        is_urgent=delivery.assignment.urgent,
     )
+    delivery.expected_uplinks += (uplink,)
+    gateway.expected_uplinks.add_uplink(uplink, heard_at)
 
 
-def _compute_backlog_s(opportunity: Opportunity, gateway: Gateway) -> float:
-    """Return the time that the gateway's waiting fragments take. An urgent edit waits for none of them."""
-    return 0.0 if opportunity.delivery.assignment.urgent else gateway.backlog_s
-
-
-def _is_likely_to_arrive(opportunity: Opportunity, route: Route) -> bool:
-    success = route.success_probability - INTERFERENCE_PENALTY * route.is_interfered
-    if success >= LAST_SLOT_SUCCESS:
+def _may_use_route(opportunity: Opportunity, route: Route, priority: float) -> bool:
+    gateway, now, is_urgent = route.gateway, opportunity.now, opportunity.delivery.assignment.urgent
+    if gateway is not opportunity.best_gateway and route.success_probability < MIN_FALLBACK_SUCCESS:
+        return False
+    if route.free_slot_count > MAX_CONTESTED_SLOT_COUNT:
         return True
-    is_fallback = route.gateway.gateway_id != opportunity.candidates[0].gateway_id
-    if not is_fallback and not route.is_interfered:
-        return True  # The collar has no better route to wait for.
-    required = LAST_SLOT_SUCCESS - SUCCESS_STEP_PER_SLOT * (route.free_slot_count - 1)
-    backlog_s = _compute_backlog_s(opportunity, route.gateway)
-    return success >= max(required * min(backlog_s / FULL_BACKLOG_S, 1.0), MIN_FALLBACK_SUCCESS * is_fallback)
+    priority += _weigh_success(route.success_probability)
+    next_slot_at = min(gateway.get_next_slot_time(route.start), now + MINUTE_S)
+    urgent_count = total_lead_s = 0.0
+    for other in gateway.expected_uplinks.list_uplinks(now, now + MINUTE_S):
+        if other.is_urgent > is_urgent:
+            urgent_count += other.success_probability * other.compute_arrival_probability(now, now + MINUTE_S)
+        elif other.priority > priority and other.earliest_at < next_slot_at and other.is_urgent == is_urgent:
+            lead_s = min(other.priority - priority, MAX_LEAD_S)
+            total_lead_s += lead_s * other.compute_arrival_probability(now, next_slot_at)
+    idle_cost_s = (
+        IDLE_SLOT_COST_S * log1p(gateway.backlog_s / IDLE_INTERVAL_S) * (next_slot_at - now) / MINUTE_S
+    )
+    max_lead_s: float = (YIELD_THRESHOLD_S + idle_cost_s) * route.free_slot_count**FREE_SLOT_EXPONENT
+    spare_slot_count = route.free_slot_count - 1 + URGENT_TOLERANCE
+    return total_lead_s <= max_lead_s and urgent_count * URGENT_SLOT_COUNT <= spare_slot_count

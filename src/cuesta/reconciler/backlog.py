@@ -29,6 +29,7 @@ class Backlog:
             if not self.by_version[version]:
                 del self.by_version[version]
             self._add_to_gateway(delivery, -1)
+            delivery.withdraw_expected_uplinks()
 
     def update_gateway_totals(self, delivery: Delivery, missing_count: int) -> None:
         collar = delivery.collar

@@ -19,6 +19,7 @@ from cuesta.protocol.fragment import (
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import EncodingName
 from cuesta.reconciler.transfer_planning import plan_delivery
@@ -29,8 +30,10 @@ _DEAF_ARRIVAL_COUNT = 7.0
 _MIN_SUCCESS_PROBABILITY = 0.2
 _KEY_MISMATCH_FAILURE_COUNT = 2
 _SCHEDULED_LEAD_S = 7200.0
+# A burst of loss ends, and deafness does not. A flagged collar gets every attempt until this many.
+_MAX_BURST_ARRIVAL_COUNT = 24.0
 # A backoff proportional to the time without progress delays a misjudged collar by at most this fraction.
-_BACKOFF_FRACTION = 0.1
+_BACKOFF_FRACTION = 0.25
 _MIN_BACKOFF_S = 60.0
 _MAX_BACKOFF_S = 3600.0
 
@@ -43,6 +46,7 @@ class Delivery(Struct, gc=False):
     retry_at: float = 0.0
     gateway: Gateway | None = None  # The one that hears the collar best.
     missing_count: int = 0
+    expected_uplinks: tuple[ExpectedUplink, ...] = ()  # Its next uplink, at each gateway.
     _plan: TransferPlan | None = None
     _payload_limit: int = MAX_FRAGMENT_BYTES
     _progress: TransferSection = NO_TRANSFER
@@ -72,6 +76,11 @@ class Delivery(Struct, gc=False):
     def queued_at(self) -> float:
         """The time from which this delivery counts as waiting. A move due tomorrow can wait for others."""
         return max(self.assignment.assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
+
+    def withdraw_expected_uplinks(self) -> None:
+        for uplink in self.expected_uplinks:
+            uplink.latest_at = 0.0
+        self.expected_uplinks = ()
 
     def list_missing_fragments(self, transfer: Transfer) -> tuple[int, ...]:
         bitmap = self._progress.bitmap if self._progress.transfer == transfer else 0
@@ -106,8 +115,10 @@ class Delivery(Struct, gc=False):
             self._checksum_failure_count += 1
             if self._checksum_failure_count >= _KEY_MISMATCH_FAILURE_COUNT:
                 self._back_off(Condition.KEY_MISMATCH, now)
-        elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT:
+        elif self._expected_arrival_count >= _MAX_BURST_ARRIVAL_COUNT:
             self._back_off(Condition.NOT_RECEIVING, now)
+        elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT and self.condition is None:
+            self.condition, self._condition_since = Condition.NOT_RECEIVING, now
 
     def _back_off(self, condition: Condition, now: float) -> None:
         if self.condition is not condition:

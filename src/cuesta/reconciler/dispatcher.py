@@ -63,7 +63,8 @@ class Dispatcher:
             return None
         removal = self.end_delivery(dev_eui)
         if target:
-            self.backlog.add_delivery(Delivery(collar, target, self._settings.encoding))
+            self.backlog.add_delivery(delivery := Delivery(collar, target, self._settings.encoding))
+            self._scheduler.add_delivery(delivery)
             if collar.last_seen_at and not self._has_uplinks:
                 self._queues.inherited_dev_euis.add(dev_eui)
         return removal
@@ -147,7 +148,12 @@ class Dispatcher:
     ) -> Opportunity:
         collar, payload_bytes = delivery.collar, delivery.plan.payload_bytes
         candidates = self.router.list_candidates(receptions, collar.spreading_factor)
-        routes = self.router.predict_routes(candidates, windows, payload_bytes, collar.uplink_at)
+        is_queue_empty = not self._queues.may_be_queued(collar.record.dev_eui)
+        routes = self.router.predict_routes(
+            candidates, windows, payload_bytes, collar.uplink_at, is_queue_empty
+        )
+        for route in routes:
+            route.gateway.neighbours.update(self.gateways.table[item.gateway_id] for item in receptions)
         if (gateway := delivery.gateway) and (routes or not gateway.duty_cycle_interval_s.sample_count):
             interval_s = 1 / compute_duty_cycle_rate(self._settings, windows, payload_bytes)
             gateway.duty_cycle_interval_s.add_sample(interval_s, _RATE_SAMPLE_LIMIT)
@@ -159,6 +165,7 @@ class Dispatcher:
             payload_bytes,
             candidates,
             routes,
+            self.router,
             self.gateways.table,
             len(self.backlog.by_version[delivery.assignment.version]),
         )

@@ -1,16 +1,14 @@
 """Keeps a ranch's gateways, reservations and device queues in step with what the network server reports."""
 
-from collections.abc import Sequence
-
 from msgspec import structs
 
 from cuesta.lorawan.duty_cycle import HOUR_S
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, Reception
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime_ledger import MAX_ITEM_LIFETIME_S, TRANSMIT_DELAY_S, AirtimeClaim
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.device_queues import DeviceQueues
-from cuesta.reconciler.downlink_routes import Route, Router
+from cuesta.reconciler.downlink_routes import Router, Transmission
 from cuesta.reconciler.duty_cycle_guard import ITEM_LIFETIME_S, DutyCycleGuard
 from cuesta.reconciler.gateways import RanchGateways
 from cuesta.reconciler.reservations import Reservation, Reservations
@@ -28,7 +26,7 @@ class DownlinkAccounting:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
         self.sent_events = SentEvents()
         self.queues = DeviceQueues(self.sent_events)
-        self.router = Router(settings, gateways)
+        self.router = Router(settings, gateways, self.sent_events)
         self.reservations = Reservations(settings, gateways, self.sent_events)
         self._settings = settings
         self._gateways = gateways
@@ -97,17 +95,17 @@ class DownlinkAccounting:
             )
             if claim is None:
                 return False
-        elif routes:
+        elif routes and not self._is_uplink_delayed:
             airtimes_s = {
                 route.gateway.get_account(route.window.sub_band): route.airtime_s for route in routes
             }
             claim = AirtimeClaim(airtimes_s, now + TRANSMIT_DELAY_S + HOUR_S)
         else:
             return True
-        candidates: Sequence[Reception] = () if self._is_uplink_delayed else opportunity.candidates
         is_carried_over = lifetime_s == MAX_ITEM_LIFETIME_S
         self.reservations.add_reservation(
-            collar.record.dev_eui, Reservation(now, payload_bytes, routes, claim, candidates, is_carried_over)
+            collar.record.dev_eui,
+            Reservation(now, payload_bytes, routes, claim, opportunity.candidates, is_carried_over),
         )
         return True
 
@@ -128,6 +126,6 @@ class DownlinkAccounting:
         gateway_id = event.gateway_id or next((item.gateway_id for item in collar.receptions), None)
         if window and gateway_id:
             airtime_s = window.compute_airtime_s(payload_bytes)
-            self.reservations.charge_route(
-                Route(self._gateways.table[gateway_id], window, event.sent_at, airtime_s)
+            self.reservations.charge_transmission(
+                Transmission(self._gateways.table[gateway_id], window, event.sent_at, airtime_s)
             )

@@ -2,6 +2,10 @@
 
 The Things Stack tries each gateway by rank and descending signal, RX1 and then RX2. ChirpStack draws one
 gateway among those with enough margin, and that gateway tries the windows.
+
+RX2 has a slower data rate or more power, and reaches collars that RX1 does not. The Things Stack uses it for
+an item that is enqueued too late for RX1, which lets distant gateways share a herd
+(journal/selecting-rx2.md).
 """
 
 from collections.abc import Sequence
@@ -12,33 +16,47 @@ from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
 from cuesta.reconciler.gateways import Gateway, RanchGateways
 from cuesta.reconciler.mac_traffic import MAC_FRAME_PAYLOAD_BYTES
+from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transmit_schedule import Frame
 from cuesta.reconciler.windows import Window
 
 _CHIRPSTACK_MIN_MARGIN_DB = 10.0  # The default of its `gateway_prefer_min_margin`.
+# The Things Stack selects RX2 from 0.33 s before RX1 opens, for one second. Latency moves both ends earlier.
+_RX2_ENQUEUE_OFFSET_S = 0.05
+# RX2 must raise the chance of success by this much, and by more for each second that it blocks the gateway.
+_MIN_RX2_GAIN = 0.05
+_MIN_RX2_GAIN_PER_S = 0.1
+_INTERFERED_SUCCESS_FACTOR = 0.3  # Two downlinks on one channel can destroy each other.
 
 
-class Route(Struct, gc=False):
+class Transmission(Struct, gc=False):
     gateway: Gateway
     window: Window
     start: float
     airtime_s: float
-    success_probability: float = 0.0
-    free_slot_count: float = 0.0  # Downlinks like this one that the gateway can send now.
-    is_interfered: bool = False  # Another gateway in range transmits on the same channel at the same time.
 
     @property
     def frame(self) -> Frame:
         return self.start, self.airtime_s, self.window.frequency_hz, self.window.data_rate.spreading_factor
 
 
+class Route(Transmission):
+    reception: Reception
+    success_probability: float
+    free_slot_count: float  # Downlinks like this one that the gateway can send now.
+    enqueue_at: float | None = None  # Set if only an enqueue at this time takes this route.
+
+
 class Router:
-    def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, sent_events: SentEvents) -> None:
         self._gateways = gateways
         self._table = gateways.table
         self._tries_all_gateways = settings.network_server == "tts"
         self._is_enforced = settings.is_duty_cycle_enforced
+        self._sent_events = sent_events
+        can_delay = self._tries_all_gateways and not settings.must_enforce_duty_cycle
+        self._rx1_delay_s = settings.rx1_delay_s * can_delay
 
     def list_candidates(self, receptions: Sequence[Reception], spreading_factor: int) -> Sequence[Reception]:
         """Select those of the sorted `receptions` of an uplink whose gateways the server considers."""
@@ -50,12 +68,59 @@ class Router:
         min_snr_db = min(preferred_snr_db, max(reception.snr_db for reception in receptions))
         return [reception for reception in receptions if reception.snr_db >= min_snr_db]
 
+    def select_window(
+        self, reception: Reception, windows: Sequence[Window], payload_bytes: int
+    ) -> tuple[Window, float]:
+        """Return the window in which a free gateway should answer `reception`, and its chance of success."""
+        success = windows[0].predict_success(reception)
+        if success < 1 - _MIN_RX2_GAIN and self._rx1_delay_s and self._sent_events.are_delayed_items_sent:
+            rx2_success = windows[-1].predict_success(reception)
+            min_gain = _MIN_RX2_GAIN + _MIN_RX2_GAIN_PER_S * windows[-1].compute_airtime_s(payload_bytes)
+            if rx2_success > success + min_gain:
+                return windows[-1], rx2_success
+        return windows[0], success
+
     def predict_routes(
-        self, candidates: Sequence[Reception], windows: Sequence[Window], payload_bytes: int, now: float
+        self,
+        candidates: Sequence[Reception],
+        windows: Sequence[Window],
+        payload_bytes: int,
+        now: float,
+        is_queue_empty: bool,
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
         if not self._is_within_limits(candidates, windows, payload_bytes, now):
             return []
+        routes = self._list_routes(candidates, windows, payload_bytes, now)
+        if not (routes and self._rx1_delay_s and is_queue_empty):
+            return routes
+        route = routes[0]
+        must_wait = self._would_overtake(route, candidates, now)
+        if (
+            must_wait
+            or route.window
+            is windows[0]
+            is not self.select_window(route.reception, windows, payload_bytes)[0]
+        ):
+            rx2_routes = self._list_routes(candidates, windows[-1:], payload_bytes, now)
+            if rx2_routes and (must_wait or rx2_routes[0].success_probability > route.success_probability):
+                rx2_routes[0].enqueue_at = now + self._rx1_delay_s + _RX2_ENQUEUE_OFFSET_S
+                return rx2_routes
+        return routes
+
+    def _would_overtake(self, route: Route, candidates: Sequence[Reception], now: float) -> bool:
+        """Return whether the server could give an immediate enqueue the slot of a delayed one."""
+        for reception in candidates:
+            is_contested = reception is not route.reception or route.free_slot_count < 2 or route.start > now
+            if is_contested and self._table[reception.gateway_id].last_enqueue_at > now:
+                return True
+            if reception is route.reception:
+                break
+        return False
+
+    def _list_routes(
+        self, candidates: Sequence[Reception], windows: Sequence[Window], payload_bytes: int, now: float
+    ) -> list[Route]:
         routes = []
         for reception in candidates:
             if route := self._find_route(reception, windows, payload_bytes, now):
@@ -63,13 +128,9 @@ class Router:
                     route.gateway, route.window, now, route.window.gateway_off_time_factor
                 ):
                     return []  # The server would schedule the frame, and the gateway would drop it.
-                route.is_interfered = any(
-                    frame[2:] == route.frame[2:]
-                    for other in candidates
-                    for frame in self._table[other.gateway_id].schedule.list_overlaps(
-                        route.start, route.airtime_s
-                    )
-                )
+                frame = route.frame
+                if any(other.schedule.has_interference(frame) for other in route.gateway.neighbours):
+                    route.success_probability *= _INTERFERED_SUCCESS_FACTOR
                 routes.append(route)
                 if self._tries_all_gateways:
                     break
@@ -122,6 +183,12 @@ class Router:
                     frame_count, sum(slot_counts) if self._is_enforced else min(slot_counts)
                 )
                 return Route(
-                    gateway, window, start, airtime_s, window.predict_success(reception), free_slot_count
+                    gateway,
+                    window,
+                    start,
+                    airtime_s,
+                    reception,
+                    window.predict_success(reception),
+                    free_slot_count,
                 )
         return None

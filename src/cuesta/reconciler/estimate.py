@@ -13,8 +13,8 @@ from typing import NamedTuple
 from cuesta.reconciler.airtime_scheduler import MIN_FALLBACK_SUCCESS
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
+from cuesta.reconciler.expected_uplinks import IDLE_INTERVAL_S
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.slot_holds import IDLE_INTERVAL_S
 from cuesta.reconciler.windows import compute_downlink_rate, list_windows
 
 _SAMPLE_SIZE = 28  # Collars per version.

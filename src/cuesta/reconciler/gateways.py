@@ -1,6 +1,5 @@
 """Gateways as a node knows them. All of its ranches share them, and they outlive a reload of any."""
 
-from collections import deque
 from collections.abc import Sequence
 from math import inf
 
@@ -11,16 +10,13 @@ from cuesta.lorawan.events import Location, Reception
 from cuesta.lorawan.regions import SubBand
 from cuesta.reconciler.airtime_ledger import AirtimeAccount
 from cuesta.reconciler.downlink_limit import DownlinkLimitEstimator
+from cuesta.reconciler.expected_uplinks import ExpectedUplinks
 from cuesta.reconciler.mac_traffic import MacTraffic
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.slot_holds import SlotHolds
 from cuesta.reconciler.transmit_schedule import TransmitSchedule
 from cuesta.reconciler.uplink_loss import RecentMean
 
-MAX_DEMAND_COUNT = 48
-
-# An uplink's time, priority, chance of a successful downlink, and whether its edit is urgent.
-Demand = tuple[float, float, float, bool]
+_LONG_BACKLOG_S = 1800.0
 
 
 class GatewayLoad(Struct, frozen=True):
@@ -43,12 +39,14 @@ class Gateway:
         self.location: Location | None = None
         self.frame_gap = RecentMean()
         self.pending_fragment_count = 0  # Of all ranches.
+        self.neighbours: set[Gateway] = set()  # They have heard an uplink that this one could answer.
         self.schedule = TransmitSchedule()
         self.accounts: dict[SubBand, AirtimeAccount] = {}
         self.limit_estimator = DownlinkLimitEstimator()
         self.duty_cycle_interval_s = RecentMean(0.0)  # Between fragments, if only the duty cycle limits them.
-        self.demands: deque[Demand] = deque(maxlen=MAX_DEMAND_COUNT)
-        self.holds = SlotHolds()
+        self.expected_uplinks = ExpectedUplinks()
+        self.last_enqueue_at = 0.0  # Of the items that are delayed for RX2.
+        self.last_booked_slot_at = 0.0  # The latest time at which a collar has been told to report.
         self._settings = settings
         self._is_leased = is_leased
 
@@ -62,6 +60,15 @@ class Gateway:
         """The time that the waiting fragments take at the rate that the gateway can sustain."""
         interval_s = max(MINUTE_S / self.downlink_limit, self.duty_cycle_interval_s.value)
         return self.pending_fragment_count * interval_s
+
+    @property
+    def is_short_of_airtime(self) -> bool:
+        """Whether the waiting fragments need much of an hour's allowance."""
+        return self.pending_fragment_count * self.duty_cycle_interval_s.value > _LONG_BACKLOG_S
+
+    def get_next_slot_time(self, time: float) -> float:
+        """Return when the limit per minute admits one more frame than at `time`; inf if it never does."""
+        return inf if self.downlink_limit == inf else self.schedule.get_next_start(time - MINUTE_S) + MINUTE_S
 
     def get_free_frame_count(self, time: float) -> float:
         return self.downlink_limit - self.schedule.count_frames(time - MINUTE_S)

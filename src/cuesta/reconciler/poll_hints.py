@@ -1,20 +1,57 @@
 """Chooses each collar's poll hint from its own uplink loss, its cell's loss and its gateway's backlog."""
 
-from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S
+from math import ceil, inf
 
-CONGESTED_FRAMES_PER_UPLINK = 1.5
+from cuesta.lorawan.duty_cycle import MINUTE_S
+from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S, PollHint
+from cuesta.reconciler.scheduler import Opportunity
+
+_CONGESTED_FRAMES_PER_UPLINK = 1.5
 _SLOW_POLL_MARGIN = 12.0
 _WEAKNESS_EXPONENT = 3
-_REPEAT_BACKLOG_S = 360.0  # Per frame per uplink. With more backlog, a regular report acknowledges in time.
-_ACCEPTED_LOSS_FACTOR = 0.4  # Relative to the frames that the cell loses per uplink.
+_REPEAT_BACKLOG_S = 2400.0  # Per frame per uplink. With more backlog, a regular report acknowledges in time.
+_ACCEPTED_LOSS_FACTOR = 0.2  # Relative to the frames that the cell loses per uplink.
 _MIN_ACCEPTED_LOSS = 0.004
+_PROMPT_UPLINK_S = 10  # Just after the receive windows have closed.
+_MIN_PROMPT_SLOT_COUNT = 3  # With fewer free slots, the next fragment would probably have to wait.
+_SLOT_MARGIN_S = 0.1  # The next report may be shorter, and so end earlier.
 
 
-def choose_interval_s(
+def choose_hint(opportunity: Opportunity) -> PollHint:
+    delivery, gateway = opportunity.delivery, opportunity.best_gateway
+    load = opportunity.frames_per_uplink, gateway.frame_gap.value, opportunity.backlog_s
+    # The two bytes of a timed hint can lengthen a frame by 7%, which matters where airtime is the limit.
+    is_timed = delivery.accepts_timed_hint and not gateway.is_short_of_airtime
+    if delivery.missing_count == 1:
+        return PollHint(None, _choose_acknowledgement_count(*load), _PROMPT_UPLINK_S if is_timed else None)
+    interval_s = _choose_interval_s(*load)
+    return (
+        PollHint(interval_s)
+        if interval_s or not is_timed
+        else PollHint(next_uplink_s=_book_slot(opportunity))
+    )
+
+
+def _book_slot(opportunity: Opportunity) -> int | None:
+    """Return the time until the gateway has a slot for which no other collar has been told to report."""
+    route, now = opportunity.routes[0], opportunity.now
+    if route.free_slot_count >= _MIN_PROMPT_SLOT_COUNT:
+        return _PROMPT_UPLINK_S
+    if route.gateway.downlink_limit == inf or opportunity.delivery.assignment.urgent:
+        return None
+    after = max(route.gateway.last_booked_slot_at, now + _PROMPT_UPLINK_S)
+    delay_s = ceil(
+        min(route.gateway.get_next_slot_time(after), route.start + MINUTE_S) - now + _SLOT_MARGIN_S
+    )
+    route.gateway.last_booked_slot_at = now + delay_s
+    return delay_s
+
+
+def _choose_interval_s(
     frames_per_uplink: float, cell_frames_per_uplink: float, backlog_s: float
 ) -> int | None:
     """Strong collars win collisions. Slowing them while there is time lets the weak ones be heard."""
-    if cell_frames_per_uplink < CONGESTED_FRAMES_PER_UPLINK:
+    if cell_frames_per_uplink < _CONGESTED_FRAMES_PER_UPLINK:
         return None
     # Weakness is relative to the cell. An absolute measure would speed up all collars as congestion grows.
     weakness = frames_per_uplink / cell_frames_per_uplink
@@ -22,7 +59,7 @@ def choose_interval_s(
     return max((item for item in HINT_INTERVALS_S if item and item < max_interval_s), default=None)
 
 
-def choose_acknowledgement_count(
+def _choose_acknowledgement_count(
     frames_per_uplink: float, cell_frames_per_uplink: float, backlog_s: float
 ) -> int:
     """A lost acknowledgement costs a whole idle interval, but each repeat adds to the congestion."""

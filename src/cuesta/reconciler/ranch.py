@@ -42,6 +42,7 @@ class Commands(Struct, frozen=True, gc=False):
     storage_loss: StorageLoss | None
     escape_contact: Contact | None = None  # It starts or ends an escape, and must not wait for a batch.
     airtime_claim: AirtimeClaim | None = None  # It must be paid before `queue_update` is sent.
+    enqueue_at: float | None = None  # `queue_update` must not be sent earlier.
 
 
 class RanchReconciler:
@@ -100,6 +101,9 @@ class RanchReconciler:
             or bool(collar.list_claims(uplink, report, uplink.received_at))
         )
 
+    def has_queue_item(self, dev_eui: str) -> bool:
+        return self._dispatcher.accounting.queues.may_be_queued(dev_eui)
+
     def handle_enqueue_failure(self, dev_eui: str, now: float) -> None:
         self._dispatcher.accounting.record_enqueue_failure(dev_eui, now)
 
@@ -151,10 +155,12 @@ class RanchReconciler:
         storage_loss = collar.detect_storage_loss(uplink, report, received_at)
         contact = self._build_contact(collar) if collar.is_escaped != collar.record.is_escaped else None
         if queue_update or claims or storage_loss or contact:
-            airtime_claim = None
-            if queue_update and queue_update.payload:
-                airtime_claim = self._dispatcher.accounting.reservations.get_unpaid_claim(uplink.dev_eui)
-            return Commands(queue_update, claims, storage_loss, contact, airtime_claim)
+            airtime_claim = enqueue_at = None
+            reservation = self._dispatcher.accounting.reservations.get_reservation(uplink.dev_eui)
+            if reservation and queue_update and queue_update.payload:
+                airtime_claim = None if reservation.claim.is_paid else reservation.claim
+                enqueue_at = reservation.routes[0].enqueue_at
+            return Commands(queue_update, claims, storage_loss, contact, airtime_claim, enqueue_at)
         return None
 
     def _apply_new_uplink(

@@ -12,7 +12,7 @@ from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.events import DownlinkSent, Reception
 from cuesta.reconciler.airtime_ledger import TRANSMIT_DELAY_S, AirtimeClaim
 from cuesta.reconciler.downlink_limit import record_outcome
-from cuesta.reconciler.downlink_routes import Route
+from cuesta.reconciler.downlink_routes import Route, Transmission
 from cuesta.reconciler.gateways import RanchGateways
 from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings
@@ -52,10 +52,11 @@ class Reservations:
             reservation.previous_frames.append(account.last_frame)
             account.last_frame = route.start, route.airtime_s
             route.gateway.schedule.add_frame(route.frame)
+            if route.enqueue_at:
+                route.gateway.last_enqueue_at = route.enqueue_at
 
-    def get_unpaid_claim(self, dev_eui: str) -> AirtimeClaim | None:
-        reservation = self._awaited.get(dev_eui)
-        return reservation.claim if reservation and not reservation.claim.is_paid else None
+    def get_reservation(self, dev_eui: str) -> Reservation | None:
+        return self._awaited.get(dev_eui)
 
     def record_enqueue_failure(self, dev_eui: str, now: float) -> None:
         if reservation := self._awaited.get(dev_eui):
@@ -85,11 +86,12 @@ class Reservations:
                 self._settle_reservation(reservation, event, min(uplink_at, event.sent_at))
                 return
 
-    def charge_route(self, route: Route) -> None:
-        account = self._gateways.use_account(route.gateway, route.window.sub_band, route.start)
-        account.own.add_charge(route.start + TRANSMIT_DELAY_S + HOUR_S, route.airtime_s)
-        account.last_frame = max(account.last_frame, (route.start, route.airtime_s))
-        route.gateway.schedule.add_frame(route.frame)
+    def charge_transmission(self, transmission: Transmission) -> None:
+        start, airtime_s = transmission.start, transmission.airtime_s
+        account = self._gateways.use_account(transmission.gateway, transmission.window.sub_band, start)
+        account.own.add_charge(start + TRANSMIT_DELAY_S + HOUR_S, airtime_s)
+        account.last_frame = max(account.last_frame, (start, airtime_s))
+        transmission.gateway.schedule.add_frame(transmission.frame)
 
     def expire_reservations(self, now: float) -> None:
         while self._awaited:
@@ -107,9 +109,9 @@ class Reservations:
             window = find_window(self._settings, event) or window
         airtime_s = window.compute_airtime_s(reservation.payload_bytes)
         start = max(uplink_at, event.sent_at - _SENT_EVENT_TIMEOUT_S) + window.offset_s
-        self.charge_route(Route(gateway, window, start, airtime_s))
+        self.charge_transmission(Transmission(gateway, window, start, airtime_s))
         if event.sent_at - reservation.offered_at < _SENT_EVENT_TIMEOUT_S:
-            self._sent_events.record_attempt(is_sent=True)
+            self._sent_events.record_attempt(is_sent=True, is_delayed=bool(routes[0].enqueue_at))
         self._learn_limits(reservation, is_sent=True, gateway_id=event.gateway_id)
 
     def _expire_reservation(self, dev_eui: str) -> None:
@@ -117,12 +119,14 @@ class Reservations:
         if reservation.is_enqueue_refused:
             _release_capacity(reservation)
             return
-        self._sent_events.record_attempt(is_sent=False)
+        is_delayed = bool(reservation.routes[0].enqueue_at)
+        self._sent_events.record_attempt(is_sent=False, is_delayed=is_delayed)
         if self._settings.must_enforce_duty_cycle:
             self._overdue[dev_eui] = reservation
         elif self._sent_events.are_enabled and not self._sent_events.may_be_refused:
             _release_capacity(reservation)
-            self._learn_limits(reservation, is_sent=False)
+            if not is_delayed:  # It may just have missed RX2.
+                self._learn_limits(reservation, is_sent=False)
 
     def _learn_limits(self, reservation: Reservation, is_sent: bool, gateway_id: str | None = None) -> None:
         if not (self._learns_limits and reservation.candidates):

@@ -9,8 +9,8 @@ from msgspec import Struct
 from cuesta.lorawan.events import Reception
 from cuesta.protocol.fragment import NO_HINT, PollHint
 from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.downlink_routes import Route
-from cuesta.reconciler.gateways import GatewayTable
+from cuesta.reconciler.downlink_routes import Route, Router
+from cuesta.reconciler.gateways import Gateway, GatewayTable
 from cuesta.reconciler.windows import Window
 
 
@@ -24,6 +24,7 @@ class Opportunity(Struct, frozen=True, gc=False):
     payload_bytes: int
     candidates: Sequence[Reception]  # In the network server's order.
     routes: list[Route]  # Empty if no gateway has capacity.
+    router: Router
     gateways: GatewayTable
     version_pending_count: int  # Collars that still await this version.
 
@@ -31,8 +32,25 @@ class Opportunity(Struct, frozen=True, gc=False):
     def has_started(self) -> bool:
         return self.delivery.missing_count < self.delivery.plan.transfer.fragment_count
 
+    @property
+    def best_gateway(self) -> Gateway:
+        return self.gateways[self.candidates[0].gateway_id]
+
+    @property
+    def backlog_s(self) -> float:
+        """The time that the best gateway's waiting fragments take. An urgent edit waits for none of them."""
+        return 0.0 if self.delivery.assignment.urgent else self.best_gateway.backlog_s
+
+    def predict_success(self, reception: Reception) -> float:
+        """Return the chance that a downlink arrives from the gateway of `reception`, if that is free."""
+        return self.router.select_window(reception, self.windows, self.payload_bytes)[1]
+
 
 class Scheduler(Protocol):
+    def add_delivery(self, delivery: Delivery) -> None:
+        """Note a new delivery, before its collar's first uplink."""
+        return
+
     def admit(self, opportunity: Opportunity) -> bool: ...
 
     def choose_hint(self, opportunity: Opportunity) -> PollHint:

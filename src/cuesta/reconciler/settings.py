@@ -27,6 +27,7 @@ class DeliverySettings:
     network_server: Literal["tts", "chirpstack"] = "tts"
     region: RegionName = "EU868"
     rx2_spreading_factor: int = 9
+    rx1_delay_s: int = 5  # Of The Things Stack. With 0, no enqueue is delayed to select RX2.
     rx_window: int = 0  # ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
     max_downlinks_per_minute: int = 0  # Per gateway. With 0, each gateway's limit is learned, if it has one.
     duty_cycle_model: DutyCycleModel = "sliding_hour"

@@ -28,12 +28,20 @@ class TransmitSchedule:
     def count_frames(self, after: float) -> int:
         return len(self._frames) - bisect_right(self._frames, (after, inf))
 
+    def get_next_start(self, after: float) -> float:
+        count = self.count_frames(after)
+        return self._frames[-count][0] if count else inf
+
     def list_overlaps(self, start: float, airtime_s: float) -> list[Frame]:
         return [
             frame
             for frame in self._frames[bisect_left(self._frames, (start - _MAX_AIRTIME_S,)) :]
             if -frame[1] - _TRANSMIT_GAP_S < frame[0] - start < airtime_s + _TRANSMIT_GAP_S
         ]
+
+    def has_interference(self, other: Frame) -> bool:
+        """Return whether a frame overlaps `other` with the same frequency and spreading factor."""
+        return any(frame[2:] == other[2:] for frame in self.list_overlaps(other[0], other[1]))
 
     def compute_frames_per_minute(self, now: float) -> float:
         return self.count_frames(now - _HISTORY_S) * MINUTE_S / _HISTORY_S

@@ -59,6 +59,9 @@ def serve(
     rx2_spreading_factor: Annotated[
         int, _option("RX2_SPREADING_FACTOR", "As configured in the network server.", min=7, max=12)
     ] = _DEFAULTS.rx2_spreading_factor,
+    rx1_delay_s: Annotated[
+        int, _option("RX1_DELAY_S", "The Things Stack's RX1 delay; 0 never waits for RX2.", min=0, max=15)
+    ] = _DEFAULTS.rx1_delay_s,
     rx_window: Annotated[
         int, _option("RX_WINDOW", "ChirpStack's rx_window: 1 for RX1 only, 2 for RX2 only.", min=0, max=2)
     ] = _DEFAULTS.rx_window,
@@ -94,6 +97,7 @@ def serve(
         network_server=network_server.value,
         region=region,
         rx2_spreading_factor=rx2_spreading_factor,
+        rx1_delay_s=rx1_delay_s,
         rx_window=rx_window,
         basics_station=basics_station,
         max_downlinks_per_minute=max_downlinks_per_minute,

@@ -94,9 +94,12 @@ class AirtimeLeases:
             for link in gateways.values()
             for account in link.gateway.accounts.values()
         }
+        has_reserve, self._reserve_fraction = self._reserve_fraction > 0, 0.0
         await self._exchange_batches(due, in_use=set())
-        if self._reserve_fraction:
-            self._reserve_fraction = 0.0
+        if has_reserve and not any(
+            account.paid_from_reserve.get_total_s(self._clock.get_time(ranch_id))
+            for account, ranch_id in due.items()
+        ):
             await release_reserve(self._database, self._process_id)
 
     async def _renew_leases(self, ranch_id: str, claim: AirtimeClaim) -> None:

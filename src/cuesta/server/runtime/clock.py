@@ -1,9 +1,12 @@
 """The clock of a production node, and the check that keeps a node with a wrong clock from deciding."""
 
+import asyncio
 import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from math import inf
 
-from cuesta.domain.clock import Clock
+from cuesta.domain.clock import Clock, Timer
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import read_database_time
 from cuesta.storage.errors import StoreUnavailableError
@@ -30,6 +33,14 @@ class SystemClock:
             self._latest = now
         return self._latest
 
+    async def start_timer(self, ranch_id: str, expires_at: float) -> Timer:
+        @asynccontextmanager
+        async def wait_for_expiry() -> AsyncIterator[None]:
+            await asyncio.sleep(expires_at - self.get_time(ranch_id))
+            yield
+
+        return wait_for_expiry()
+
 
 class VerifiedClock:
     """Reads `source`, or raises ClockSkewError while the system clock disagrees with the database's.
@@ -48,6 +59,9 @@ class VerifiedClock:
         if fault := self.find_fault():
             raise ClockSkewError(fault)
         return self._source.get_time(ranch_id)
+
+    async def start_timer(self, ranch_id: str, expires_at: float) -> Timer:
+        return await self._source.start_timer(ranch_id, expires_at)
 
     def find_fault(self) -> str | None:
         """Return why this node must decide nothing now, or None."""

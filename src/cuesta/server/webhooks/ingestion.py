@@ -10,7 +10,7 @@ from collections.abc import Awaitable
 from http import HTTPStatus
 from typing import Literal
 
-from cuesta.domain.clock import Clock
+from cuesta.domain.clock import Clock, Timer
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
 from cuesta.reconciler.airtime_ledger import AirtimeClaim
 from cuesta.reconciler.ranch import Commands
@@ -95,15 +95,15 @@ class Ingestion:
     ) -> Outcome:
         try:
             commits = self._receipts.start_commits(ranch, commands)
-            if commands.queue_update:
-                task = asyncio.create_task(
-                    self._update_queue(
-                        ranch, dev_eui, commands.queue_update, commands.airtime_claim, started_at
-                    )
-                )
-                self._queue_updates.add(task)
+            if update := commands.queue_update:
+                if commands.enqueue_at:
+                    timer = await self._clock.start_timer(ranch.ranch_id, commands.enqueue_at)
+                    operation = self._update_queue_later(ranch, dev_eui, update, timer)
+                else:
+                    operation = self._update_queue(ranch, dev_eui, update, commands.airtime_claim, started_at)
+                self._queue_updates.add(task := asyncio.create_task(operation))
                 task.add_done_callback(self._queue_updates.discard)
-                if len(self._queue_updates) <= overload.MAX_AWAITED_QUEUE_UPDATES:
+                if len(self._queue_updates) <= overload.MAX_AWAITED_QUEUE_UPDATES and not commands.enqueue_at:
                     await asyncio.wait([task], timeout=ENQUEUE_WAIT_S)
             if commits:
                 await asyncio.wait(commits, timeout=started_at + COMMIT_TIMEOUT_S - time.monotonic())
@@ -112,6 +112,13 @@ class Ingestion:
         finally:
             ranch.waiting_webhook_count -= 1
         return "handled"
+
+    async def _update_queue_later(
+        self, ranch: LoadedRanch, dev_eui: str, update: QueueUpdate, timer: Timer
+    ) -> None:
+        async with timer:
+            if ranch.reconciler.has_queue_item(dev_eui):  # An edit may have superseded it.
+                await self._update_queue(ranch, dev_eui, update, None, time.monotonic())
 
     async def _update_queue(
         self,

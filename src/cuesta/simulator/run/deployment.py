@@ -24,6 +24,8 @@ def describe_network(scenario: Scenario) -> dict[str, Any]:
         "duty_cycle_model": radio.duty_cycle_model,
         "basics_station": server.basics_station,
     }
+    if server.rx1_delay_s:
+        settings["rx1_delay_s"] = server.rx1_delay_s
     if scenario.backend.configure_downlink_limit:
         settings["max_downlinks_per_minute"] = radio.max_downlinks_per_minute
     return settings

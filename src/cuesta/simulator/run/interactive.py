@@ -38,6 +38,8 @@ from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.projection import Projection
 
 _DISCOVERY_INTERVAL_S = 1.0
+# A ranch can have several cell clocks here, so none of them can serve its timers.
+_OPTIONS = RunOptions(policy={"rx1_delay_s": "0"})
 
 
 class InteractiveFleet:
@@ -152,7 +154,7 @@ async def start_interactive_fleet(scenario: Scenario) -> AsyncIterator[Interacti
         async with (
             serve_queue_api(scenario.network_server.dialect, key, update_queue) as queue_url,
             LocalCluster(
-                configure_cluster(scenario, RunOptions(), Path(directory), key, queue_url, {}, clock)
+                configure_cluster(scenario, _OPTIONS, Path(directory), key, queue_url, {}, clock)
             ) as cluster,
             contextlib.aclosing(InteractiveFleet(scenario, cluster, cells, clock)) as fleet,
         ):

@@ -13,6 +13,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from cuesta.cluster.local import ClusterConfig
+from cuesta.domain.clock import Timer
+from cuesta.simulator.run.timers import start_remote_timer
 
 DIRECTORY_VARIABLE = "CUESTA_SHARED_CLOCK_DIRECTORY"
 
@@ -37,6 +39,13 @@ class SharedClock:
     def get_time(self, ranch_id: str) -> float:
         microseconds, is_stopped = divmod(self._map_word(ranch_id)[0], 2)
         return microseconds / 1e6 + (0.0 if is_stopped else time.time())
+
+    async def start_timer(self, ranch_id: str, expires_at: float) -> Timer:
+        return await start_remote_timer(self.get_timer_address(ranch_id), expires_at)
+
+    def get_timer_address(self, ranch_id: str) -> str:
+        """Return the abstract Unix socket on which the process that sets the time must serve timers."""
+        return "\0" + hashlib.sha256(bytes(self.directory / ranch_id)).hexdigest()
 
     def set_time(self, ranch_id: str, now: float, *, is_running: bool = True) -> None:
         """Set the Unix time of `ranch_id`. A running clock advances from `now` in real time."""

@@ -24,6 +24,7 @@ from cuesta.simulator.run.readers import poll_status, read_back_ranch
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.replay import Replayer
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.simulator.run.timers import serve_timers
 from cuesta.simulator.run.webhooks import WebhookSender
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell, RadioCell
@@ -96,6 +97,10 @@ class Worker:
             edits = [edit for edit in plan.edits if edit.cell_index == layout.index]
             cell = await self._create_cell(layout, edits, access.fleet_key, epoch)
             runner = CellRunner(cell, layout, sender, partial(self._publish_time, layout, epoch), recorder)
+            if clock := plan.node_clock:
+                for ranch in layout.ranches:
+                    server = await serve_timers(clock.get_timer_address(ranch.ranch_id), runner.clock, epoch)
+                    self._resources.callback(server.close)
             runner.start_farmers(client, plan.scenario, edits, epoch)
             self._runners.append(runner)
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)

@@ -73,6 +73,6 @@ async def renew_reserve(
 
 
 async def release_reserve(database: Database, process_id: UUID) -> None:
-    """Call only after the process has reported all of its charges."""
+    """Call only if the process has spent none of it in the last hour."""
     async with database.write() as connection:
         await connection.execute("DELETE FROM airtime_reserves WHERE process_id = $1", process_id)

@@ -1,0 +1,55 @@
+"""Timers of backend nodes on an accelerated cell clock. Each is one connection to a Unix socket.
+
+The node sends the expiry time. The cell answers once when it has stored it, and again on expiry. Its clock
+then runs at wall-clock speed until the node closes the connection, so the node's work costs its true
+duration.
+"""
+
+import asyncio
+import contextlib
+import socket
+import struct
+from collections.abc import AsyncIterator
+from typing import TYPE_CHECKING
+
+from cuesta.domain.clock import Timer
+
+if TYPE_CHECKING:  # A node imports this module, and needs none of the radio model.
+    from cuesta.simulator.run.clock import CellClock
+
+_TIME = struct.Struct("d")
+_SIGNAL = b"\0"
+_MAX_WORK_S = 1.0  # A paused node never closes its connection.
+
+
+async def start_remote_timer(address: str, expires_at: float) -> Timer:
+    connection = socket.socket(socket.AF_UNIX)  # uvloop itself accepts no abstract address.
+    connection.connect(address)
+    reader, writer = await asyncio.open_unix_connection(sock=connection)
+    writer.write(_TIME.pack(expires_at))
+    await reader.read(len(_SIGNAL))
+
+    @contextlib.asynccontextmanager
+    async def wait_for_expiry() -> AsyncIterator[None]:
+        with contextlib.closing(writer):
+            await reader.read(len(_SIGNAL))
+            yield
+
+    return wait_for_expiry()
+
+
+async def serve_timers(address: str, clock: "CellClock", epoch: float) -> asyncio.Server:
+    async def run_timer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(TimeoutError, ConnectionError, EOFError):
+            [expires_at] = _TIME.unpack(await asyncio.wait_for(reader.readexactly(_TIME.size), _MAX_WORK_S))
+            writer.write(_SIGNAL)
+            await clock.sleep_until(expires_at - epoch)
+            if not writer.is_closing():
+                writer.write(_SIGNAL)
+                await asyncio.wait_for(reader.read(), _MAX_WORK_S)
+
+    listener = socket.socket(socket.AF_UNIX)
+    listener.bind(address)
+    return await asyncio.start_unix_server(
+        lambda reader, writer: clock.start_task(run_timer(reader, writer)), sock=listener
+    )
