@@ -42,3 +42,32 @@ Land added to the two paddocks, over 845 random pairs of 4 to 28 corners, from o
   tips, and 3 of the 845 pairs were refused. Adding a plain outward buffer brought that to 0.
 - A faster path for stored hazards used `numpy.unwrap`, whose rounding left a ring across the antimeridian
   unclosed. The browser tests caught the resulting 500, because their ranch lies on the antimeridian.
+
+## Real boundaries
+
+On real fields, option 2 refused polygons with over seven holes, and its uniform margin cost small paddocks several
+percent. The tuning sample was 117 crop fields and 8 grazing paddocks of over 32 corners. Area lost:
+
+| Change | Grazing, median / p95 | Fields, median / p95 | Fields refused | CPU per shape |
+|---|---|---|---|---|
+| Option 2 | 1.3% / 5.2% | 1.6% / refused | 10 | 37 ms |
+| A tangent move, and merging holes | 1.3% / 5.2% | 1.6% / 42% | 0 | 84 ms |
+| Then expansion on the grid, 3 by 3 candidates | 0.5% / 1.7% | 0.8% / 38% | 0 | 114 ms |
+| Instead 5 by 5 candidates | 0.5% / 1.5% | 0.7% / 37% | 0 | 235 ms |
+| Instead thinning to 320 positions | 0.5% / 1.7% | 0.8% / 39% | 0 | 162 ms |
+| Instead 40 passes | 0.5% / 1.7% | 0.8% / 37% | 0 | 133 ms |
+| Chosen: 3 by 3, larger steps, and a stop at 1% loss | 0.9% / 1.7% | 1.0% / 37% | 0 | 100 ms |
+
+The machine was loaded, so times are rough. The last row was measured with a coarser first thinning, which saved 7% of
+the time and was dropped because it made a circle lose 1.0% instead of under 0.96%.
+
+**The target of 5% at p95 is missed.** The 137 proposals for held-out grazing files lose 0.4% at the median and 12.5% at
+p95. On their 131 valid polygons, option 2 lost 19.4% at p95 and this loses 12.1%. Of the 15 worst, 13 come from one
+file that was traced from raster cells: narrow paddocks with staircase edges. An exact search for the best 32 corners among
+the grid points beside the boundary's own corners reached only 10.5%, at up to 0.6 s a shape, so it was not adopted. The worst
+crop fields are corners around centre pivots, joined by very narrow necks, and fields with 10 to 20 large holes.
+
+- `make_valid(method="structure")` was assumed to return all that a ring encloses. A property test found a proposal that
+  opened part of a tangled hole. Holes are now every face of their noded edges; 3,000 random polygons then passed.
+- Keeping the tiny inner loops of a noisy 50,000-point track as holes raised its import from 2 s to 13 s. Thinning the
+  polygon before merging them gained nothing, so a line's loops of under 25 m² are dropped.
