@@ -1,0 +1,35 @@
+# One plan model
+
+## Problem
+
+Release 0.1.0 kept a list of live versions in every herd and every collar, and nothing said why a collar's list
+differed from its herd's. Undo, cancellation and herd changes each guessed. A split removed fences, and undoing a pen
+returned to a vacated paddock. A move cost a row per collar: 30 moves and 10 edits that kept them wrote 37,775 rows for
+about 110 collars. The same test now writes under 500.
+
+## Decisions
+
+The alternatives were compared by reasoning; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where versions live | A snapshot per operation that each collar points to: a plan saved move by move still writes moves x collars rows of history. | Cohorts. A cohort's versions are appended to, and a collar gets a row only when it changes cohort. |
+| How a move is withdrawn | A version with a later time. Protocol 1 drops the stored move then, but a collar that stores several cannot tell which to drop. | Reissue the step before it. That costs a downlink, and the due version is always the highest whose time has come. |
+| A split | New versions: a downlink per collar, and the herd is not ready meanwhile. Shared edits: cancelling a move would change both herds. | Copies of the edits, with the same versions. |
+| Undo | The previous version of each collar, as before. It cannot restore dropped moves. | Each change stores the moves that it added and removed. Undo applies the inverse, and is a change itself. |
+| The release | A switch on the ranch. Herds could not be fenced again one by one. | An ordinary change of every timeline. |
+| What is due when a clock steps back | A periodic write of the time: a read could show a move as due before that write. | A read that finds a newly due move first records it. |
+| Nodes of 0.1.0 | Relying on the dropped views: contacts, tokens and map features do not use them. | The tables move to another schema. |
+
+## Wrong guesses
+
+- Refusing a transfer whose ear tag exists in the new ranch. Ranches number their animals independently, so the tag is erased.
+- Finding an edit's move by its id. A cancellation assigns the due fence again as a new edit, so a move keeps both ids.
+- Checking only a transit's origin in its transaction. The model-based test found a race in which the default start
+  came from a plan that no longer existed. The herd's version is checked too, and the fence is built again.
+
+## Migration
+
+Besides the committed sample, 120 ranches were written by release 0.1.0 with 25 random operations each
+(`tests/plans/release_0_1/generate.py`). After the migration every collar had the same versions, fences and times, and
+saving every plan again reissued nothing.
