@@ -25,6 +25,12 @@ unused ones accumulate: 45 herds take 3 minutes. No allowance for a burst is pos
 moment later could not know whether it was used. From about 25 days after installation, a restore also takes versions
 above 2**20, which costs one header byte per fragment.
 
+That refused an urgent edit that kept 60 moves for four minutes, so a counter may now run 20,000 ahead of the ceiling, and
+urgent edits are never limited. A restore over the same database continues above what it had issued. The gap that remains
+is a second restore into a new database before the ceiling has caught up. Status stays true then, because a tag covers
+its fence. Withholding versions from delivery until the ceiling passes them would close the gap, but would delay the
+next herd's urgent fence instead, so it was not built.
+
 ## Collars that hold a lost version
 
 At first such a collar was only flagged. It was shown and counted as `synced` at a fence that it did not enforce, and
