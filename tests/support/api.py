@@ -56,6 +56,9 @@ class ConstantLiveView:
         ]
         return RanchView("node:1", now, dict.fromkeys(versions, now + ESTIMATED_DURATION_S), loads)
 
+    async def get_survey(self, ranch_id):
+        return None
+
     async def wait_for_version(self, ranch_id, version):
         pass
 

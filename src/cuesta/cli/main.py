@@ -48,6 +48,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("events", "ranch.events:print_events", RANCH, "Print or follow the ranch's events."),
     CommandEntry("ranch", "ranch.settings:app", RANCH, "Show the ranch's settings and gateways."),
     CommandEntry("tokens", "ranch.tokens:app", RANCH, "Invite people, and create and revoke tokens."),
+    CommandEntry("forecast", "operations.forecast:forecast_dawn", OPERATE, "Predict a dawn rush."),
     CommandEntry("cooperative", "operations.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.
     CommandEntry("network-server", "operations.network_server:app", OPERATE, "Connect a LoRaWAN server."),

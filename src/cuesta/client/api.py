@@ -7,13 +7,15 @@
         edit = await ranch.save_edit(EditRequest(herd_id="heifers", paddock_id="river"))
 """
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self
 
-from cuesta.client.ranch import RanchClient
+from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
 from cuesta.schema.base import Page
+from cuesta.schema.forecasts import Forecast, ForecastRequest
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
 from cuesta.schema.imports import CollarImportResult, CooperativeImportOptions
 from cuesta.schema.people import CreatedToken, Identity
@@ -80,6 +82,17 @@ class CuestaClient:
 
     async def put_gateway(self, gateway_id: str, request: GatewayRequest) -> Gateway:
         return await (self._root / "gateways" / gateway_id).write("PUT", request, Gateway)
+
+    async def start_forecast(self, request: ForecastRequest) -> Forecast:
+        return await (self._root / "forecasts").write("POST", request, Forecast)
+
+    async def get_forecast(self, forecast_id: str = "latest") -> Forecast:
+        return await (self._root / "forecasts" / forecast_id).get(Forecast)
+
+    async def wait_for_forecast(self, forecast_id: str) -> Forecast:
+        while (forecast := await self.get_forecast(forecast_id)).status == "running":  # noqa: ASYNC110
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return forecast
 
     def list_nodes(self) -> AsyncIterator[Node]:
         return (self._root / "nodes").iterate(Page[Node])

@@ -20,6 +20,7 @@ from cuesta.reconciler.collar import CollarState, merge_receptions
 from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.estimate import CompletionEstimator
 from cuesta.reconciler.gateways import GatewayLoad, GatewayTable, RanchGateways
+from cuesta.reconciler.link_survey import LinkSurvey, RanchSurvey
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.uplink_order import convert_timestamp
 
@@ -51,6 +52,7 @@ class RanchReconciler:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways | None = None) -> None:
         if gateways is None:
             gateways = RanchGateways(GatewayTable(settings))
+        self.link_survey = LinkSurvey()
         self._dispatcher = Dispatcher(settings, gateways)
         self._estimator = CompletionEstimator(settings, self._dispatcher)
         self._collars: dict[str, CollarState] = {}
@@ -81,6 +83,7 @@ class RanchReconciler:
     def remove_collar(self, dev_eui: str) -> QueueUpdate | None:
         self._collars.pop(dev_eui, None)
         self._contacted.pop(dev_eui, None)
+        self.link_survey.remove_collar(dev_eui)
         return self._dispatcher.end_delivery(dev_eui)
 
     def handle_event(self, event: NetworkEvent, now: float, is_overloaded: bool = False) -> Commands | None:
@@ -137,6 +140,9 @@ class RanchReconciler:
     def get_gateway_loads(self, now: float) -> list[GatewayLoad]:
         return [link.build_load(now) for link in self._dispatcher.gateways.values()]
 
+    def build_survey(self, now: float) -> RanchSurvey:
+        return self.link_survey.build_survey(self._collars.values(), now)
+
     def _build_contact(self, collar: CollarState) -> Contact:
         delivery = self._dispatcher.backlog.by_collar.get(collar.record.dev_eui)
         return collar.build_contact(delivery.condition if delivery else None)
@@ -171,6 +177,7 @@ class RanchReconciler:
             collar.stored = None  # Sequences of frame counters have no order.
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.measure_link(collar, frame_gap)
+        self.link_survey.record_uplink(collar, frame_gap)
         collar.is_malformed = report is None and uplink.port == PORT
         self._contacted[collar.record.dev_eui] = collar
         if report is None or not (

@@ -33,6 +33,7 @@ from cuesta.server.api import (
 )
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.features import create_feature_router
+from cuesta.server.api.forecasts import routes as forecast_routes
 from cuesta.server.api.problems import PROBLEM_MEDIA_TYPE, add_problem_handlers
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.settings import NodeSettings
@@ -73,6 +74,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         ranches,
         tokens,
         destinations,
+        forecast_routes,
         collars,
         change_feed,
         dawn,

@@ -10,6 +10,7 @@ from cuesta.domain.clock import Clock
 from cuesta.server.api.event_polls import EventPolls
 from cuesta.server.overload import UploadSlots
 from cuesta.server.ranches.live_view import LiveView
+from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import TIMEOUT_S, Database
 from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
@@ -23,6 +24,7 @@ class ApiContext:
     clock: Clock
     upload_slots: UploadSlots = field(default_factory=UploadSlots)
     event_polls: EventPolls = field(default_factory=EventPolls)
+    tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 
     def read_ranch(
         self, ranch_id: str, timeout_s: float = TIMEOUT_S

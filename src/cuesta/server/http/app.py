@@ -12,7 +12,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from cuesta.server.http.asgi import HttpError, read_body, send_problem
 from cuesta.server.membership.peers import HEARTBEAT_PATH, NodeStatus
 from cuesta.server.node import Node
-from cuesta.server.ranches.owner_view import RANCH_VIEW_PATH, RanchQuery
+from cuesta.server.ranches.owner_view import RANCH_VIEW_PATH, SURVEY_PATH, RanchQuery
 from cuesta.server.settings import AcceptedTokens
 from cuesta.server.webhooks.directory import LOOKUP_PATH
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, build_clock_error
@@ -34,6 +34,7 @@ class NodeApp:
             "/metrics": self._get_metrics,
             HEARTBEAT_PATH: self._receive_heartbeat,
             RANCH_VIEW_PATH: self._get_ranch_view,
+            SURVEY_PATH: self._get_survey,
             LOOKUP_PATH: self._find_collars,
         }
 
@@ -78,6 +79,10 @@ class NodeApp:
     async def _get_ranch_view(self, scope: Scope, receive: Receive) -> Response:
         query = await self._read_peer_message(scope, receive, RanchQuery)
         return _encode_reply(await self._node.live_view.build_ranch_view(query))
+
+    async def _get_survey(self, scope: Scope, receive: Receive) -> Response:
+        ranch_id = await self._read_peer_message(scope, receive, str)
+        return _encode_reply(self._node.live_view.build_survey(ranch_id))
 
     async def _find_collars(self, scope: Scope, receive: Receive) -> Response:
         dev_euis = await self._read_peer_message(scope, receive, list[str])

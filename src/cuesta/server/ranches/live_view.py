@@ -11,8 +11,10 @@ from typing import Protocol
 from msgspec import Struct
 
 from cuesta.reconciler.gateways import GatewayLoad
+from cuesta.reconciler.link_survey import RanchSurvey
 
 LIVE_VIEW_TIMEOUT_S = 0.25
+SURVEY_TIMEOUT_S = 2.0
 
 
 class RanchView(Struct, frozen=True):
@@ -38,5 +40,8 @@ class LiveView(Protocol):
 
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
         """Wait until the ranch's owner has loaded `version`."""
+
+    async def get_survey(self, ranch_id: str) -> RanchSurvey | None:
+        """Return the links of the ranch's collars, within `SURVEY_TIMEOUT_S`."""
 
     async def get_nodes(self) -> list[NodeView]: ...

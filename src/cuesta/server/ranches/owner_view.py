@@ -6,12 +6,14 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from cuesta.domain.clock import Clock
+from cuesta.reconciler.link_survey import RanchSurvey
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, PeerError, Peers
-from cuesta.server.ranches.live_view import LIVE_VIEW_TIMEOUT_S, NodeView, RanchView
+from cuesta.server.ranches.live_view import LIVE_VIEW_TIMEOUT_S, SURVEY_TIMEOUT_S, NodeView, RanchView
 from cuesta.server.ranches.registry import Ranches
 
 RANCH_VIEW_PATH = "/internal/ranch-view"
+SURVEY_PATH = "/internal/survey"
 
 
 class RanchQuery(Struct, frozen=True):
@@ -41,10 +43,24 @@ class OwnerView:
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
         await self._ask_owner(RanchQuery(ranch_id, version, []))
 
+    async def get_survey(self, ranch_id: str) -> RanchSurvey | None:
+        if (owner := self._find_remote_owner(ranch_id)) is None:
+            return self.build_survey(ranch_id)
+        try:
+            return await self._peers.call(owner, SURVEY_PATH, ranch_id, RanchSurvey, SURVEY_TIMEOUT_S)
+        except PeerError:
+            return None
+
+    def build_survey(self, ranch_id: str) -> RanchSurvey:
+        return self._ranches.activate(ranch_id).reconciler.build_survey(self._clock.get_time(ranch_id))
+
+    def _find_remote_owner(self, ranch_id: str) -> str | None:
+        self._ownership.add_ranch(ranch_id)  # It may have been created since the last poll.
+        owner = self._ownership.get_owner(ranch_id)
+        return None if owner == self._ownership.own_address else owner
+
     async def _ask_owner(self, query: RanchQuery) -> RanchView | None:
-        self._ownership.add_ranch(query.ranch_id)  # It may have been created since the last poll.
-        owner = self._ownership.get_owner(query.ranch_id)
-        if owner is None or owner == self._ownership.own_address:
+        if (owner := self._find_remote_owner(query.ranch_id)) is None:
             return await self.build_ranch_view(query)
         try:
             return await self._peers.call(owner, RANCH_VIEW_PATH, query, RanchView, LIVE_VIEW_TIMEOUT_S)

@@ -31,7 +31,7 @@ class CollarApplication:
         self._settings = context.scenario.collar
         self._dev_eui = layout.dev_eui
         self._stream = stream
-        self.firmware = create_firmware(context.scenario, layout, context.fleet_key)
+        self.firmware = layout.firmware or create_firmware(context.scenario, layout, context.fleet_key)
         context.rollout.record_protocol(layout.dev_eui, is_protocol_1=not self.firmware.is_protocol_2)
         self._enforced = self.firmware.flash.active
         self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)

@@ -12,6 +12,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from cuesta.protocol.collar import Collar
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream
@@ -51,6 +52,9 @@ class CollarLayout(Struct, frozen=True, gc=False):
     is_deaf: bool = False
     storage_loss_at_s: float = inf
     key: bytes | None = None  # None derives the key from the fleet key.
+    # None draws these as the scenario says.
+    firmware: Collar | None = None
+    shadowing_db: list[float] | None = None  # By gateway.
 
     @property
     def is_reachable(self) -> bool:

@@ -117,7 +117,9 @@ class RadioNetwork:
         devices = {}
         for ranch in context.layout.ranches:
             for layout in ranch.list_devices():
-                shadowing_db = [stream.gauss(0, radio.shadowing_sigma_db) for stream in shadowing_streams]
+                shadowing_db = layout.shadowing_db or [
+                    stream.gauss(0, radio.shadowing_sigma_db) for stream in shadowing_streams
+                ]
                 links = Links(radio, layout.position, positions, shadowing_db, channel_stream)
                 mac = create_mac(layout.dev_eui)
                 devices[layout.dev_eui] = EndDevice(

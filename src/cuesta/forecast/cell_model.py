@@ -1,0 +1,207 @@
+"""A simulated copy of one observed radio cell.
+
+Its collars have made-up identities and keys. Their links are drawn from each herd's observed distribution,
+and do not depend on position.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace as replace_fields
+from itertools import count
+from statistics import median_low
+
+from msgspec.structs import replace
+from shapely import Polygon
+
+from cuesta.forecast import link_model
+from cuesta.forecast.inputs import ForecastInput, ObservedGateway, ObservedHerd, ObservedRanch
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import Fence, Point, convert_to_degrees
+from cuesta.protocol.flash import Flash
+from cuesta.reconciler.link_survey import LinkCounts
+from cuesta.simulator.in_process import CellRun
+from cuesta.simulator.scenario import EditWave, NetworkServerSettings, RadioSettings, Scenario
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.fence_shapes import SQUARE_METRES_PER_HECTARE, draw_new_ring
+from cuesta.simulator.world.layout import CellLayout, CollarLayout, GatewayLayout, HerdLayout, RanchLayout
+from cuesta.simulator.world.projection import Projection
+from cuesta.simulator.world.propagation import compute_path_loss_db
+from cuesta.simulator.world.randomness import create_stream
+
+MAX_LATENCY_S = 12 * 3600.0
+
+_WARM_UP_S = 330.0  # The reconciler first hears every collar.
+_CALIBRATION_S = 1000.0
+_OUT_OF_RANGE_DB = 200.0
+_KEY = bytes(16)
+_ORIGIN = 0.0, 0.0
+_MIN_AREA_HA = 1.0
+
+
+class CellModel:
+    def __init__(self, forecast: ForecastInput, ranches: Sequence[ObservedRanch]) -> None:
+        self._spread_s = forecast.spread_s
+        self.herds = {
+            (ranch.ranch_id, herd.herd_id): herd
+            for ranch in ranches
+            for herd in ranch.herds
+            if herd.observations
+        }
+        observations = [observation for herd in self.herds.values() for observation in herd.observations]
+        gateway_ids = sorted({gateway_id for each in observations for gateway_id in each.signals_dbm})
+        self._gateways = {each: forecast.gateways.get(each, ObservedGateway()) for each in gateway_ids}
+        learned_limits = [each.learned_downlink_limit for each in self._gateways.values()]
+        limit = forecast.settings.max_downlinks_per_minute or median_low(
+            [*filter(None, learned_limits)] or [0]
+        )
+        self._settings = settings = replace_fields(forecast.settings, max_downlinks_per_minute=limit)
+        counts = link_model.sum_counts(ranch.link_counts for ranch in ranches)
+        radio = RadioSettings(
+            region=settings.region,
+            min_spreading_factor=median_low(each.spreading_factor for each in observations),
+            rx2_spreading_factor=settings.rx2_spreading_factor,
+            max_downlinks_per_minute=limit,
+            duty_cycle_model=settings.duty_cycle_model,
+            channel_count=_count_channels(ranches),
+        )
+        self._radio = radio = link_model.estimate_fading(radio, counts)
+        self._links = {
+            key: link_model.estimate_herd_links(radio, herd, counts) for key, herd in self.herds.items()
+        }
+        self._radio = link_model.estimate_loss(self._fit_path_loss(), counts, self._survey_without_loss())
+
+    def predict_loss_db(self, herd: ObservedHerd, gateway_location: Point) -> float:
+        if herd.center is None:
+            return _OUT_OF_RANGE_DB
+        return compute_path_loss_db(link_model.measure_link_m(herd.center, gateway_location), self._radio)
+
+    def simulate_moves(
+        self, seed: int, *, new_gateway: Point | None = None, is_planned: bool = False
+    ) -> dict[tuple[str, str], list[float]]:
+        """Return each collar's time until it has acknowledged its move, by ranch id and herd id."""
+        moves = []
+        for (ranch_id, herd_id), herd in self.herds.items():
+            if move := herd.move:
+                stream = create_stream(seed, "start", ranch_id, herd_id)
+                start_s = stream.uniform(0, self._spread_s) if move.start_s is None else move.start_s
+                moves.append((_WARM_UP_S + start_s, ranch_id, herd_id, move.fence or _draw_fence(herd, seed)))
+        end_s = max(move[0] for move in moves) + MAX_LATENCY_S
+        edits = {
+            PlannedEdit(
+                index, 0, ranch_id, herd_id, at_s, fence.rings[0], False, end_s if is_planned else None, True
+            ): fence
+            for index, (at_s, ranch_id, herd_id, fence) in enumerate(sorted(moves, key=lambda move: move[0]))
+        }
+        run = self._create_run(self._radio, seed, list(edits), new_gateway)
+        for edit, fence in edits.items():
+            run.advance(edit.at_s)
+            run.save_edit(edit, fence)
+        while run.cell.time_s < end_s and not (
+            run.cell.is_converged()
+            or (is_planned and not any(each.pending_count for each in run.reconcilers.values()))
+        ):
+            run.advance(run.cell.time_s + 60)
+        return {
+            (result.edit.ranch_id, result.edit.herd_id): [
+                assignment.delivered_at_s - result.edit.at_s for assignment in result.assignments
+            ]
+            for result in run.cell.get_result().edits
+        }
+
+    def _fit_path_loss(self) -> RadioSettings:
+        samples = [
+            (link_model.measure_link_m(herd.center, location), loss_db)
+            for key, herd in self.herds.items()
+            for gateway_id, loss_db in self._links[key].mean_losses_db.items()
+            if herd.center and (location := self._gateways[gateway_id].location)
+        ]
+        return link_model.fit_path_loss(self._radio, samples)
+
+    def _survey_without_loss(self) -> LinkCounts:
+        # A cell runs only while it has an edit to deliver, so it gets one that is never saved.
+        edit = PlannedEdit(0, 0, *next(iter(self.herds)), MAX_LATENCY_S, (), False, None, False)
+        run = self._create_run(replace(self._radio, frame_loss_probability=0), 0, [edit], None)
+        surveys = [reconciler.link_survey for reconciler in run.reconcilers.values()]
+        for survey, reconciler in zip(surveys, run.reconcilers.values(), strict=True):
+            survey.sample_size = reconciler.collar_count
+        run.advance(_CALIBRATION_S)
+        return link_model.sum_counts(survey.counts for survey in surveys)
+
+    def _create_run(
+        self, radio: RadioSettings, seed: int, edits: list[PlannedEdit], new_gateway: Point | None
+    ) -> CellRun:
+        settings = self._settings
+        server = NetworkServerSettings(
+            dialect=settings.network_server,
+            enforce_duty_cycle=settings.is_duty_cycle_enforced,
+            basics_station=settings.basics_station,
+            rx_window=settings.rx_window,  # type: ignore[arg-type]
+        )
+        scenario = Scenario(
+            "forecast",
+            seed,
+            radio=replace(radio, path_loss_1km_db=0, path_loss_exponent=0),
+            network_server=server,
+        )
+        return CellRun(scenario, self._build_layout(scenario, new_gateway), edits, settings)
+
+    def _build_layout(self, scenario: Scenario, new_gateway: Point | None) -> CellLayout:
+        serials = count()
+        ranches = {ranch_id: RanchLayout(ranch_id, "", [], [], [], []) for ranch_id, _ in self.herds}
+        for (ranch_id, herd_id), herd in self.herds.items():
+            links = self._links[ranch_id, herd_id]
+            losses_db = [
+                links.mean_losses_db.get(gateway_id, _OUT_OF_RANGE_DB) for gateway_id in self._gateways
+            ]
+            if new_gateway:
+                losses_db.append(self.predict_loss_db(herd, new_gateway))
+            collars = []
+            for capabilities in herd.capabilities:
+                firmware = Collar(f"{next(serials):016X}", _KEY, capabilities)
+                firmware.flash = Flash(library=herd.held_fences[: firmware.capabilities.library_size])
+                # A stream of its own keeps a collar's other links the same beside a new gateway.
+                stream = create_stream(scenario.seed, firmware.dev_eui)
+                first_uplink_s = stream.uniform(0, scenario.collar.idle_interval_s)
+                shadowing_db = [stream.gauss(loss_db, links.shadowing_sigma_db) for loss_db in losses_db]
+                collars.append(
+                    CollarLayout(
+                        firmware.dev_eui,
+                        "",
+                        _ORIGIN,
+                        first_uplink_s,
+                        key=_KEY,
+                        firmware=firmware,
+                        shadowing_db=shadowing_db,
+                    )
+                )
+            ranches[ranch_id].herds.append(HerdLayout(herd_id, _ORIGIN, collars))
+        first_ranch = next(iter(ranches.values()))
+        first_ranch.gateways.extend(
+            GatewayLayout(f"gateway-{index}", f"{index:016X}", first_ranch.ranch_id, _ORIGIN)
+            for index in range(len(self._gateways) + bool(new_gateway))
+        )
+        return CellLayout(0, Projection.from_degrees(*_ORIGIN), list(ranches.values()))
+
+
+def _count_channels(ranches: Sequence[ObservedRanch]) -> int:
+    frequencies_hz = [
+        each.frequency_hz for ranch in ranches for herd in ranch.herds for each in herd.observations
+    ]
+    default_count = RadioSettings().channel_count
+    # A few uplinks cannot have used all channels.
+    return (
+        min(len(set(frequencies_hz)), default_count)
+        if len(frequencies_hz) > 5 * default_count
+        else default_count
+    )
+
+
+def _draw_fence(herd: ObservedHerd, seed: int) -> Fence:
+    """Draw a new paddock with the corner count and area of the herd's latest, which decide its size."""
+    wave = EditWave()
+    projection = Projection.from_degrees(*convert_to_degrees(herd.center or (0, 0)))
+    if herd.held_fences:
+        fence = herd.held_fences[0]
+        area_m2 = Polygon([projection.to_position(corner) for corner in fence.rings[0]]).area
+        area_ha = max(area_m2 / SQUARE_METRES_PER_HECTARE, _MIN_AREA_HA)
+        wave = EditWave(corner_count=(len(fence.corners), len(fence.corners)), area_ha=(area_ha, area_ha))
+    return Fence((draw_new_ring(wave, _ORIGIN, projection, create_stream(seed, "fence", herd.herd_id)),))

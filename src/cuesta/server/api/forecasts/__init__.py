@@ -1,0 +1,1 @@
+"""Forecasts: their routes, their input, and the process that computes them."""

@@ -1,0 +1,117 @@
+"""Runs a radio cell directly against the reconciler, with no sockets and no database.
+
+It is deterministic and several times faster than a cluster, which suits forecasts and comparing policies. It
+ignores faults and collar replacements, and gives each webhook a response time of zero.
+"""
+
+from collections import defaultdict, deque
+from math import inf
+
+from msgspec import structs
+
+from cuesta.domain.handovers import has_walkable_opening
+from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
+from cuesta.integrations.chirpstack.queue_items import get_item_id
+from cuesta.integrations.tts import webhook as tts_webhook
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.records import ClaimResult, CollarRecord
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.reconciler.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.world.cell import Cell
+from cuesta.simulator.world.edit_plan import PlannedEdit
+from cuesta.simulator.world.layout import CellLayout, CollarLayout
+from cuesta.simulator.world.messages import QueueItem, QueueRequest, Webhook
+
+EPOCH = 1_800_000_000
+
+_FLEET_KEY = bytes(32)
+_PARSERS = {"tts": tts_webhook.parse_webhook, "chirpstack": chirpstack_webhook.parse_webhook}
+
+
+class CellRun:
+    def __init__(
+        self, scenario: Scenario, layout: CellLayout, edits: list[PlannedEdit], settings: DeliverySettings
+    ) -> None:
+        gateways = GatewayTable(settings)
+        self.cell = Cell(scenario, layout, edits, _FLEET_KEY, EPOCH)
+        self.reconcilers = {
+            ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
+        }
+        self._parse_webhook = _PARSERS[settings.network_server]
+        self._delayed_updates: deque[tuple[float, RanchReconciler, str, QueueUpdate | None]] = deque()
+        self._receipts: set[tuple[str, int]] = set()
+        self._histories: dict[tuple[str, str], list[Assignment]] = defaultdict(list)
+        self._initial_records = {
+            (ranch.ranch_id, herd.herd_id): list(map(_build_record, herd.collars))
+            for ranch in layout.ranches
+            for herd in ranch.herds
+        }
+        for (ranch_id, _), records in self._initial_records.items():
+            for record in records:
+                self.reconcilers[ranch_id].update_collar(record)
+
+    def advance(self, until_s: float) -> None:
+        """Run to `until_s`, or until the cell has converged."""
+        cell, updates = self.cell, self._delayed_updates
+        while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
+            for output in cell.advance(min(until_s, updates[0][0] if updates else inf)):
+                if isinstance(output, Webhook):
+                    self._handle_webhook(output)
+            while updates and updates[0][0] <= cell.time_s:
+                self._update_queue(*updates.popleft()[1:])
+
+    def save_edit(self, edit: PlannedEdit, fence: Fence) -> None:
+        now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
+        activate_at = None if edit.activate_at_s is None else int(EPOCH + edit.activate_at_s)
+        history = self._histories[edit.ranch_id, edit.herd_id]
+        has_handover = history and not edit.urgent and has_walkable_opening(history[-1].fence, fence)
+        previous_fingerprint = history[-1].fence.fingerprint if has_handover else None
+        past = [item for item in history if (item.activate_at or 0) <= now]
+        assignment = Assignment(edit.index + 1, fence, activate_at, edit.urgent, now, previous_fingerprint)
+        history.append(assignment)
+        assignments = tuple(history[max(len(past) - 1, 0) :] if activate_at else history[-1:])
+        for record in self._initial_records[edit.ranch_id, edit.herd_id]:
+            held = [item.fence for item in reversed(past) if (record.dev_eui, item.version) in self._receipts]
+            held_fences = tuple(dict.fromkeys([*held, *record.held_fences]))
+            removal = reconciler.update_collar(
+                structs.replace(record, assignments=assignments, held_fences=held_fences)
+            )
+            self._update_queue(reconciler, record.dev_eui, removal)
+        estimate = reconciler.estimate_completion(assignment.version, now)
+        self.cell.rollout.record_saved_edit(edit, assignment.version, estimate and estimate - EPOCH)
+
+    def _handle_webhook(self, webhook: Webhook) -> None:
+        reconciler = self.reconcilers[webhook.ranch_id]
+        event = self._parse_webhook(webhook.body, webhook.content_type.encode(), webhook.query.encode())
+        if event and (commands := reconciler.handle_event(event, EPOCH + webhook.time_s)):
+            arguments = reconciler, webhook.dev_eui, commands.queue_update
+            if commands.enqueue_at:
+                self._delayed_updates.append((commands.enqueue_at - EPOCH, *arguments))
+            else:
+                self._update_queue(*arguments)
+            for claim in commands.claims:
+                reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+                self._receipts.add((claim.dev_eui, claim.version))
+        self.cell.complete_webhook(webhook, succeeded=True)
+
+    def _update_queue(self, reconciler: RanchReconciler, dev_eui: str, update: QueueUpdate | None) -> None:
+        if update is None:
+            return
+        items = []
+        if update.payload:
+            items.append(
+                QueueItem(update.port, update.payload, "HIGH", get_item_id(dev_eui), update.expires_at or 0)
+            )
+        if self.cell.update_queue(QueueRequest(dev_eui, items, replace=True)).status != 200:
+            reconciler.handle_enqueue_failure(dev_eui, EPOCH + self.cell.time_s)
+
+
+def _build_record(collar: CollarLayout) -> CollarRecord:
+    key = collar.key or derive_collar_key(_FLEET_KEY, collar.dev_eui)
+    return CollarRecord(
+        collar.dev_eui, key, held_fences=collar.firmware.flash.library if collar.firmware else ()
+    )
