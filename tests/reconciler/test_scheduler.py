@@ -4,8 +4,10 @@ import pytest
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import DownlinkSent, Reception
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.fragment import NO_HINT, PollHint, decode_fragment
+from cuesta.reconciler.settings import DeliverySettings
 from tests.reconciler.harness import START, STRONG, Ranch
 from tests.support.fences import create_paddock
 
@@ -142,3 +144,25 @@ def test_gateway_load_and_estimates_follow_the_backlog():
     assert 1200 < urgent < 2100 < old < new  # 120 fragments take 1,200 s at 6 a minute.
     assert ranch.reconciler.estimate_completion(4, ranch.now) is None
     assert ranch.reconciler.estimate_completion(1, ranch.now + 7200) is None  # Every collar is silent.
+
+
+def test_there_is_no_limit_per_minute_until_items_stay_unsent():
+    ranch = Ranch(max_downlinks_per_minute=DeliverySettings.max_downlinks_per_minute)
+    sent_times = []
+    for _ in range(60):
+        collar = ranch.add_collar(NEW)
+        if ranch.request_payload(collar, after_s=7) and sum(time > ranch.now - 60 for time in sent_times) < 4:
+            sent_times.append(ranch.now)
+            ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 1))
+    assert all(start_transfers(ranch, NEW, 20, receptions=[Reception("b", -90, 9)]))
+    loads = ranch.reconciler.get_gateway_loads(ranch.now)
+    assert {load.gateway_id: load.downlink_limit_per_minute for load in loads} == {"near": 4, "b": None}
+
+
+def test_collars_are_told_to_report_at_different_free_slots():
+    ranch, report_times = Ranch(), []
+    for _ in range(6):
+        collar = ranch.add_collar(NEW, capabilities=REFERENCE_CAPABILITIES)
+        payload = ranch.exchange_frames(collar, after_s=3)
+        report_times.append(ranch.now - START + decode_fragment(payload, True).hint.next_uplink_s)
+    assert report_times == [13, 16, 19, 22, 64, 67]

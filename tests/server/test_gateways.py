@@ -94,7 +94,7 @@ async def test_dead_gateway_survives_restarts_and_is_announced_once_to_each_ranc
 
     await wait_until("both ranches have the event", have_expected_events)
     [load] = [load async for load in first.ranch.list_gateways()]
-    assert (load.name, load.location, load.is_silent) == ("Cerro", (-4.5, 40.2), True)
+    assert (load.name, load.location, load.is_silent) == ("Cerro", [-4.5, 40.2], True)
     assert load.delayed_herds == [DelayedHerd(herd_id="herd", pending_collar_count=1)]
 
     assert await second.send_uplink() == 204

@@ -24,7 +24,7 @@ class GatewayRequest(RequestModel):
 class Gateway(ResponseModel):
     gateway_id: str
     name: str | None
-    location: tuple[float, float] | None = Field(description="Longitude and latitude.")
+    location: list[float] | None = Field(description="Longitude and latitude.")
     last_seen_at: datetime | None = Field(description="Its latest uplink from any ranch, to within a minute.")
 
 

@@ -1,0 +1,46 @@
+# Shared airtime
+
+## Problem
+
+Release 0.1.0 kept a duty-cycle budget for each ranch and gateway, in memory. Behind a ChirpStack that enforces nothing, three
+ranches each spent a whole allowance, and every reload or takeover began with a new one.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One owner for all ranches that share gateways | Built, for joint scheduling. Alone it does not survive a takeover or two owners. A cell has at most 12 ranches, so that a chain of neighbours cannot put the cooperative on one node. |
+| A commit before each enqueue | Not built. Delivery would stop during a failover. |
+| Claims replicated to a majority of the nodes | Not built. It wastes no airtime, but needs agreed membership, which the nodes lack, and stops when two of three are down although the database is up. |
+| A fixed share of the allowance for each node | Not built. One owner must reach 85%, and at SF12 a sub-band holds only 12 to 14 frames. |
+| Leases from the database, and a small reserve that needs none | Chosen. |
+| A lease for each standby instead of the reserve | Not built. It needs renewals for every idle gateway, and misses one that is first heard during the failover. |
+
+A lease is stored as one more charge, which counts until an hour after the last frame that it could pay for. So no node has to
+decide whether another is dead. The leased part is 95.5% because frames are indivisible: 13 of 2.63 s are 95.0%, and 12 would
+leave no room for one lost frame above 85%.
+
+## The queue outlives the node
+
+A lease bounds what a node enqueues, not when and where ChirpStack sends it. An item that misses its window leaves with a later
+uplink, through any gateway and at any data rate, and a paused node enqueues late. ChirpStack's `expires_at` closes this: an item
+lasts 5 s, so only this uplink's candidates are charged. With a slow queue API every item would expire, so three misses in a row
+switch to items that last 700 s and are charged for the worst case. A gateway that has never heard the collar before is not
+covered then, except by the reserve.
+
+## Results
+
+`python -m benchmarks.duty_cycle`; the figures are in `docs/performance.md`.
+
+## What went wrong
+
+- Reserving the two bytes of a timed hint for every fragment cost one frame in 14 at SF12, and took one test from above 85% to
+  83%. The hint is now chosen before the claim, and omitted where airtime is the limit.
+- The in-process driver gave queue items no id, so every `txack` looked like another service's. Each fragment was charged twice,
+  and 17 frames went out in two hours. That was the driver's defect, and the accounting had failed on the safe side.
+
+## What remains
+
+ChirpStack reports no MAC-only downlink. Gaps in `fCntDown` reveal them, but only through the backend's own sent events, of which
+SF12 permits about 26 an hour. By calculation, a prior that is safe for 1% of uplinks would take a third of the allowance from every network
+without such traffic, so the prior is zero and the estimate has a margin of three standard deviations.
