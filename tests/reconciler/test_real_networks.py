@@ -42,6 +42,7 @@ def run_rollout(collar_count, *overrides):
         (45, [SF12, "network_server.queue_api_delay_s=2"]),
         (45, [SF12, "network_server.tx_ack_loss_probability=0.2"]),
         (45, [SF12, "network_server.other_downlink_probability=0.003"]),
+        (45, [SF12, "network_server.deduplicate=false"]),
         (45, [SF12, "collar.rejoins_per_day=4"]),
         (170, ["radio.min_spreading_factor=10", "collar.data_rate_drop_probability=0.1"]),
         (230, ["radio.min_spreading_factor=10", "network_server.mac_command_probability=0.01"]),

@@ -1,6 +1,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.events import DownlinkSent, Reception
@@ -106,7 +107,7 @@ def test_slot_is_held_for_the_last_collar_of_an_older_edit():
 def test_backend_keeps_the_duty_cycle_where_the_network_does_not():
     ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
     payloads = [
-        ranch.request_payload(ranch.add_collar(NEW), after_s=4, spreading_factor=12) for _ in range(50)
+        ranch.exchange_frames(ranch.add_collar(NEW), after_s=4, spreading_factor=12) for _ in range(50)
     ]
     airtime_s = sum(compute_downlink_airtime_s(len(payload), DataRate(12)) for payload in payloads if payload)
     assert 33 < airtime_s <= 36
@@ -166,3 +167,14 @@ def test_collars_are_told_to_report_at_different_free_slots():
         payload = ranch.exchange_frames(collar, after_s=3)
         report_times.append(ranch.now - START + decode_fragment(payload, True).hint.next_uplink_s)
     assert report_times == [13, 16, 19, 22, 64, 67]
+
+
+def test_collar_behind_a_gateway_with_a_slow_clock_gets_an_item_that_has_not_expired():
+    ranch = Ranch(network_server="chirpstack")
+    roaming, other, lifetimes_s = ranch.add_collar(NEW), ranch.add_collar(), []
+    for _ in range(5):
+        ranch.request_payload(other)
+        uplink = ranch.build_uplink(roaming)
+        if update := ranch.handle_event(structs.replace(uplink, received_at=ranch.now - 20)).queue_update:
+            lifetimes_s.append(update.expires_at - ranch.now)
+    assert lifetimes_s[-1] > 600

@@ -42,7 +42,7 @@ IDLE_SLOT_COST_S = 200.0
 FREE_SLOT_EXPONENT = 2.0
 MAX_LEAD_S = 3000.0
 MAX_CONTESTED_SLOT_COUNT = 12
-URGENT_SLOT_COUNT = 3.0  # Kept free for each urgent uplink that is expected within a minute.
+URGENT_SLOT_COUNT = 6.0  # Kept free for each urgent uplink that is expected within a minute.
 URGENT_TOLERANCE = 0.1
 
 MIN_FALLBACK_SUCCESS = 0.4  # For any gateway but the collar's best.

@@ -35,14 +35,13 @@ class DownlinkAccounting:
         )
         self._joined_dev_euis: set[str] = set()
         self._timestamp_age_s = 0.0  # Of the latest uplink.
-        self._is_uplink_delayed = False  # Its windows have closed, unless the server's clock has stepped.
+        self._is_uplink_delayed = False
+        self._lagging_dev_euis: set[str] = set()
 
     def record_uplink(self, collar: CollarState) -> None:
         """Record the new uplink that `collar` reflects."""
         now = collar.uplink_at
-        age_s = now - collar.uplink_timestamp
-        self._is_uplink_delayed = age_s > max(self._timestamp_age_s, 0.0) + MAX_WEBHOOK_LATENCY_S
-        self._timestamp_age_s = age_s
+        self._is_uplink_delayed = self._detect_delay(collar)
         self._gateways.record_receptions(collar.receptions, collar.last_seen_at)
         self.reservations.expire_reservations(now)
         if self._guard:
@@ -51,6 +50,11 @@ class DownlinkAccounting:
             # No event has the route of a join accept. The session's first uplink has a similar one.
             self._joined_dev_euis.remove(collar.record.dev_eui)
             self._charge_other_downlink(collar, DownlinkSent("", now), _JOIN_ACCEPT_PAYLOAD_BYTES)
+
+    def record_copy(self, collar: CollarState) -> None:
+        """Record the further copy of its latest uplink that `collar` reflects."""
+        if self._guard:
+            self._guard.record_copy(collar)
 
     def record_event(
         self, collar: CollarState, event: DownlinkSent | DownlinkFailed | Join, now: float
@@ -108,6 +112,17 @@ class DownlinkAccounting:
             Reservation(now, payload_bytes, routes, claim, opportunity.candidates, is_carried_over),
         )
         return True
+
+    def _detect_delay(self, collar: CollarState) -> bool:
+        """Return whether the uplink's windows have closed. Two old timestamps in a row mean a wrong clock."""
+        dev_eui, age_s = collar.record.dev_eui, collar.uplink_at - collar.uplink_timestamp
+        previous_age_s, self._timestamp_age_s = max(self._timestamp_age_s, 0.0), age_s
+        if age_s <= previous_age_s + MAX_WEBHOOK_LATENCY_S:
+            self._lagging_dev_euis.discard(dev_eui)
+            return False
+        is_first = dev_eui not in self._lagging_dev_euis
+        self._lagging_dev_euis.add(dev_eui)
+        return is_first
 
     def _record_sent(self, collar: CollarState, event: DownlinkSent) -> None:
         self.sent_events.are_enabled = True

@@ -21,6 +21,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import Window, list_slowest_windows, list_windows
 
 ITEM_LIFETIME_S = 5.0  # With an RX1 delay of 5 s, the server reads the queue 4.3 s after an uplink.
+_MIN_KNOWN_UPLINK_COUNT = 2  # One uplink does not show all gateways in a collar's range.
 
 
 class _CollarHistory(Struct):
@@ -30,6 +31,7 @@ class _CollarHistory(Struct):
     downlink_counter: int | None = None
     offer_count: int = 0  # Since that event.
     gateway_ids: set[str] = field(default_factory=set)
+    uplink_count: int = 0
 
 
 class DutyCycleGuard:
@@ -38,6 +40,7 @@ class DutyCycleGuard:
         self._gateways = gateways
         self._router = router
         self._histories: dict[str, _CollarHistory] = {}
+        self._has_separate_copies = False  # A webhook then names only one of the server's choices.
 
     def record_uplink(self, collar: CollarState) -> None:
         dev_eui, table = collar.record.dev_eui, self._gateways.table
@@ -48,6 +51,7 @@ class DutyCycleGuard:
                 history.downlink_counter = -1
         elif history.session != collar.order.session:
             history.session, history.uplink_counter, history.downlink_counter = collar.order.session, -1, -1
+        history.uplink_count += 1
         history.gateway_ids.update(reception.gateway_id for reception in collar.receptions)
         candidates = self._router.list_candidates(collar.receptions, collar.spreading_factor)
         windows = list_windows(
@@ -57,6 +61,11 @@ class DutyCycleGuard:
             account = table[reception.gateway_id].get_account(windows[0].sub_band)
             airtime_s = windows[0].compute_airtime_s(MAC_FRAME_PAYLOAD_BYTES) / len(candidates)
             table.mac_traffic.record_uplink(account, collar.uplink_at, airtime_s)
+
+    def record_copy(self, collar: CollarState) -> None:
+        self._has_separate_copies |= collar.has_separate_copies
+        if history := self._histories.get(collar.record.dev_eui):
+            history.gateway_ids.update(reception.gateway_id for reception in collar.receptions)
 
     def record_downlink_counter(self, collar: CollarState, downlink_counter: int) -> None:
         history = self._histories.get(collar.record.dev_eui)
@@ -83,8 +92,11 @@ class DutyCycleGuard:
         """Return the unpaid claim of an item that expires after `lifetime_s`, or None if it does not fit."""
         history, now = self._histories[collar.record.dev_eui], collar.uplink_at
         gateway_ids = {reception.gateway_id for reception in candidates}
-        if lifetime_s == MAX_ITEM_LIFETIME_S:
+        if lifetime_s == MAX_ITEM_LIFETIME_S or self._has_separate_copies:
+            if history.uplink_count < _MIN_KNOWN_UPLINK_COUNT:
+                return None
             gateway_ids |= history.gateway_ids
+        if lifetime_s == MAX_ITEM_LIFETIME_S:
             windows = list_slowest_windows(self._settings)
         claim = AirtimeClaim({}, now + lifetime_s + TRANSMIT_DELAY_S + HOUR_S)
         for gateway in map(self._gateways.table.__getitem__, sorted(gateway_ids)):

@@ -153,6 +153,7 @@ class RanchReconciler:
         queue_update = None
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
+            self._dispatcher.accounting.record_copy(collar)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
             queue_update = self._apply_new_uplink(collar, uplink, report, received_at, frame_gap)
         if report is None:
