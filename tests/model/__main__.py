@@ -32,7 +32,10 @@ def run_sequences(
     batch_count = max(process_count, sequence_count // SEEDS_PER_CLUSTER)
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         batches = [seeds[index::batch_count] for index in range(batch_count)]
-        counts = sum(pool.map(partial(run_batch, step_count, minimization_timeout_s), batches), Counter())
+        counts = Counter()
+        for batch_counts in pool.map(partial(run_batch, step_count, minimization_timeout_s), batches):
+            counts += batch_counts
+            print(f"{counts['operations']:,} operations in {time.monotonic() - started_at:.0f} s", flush=True)
     for name, count in sorted(counts.items()):
         print(f"{count:9,} {name}")
     print(
