@@ -150,7 +150,7 @@ class StorageLoss(_RanchEvent, frozen=True):
 
 
 class WrongClock(_RanchEvent, frozen=True):
-    """A collar whose clock is wrong has stored a move for the first time."""
+    """A collar whose clock is wrong has received a scheduled move for the first time."""
 
     dev_eui: str
 

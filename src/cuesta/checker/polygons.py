@@ -3,11 +3,14 @@
 from array import array
 from itertools import chain
 
+import shapely
+
 from cuesta.checker.events import Geometry, HistoryError
 
 _SNAP_TOLERANCE_DEGREES = 1e-5  # The API promises to move no coordinate further.
 _UNITS_PER_DEGREE = 10**7  # A hundredth of the collars' grid: absorbs only floating-point rounding.
 _UNITS_PER_TURN = 360 * _UNITS_PER_DEGREE
+_COVER_TOLERANCE_UNITS = 300  # About 3 m.
 
 _Ring = list[tuple[int, int]]
 
@@ -27,6 +30,17 @@ def is_snapped_copy(submitted: Geometry, saved: Geometry) -> bool:
         any(_are_close(submitted_ring, ordering) for ordering in _list_orderings(saved_ring))
         for submitted_ring, saved_ring in zip(submitted_rings, saved_rings, strict=True)
     )
+
+
+def is_covered(inner: Geometry, outer: Geometry) -> bool:
+    """Return whether `outer` covers `inner`, also across the antimeridian."""
+    offset = _UNITS_PER_TURN // 2 - _parse_rings(outer)[0][0][0]
+
+    def build_polygon(geometry: Geometry) -> shapely.Polygon:
+        rings = [[((x + offset) % _UNITS_PER_TURN, y) for x, y in ring] for ring in _parse_rings(geometry)]
+        return shapely.Polygon(rings[0], rings[1:])
+
+    return build_polygon(outer).buffer(_COVER_TOLERANCE_UNITS).covers(build_polygon(inner))
 
 
 def _parse_rings(geometry: Geometry) -> list[_Ring]:

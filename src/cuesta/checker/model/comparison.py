@@ -2,17 +2,14 @@
 
 from collections.abc import Iterable, Mapping
 
-import shapely.geometry
-
 from cuesta.checker.model.answers import ChangeSet, Geometry, HerdAnswer, ListedMove
 from cuesta.checker.model.operations import Operation
 from cuesta.checker.model.state import Fence, Move, RanchModel, RefusalError, pair_plans
 from cuesta.checker.model.transitions import apply_operation
-from cuesta.checker.polygons import compute_fingerprint
+from cuesta.checker.polygons import compute_fingerprint, is_covered
 
 Shapes = Mapping[str, Geometry]
 
-_COVER_TOLERANCE_DEGREES = 3e-5
 _UNDO_DEPTH = 10
 
 
@@ -36,8 +33,7 @@ def is_fence(geometry: Geometry, fence: Fence, shapes: Shapes) -> bool:
     if len(fence) == 1:
         expected = shapes[fence[0]]
         return geometry == expected or compute_fingerprint(geometry) == compute_fingerprint(expected)
-    polygon = shapely.geometry.shape(geometry).buffer(_COVER_TOLERANCE_DEGREES)
-    return all(polygon.covers(shapely.geometry.shape(shapes[name] or {})) for name in fence)
+    return all(is_covered(shapes[name], geometry) for name in fence)
 
 
 def require_fence(subject: str, owner: str, geometry: Geometry, expected: Fence, shapes: Shapes) -> None:

@@ -107,7 +107,7 @@ class CollarApplication:
     def _start_activation_timer(self) -> None:
         self.cancel_activation_timer()
         moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
-        if moves and offset_s and not self._has_used_wrong_clock:
+        if (moves or self.firmware.flash.active.activate_at) and offset_s and not self._has_used_wrong_clock:
             self._has_used_wrong_clock = True
             self._events.emit(CollarFault(self._events.time_s, self._dev_eui, "wrong_clock"))
         if moves and offset_s is not None:
