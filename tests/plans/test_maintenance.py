@@ -1,10 +1,7 @@
 """Plans under pruning and restores."""
 
-import asyncio
-
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
-from cuesta.storage.plans.versions import VERSION_INTERVAL_S
 from tests.support.plans import DAY_S
 
 
@@ -35,7 +32,6 @@ async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer
     await farmer.deliver()
     await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
     await farmer.deliver()
-    await asyncio.sleep(VERSION_INTERVAL_S)
 
     await farmer.move("D", day=9)
     collar = await farmer.get(f"/collars/{collars[0]}")

@@ -1,6 +1,5 @@
 """Data that release 0.1.0 wrote. `release_0_1/generate.py` describes it."""
 
-import asyncio
 import gzip
 import json
 import zipfile
@@ -17,7 +16,6 @@ from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.maintenance.backup import restore_backup
 from cuesta.storage.maintenance.schema import apply_migrations, migrate, read_migrations
-from cuesta.storage.plans.versions import VERSION_INTERVAL_S
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database
 from tests.support.plans import PADDOCKS, Farmer
 
@@ -79,7 +77,6 @@ async def test_pens_plans_undo_and_idempotency_keys_continue(farmers):
     await farmer.post("/release")
     await farmer.post("/release/undo")
     assert (await farmer.deliver())[:5] == ["Pen", "Pen", "B", "B", "B"]
-    await asyncio.sleep(VERSION_INTERVAL_S)
     undo = await farmer.undo(herd["current_edit"], scheduled_moves="keep", dry_run="true")
     assert [len(each["dev_euis"]) for each in undo["changes"]["fences"]] == [3]
     assert undo["geometry"] == (await farmer.get("/edits"))["items"][-1]["geometry"]

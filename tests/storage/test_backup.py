@@ -16,7 +16,6 @@ from cuesta.storage.collars.registration import (
 from cuesta.storage.edits.progress import list_edits
 from cuesta.storage.errors import (
     BackupError,
-    VersionRateError,
 )
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import (
@@ -42,14 +41,6 @@ async def backup_path(database, ranch, tmp_path):
     return tmp_path / "backup.zip"
 
 
-async def save_after_restore(ranch, fence, **options):
-    while True:
-        try:
-            return await ranch.save("cows", fence, **options)
-        except VersionRateError:
-            await asyncio.sleep(0.2)
-
-
 async def test_restore_into_a_new_database_reproduces_the_data(
     open_database, create_database, ranch, backup_path
 ):
@@ -66,10 +57,11 @@ async def test_no_version_is_reused_however_often_a_backup_is_restored(
 ):
     issued_versions = [(await ranch.save("cows", FENCE_B)).version]
     for _ in range(2):
-        restored = RanchDriver(open_database(create_database()), ranch.id)
-        await restore_backup(restored.database, backup_path, replace=False)
+        url = create_database()
+        await asyncio.to_thread(restore_database, backup_path, url)
+        restored = RanchDriver(open_database(url), ranch.id)
         recreated = await RanchDriver(restored.database, "created-later").create(cows=[SPARE])
-        new_versions = [(await save_after_restore(each, FENCE_C)).version for each in (restored, recreated)]
+        new_versions = [(await each.save("cows", FENCE_C)).version for each in (restored, recreated)]
         assert min(new_versions) > max(issued_versions)
         issued_versions += new_versions
 
@@ -94,7 +86,7 @@ async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(databas
 async def test_lost_version_stays_flagged_until_a_new_move_activates(database, ranch, backup_path):
     lost_edit = await ranch.save("cows", FENCE_B)
     await restore_backup(database, backup_path, replace=True)
-    move = await save_after_restore(ranch, FENCE_C, activate_at=START + HOUR)
+    move = await ranch.save("cows", FENCE_C, activate_at=START + HOUR)
     await ranch.acknowledge(COW_1, kind=ReceiptKind.STORED)
     versions = {"reported_version": lost_edit.version, "reported_stored_version": move.version}
     await write_contacts(database, [build_contact(COW_1, START, **versions)])

@@ -55,7 +55,7 @@ def restore_database(
 
     async def restore(database: Database) -> tuple[Manifest, list[SuspendedToken]]:
         manifest = await restore_backup(database, file, replace=replace, fleet_key=key)
-        await asyncio.sleep(VERSION_INTERVAL_S)  # Until every ranch has a version for its next edit.
+        await asyncio.sleep(VERSION_INTERVAL_S)  # The next restore then gets a higher ceiling.
         return manifest, await list_suspended_tokens(database)
 
     manifest, suspended_tokens = _run_operation(database_url, "Restoring", restore)

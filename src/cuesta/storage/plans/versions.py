@@ -28,17 +28,14 @@ async def allocate_versions(ranch: LockedRanch, last_version: int, is_rate_limit
     """Raise the counter to `last_version`."""
     if last_version > MAX_VERSION:
         raise ConflictError(f"ranch {ranch.ranch_id!r} has used all {MAX_VERSION} versions")
-    [(restore_age_s, ceiling)] = await ranch.connection.fetch(
+    ceiling = await ranch.connection.fetchval(
         f"""
         UPDATE ranches SET last_version = $2 FROM installation WHERE ranch_id = $1
-        RETURNING date_part('epoch', clock_timestamp()) - counter_floor / 1e6, {VERSION_CEILING}
+        RETURNING {VERSION_CEILING}
         """,
         *(ranch.ranch_id, last_version),
     )
-    # Until the ceiling has risen after a restore, a second restore would reuse even the first version.
-    if is_rate_limited and last_version > ceiling + (
-        VERSION_BURST if restore_age_s >= VERSION_INTERVAL_S else 0
-    ):
+    if is_rate_limited and last_version > ceiling + VERSION_BURST:
         raise VersionRateError(VERSION_INTERVAL_S)
 
 
