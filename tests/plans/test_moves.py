@@ -76,6 +76,14 @@ async def test_a_planned_transit_starts_from_the_preceding_paddock_at_its_own_ti
     assert [each["kind"] for each in cancellation["changes"]["dropped_moves"]] == ["fence", "transit"]
 
 
+async def test_cancelling_a_transit_fence_drops_only_its_own_destination(farmer):
+    await farmer.move("C", day=4)
+    move = await farmer.move("D", day=5, path="/transit-moves")
+    inserted = await farmer.move("D", day=4.99, scheduled_moves="keep")
+    await farmer.cancel(move["transit"])
+    assert [each["id"] for each in (await farmer.get(PLAN_PATH))["moves"][1:]] == [inserted["id"]]
+
+
 async def test_a_transit_across_a_hazard_requires_confirmation(farmer):
     await farmer.send("PUT", "/hazards/road", build_road(250))
     await farmer.move("B", day=1, path="/transit-moves", refusal="transit_crosses_hazard")

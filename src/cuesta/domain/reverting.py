@@ -29,9 +29,15 @@ class HistoryUnavailableError(ConflictError):
 
 def cancel_move(state: PlanState, edit_id: str) -> PlanState:
     def drop_move(timeline: Timeline) -> Timeline:
-        for index, move in enumerate(timeline):
-            if move.edit_id == edit_id and move.starts_at > state.now:
-                return timeline[:index] + timeline[index + (2 if move.transit else 1) :]
+        for move in list_pending_moves(timeline, state.now):
+            if move.edit_id == edit_id:
+                # The destination that was saved with a transit fence has the next key.
+                destination = move.transit and (move.key + 1, move.transit.destination_digest)
+                return tuple(
+                    each
+                    for each in timeline
+                    if each is not move and (each.key, each.fence_digest) != destination
+                )
         return timeline
 
     cohorts = [replace(each, individual_moves=drop_move(each.individual_moves)) for each in state.cohorts]

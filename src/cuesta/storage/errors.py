@@ -30,9 +30,7 @@ class QueueFullError(BackpressureError):
 
 class VersionRateError(BackpressureError):
     def __init__(self, interval_s: int) -> None:
-        super().__init__(
-            f"the ranch has used its versions ahead of the ceiling; one becomes available every {interval_s} s"
-        )
+        super().__init__(f"the ranch has no unused version; one becomes available every {interval_s} s")
         self.retry_after_s = interval_s
 
 
