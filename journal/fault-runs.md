@@ -75,3 +75,31 @@ there kept its locks. Each transaction now sets `transaction_timeout`.
 With API failover from silent nodes, a transaction timeout and etcd pre-vote, `chaos` on 10 seeds and the 10 random
 schedules passed again. The write gap of a partitioned node fell from 20.4 to 2.8 s, and that of a partitioned machine
 was 29.1 s.
+
+## The 40 s partition
+
+In one run, writes stayed stopped for 15 s after a partition had healed, although the store was available.
+
+| Guess | Experiment on 0.1.0 | Result |
+|---|---|---|
+| A late keepalive renews the former primary's lease | 12 partitions of 15 to 26 s, with only the store running | Wrong: 15.8 to 25.6 s |
+| Any load shows it | 4 partitions with 2,400 collars, on a machine with idle cores | Wrong: 23.2 to 27.9 s |
+| It needs a shortage of CPU | 8 runs of `chaos` with 8 partitions each, on 12 cores | 11 of 56 gaps were over 30 s, up to 67.2 s. The eighth run did not recover within 150 s. |
+| The proxy stalls | Its event loop was timed in those runs | Wrong: under 1 s in the samples of three runs that were read |
+
+The nodes logged hundreds of `the database is unavailable: timed out` while the store was up. Requests that a partition
+has stalled arrive together, and queue for their ranch's lock. The 5 s timeout included that wait, so each edit reached
+the lock with almost no time left, was cancelled, and cost a new connection. `tests/storage/test_overload.py` shows the
+mechanism by itself: at four times the capacity, 0.1.0 commits none of 50 transactions. A transaction may now spend
+60% of its timeout in queues. The original run was not traced, so this is the cause of its reproduction.
+
+In the run that never recovered, nginx also timed out connecting to the proxy, which accepted one connection per loop
+iteration. It now accepts eight.
+
+| Code | Result |
+|---|---|
+| 0.1.0 | The first partition (34 s) had recovered after 45 to 100 s, and once never |
+| Queue bound, proxy, and the [failover changes](database-failover.md#reserve-for-the-30-s) but the lease | 40 to 44 s in all eight runs. One later partition of 26 s took 58 s. |
+| With the 10 s lease; the four worst seeds, on 6 cores that other jobs also used | 23 of 24 write gaps were 13.8 to 20.9 s. One was 30.1 s, with the store back after about 17 s; it was not traced. |
+
+The last two rows include other changes to the nodes. Their runs were stopped after the faults, so the checker did not run.

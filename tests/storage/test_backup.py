@@ -1,4 +1,5 @@
 import asyncio
+import os
 import stat
 import zipfile
 
@@ -139,3 +140,12 @@ async def test_commands_report_their_results_and_errors(
         with pytest.raises(CommandError, match=message):
             await asyncio.to_thread(back_up_database, *arguments)
     assert list(tmp_path.iterdir()) == [path]
+
+
+async def test_directory_is_synced_after_the_backup_appears(database, tmp_path, monkeypatch):
+    path, synced = tmp_path / "backup.zip", []
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced.append((os.fstat(descriptor).st_ino, path.exists()))
+    )
+    await write_backup(database, path)
+    assert synced == [(path.stat().st_ino, False), (tmp_path.stat().st_ino, True)]
