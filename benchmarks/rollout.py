@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from benchmarks.generated_scenarios import generate_overrides
 from benchmarks.in_process import run_scenario
 from benchmarks.system_runs import TENTH_SIZE, execute_run, format_overrides
 from cuesta.simulator.run.options import list_default_overrides
@@ -106,6 +107,17 @@ SUITES = {
         Case(f"{name}-mixed", name, {"collar.protocol_1_fraction": 0.5}, ("default",))
         for name in ("dawn", "season", "week", "storm", "field", "rotation")
     ],
+    "generated": [Case("generated", "dawn", {}, ("default",))],  # Each seed is another scenario.
+    "learned-limit": [
+        Case(
+            f"limit-{limit}-{name}",
+            "dawn",
+            TENTH_SIZE | {"radio.max_downlinks_per_minute": limit, "backend.configure_downlink_limit": value},
+            ("default",),
+        )
+        for limit in (3, 6, 0)
+        for name, value in (("configured", "true"), ("learned", "false"))
+    ],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],
     "steps": [
@@ -146,6 +158,7 @@ def format_figures(report):
     return (
         f"p50/p99/max {format_minutes(*report['latency_s'].values())} min, "
         f"ideal {format_minutes(report['ideal_latency_s']['p99'])}, "
+        f"bound/reference {format_minutes(report['lower_bound_p99_s'], report['server_routing_p99_s'])}, "
         f"worst ranch {format_minutes(report['worst_ranch_p99_s'])}, "
         f"urgent {format_minutes(report['urgent_latency_s']['p99'])}, "
         f"spread {format_minutes(report['herd_spread_s']['p50'])}, "
@@ -170,6 +183,8 @@ def main():
 
     def execute_case(case, seed, policy_name):
         directory = options.output / f"{case.name}-{policy_name}-{seed}"
+        if case.name == "generated":
+            case = case._replace(overrides=generate_overrides(seed))
         if options.in_process:
             simulate_in_process(pool, case, seed, POLICIES[policy_name], directory)
         else:
