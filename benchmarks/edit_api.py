@@ -93,9 +93,9 @@ async def import_ranches(client, name, collars_by_ranch):
             assert (await ranch.register_collars(collars)).created_count == len(collars)
 
 
-async def confirm_all(database):
+async def confirm_all(database, received_at=None):
     async with database.write() as connection:
-        await connection.execute(CONFIRM_ALL, RANCH_ID, time.time())
+        await connection.execute(CONFIRM_ALL, RANCH_ID, received_at or time.time())
 
 
 async def measure_requests(ranch, database):
