@@ -6,6 +6,7 @@ from typing import Literal
 from pydantic import Field
 
 from cuesta.schema.base import ResponseModel
+from cuesta.schema.gateways import GatewayLoad
 from cuesta.schema.ranches import Ranch
 
 DelayCause = Literal["gateway_silent", "gateway_backlog", "awaiting_reports", "unreachable_collars"]
@@ -23,3 +24,4 @@ class RanchDelay(Ranch):
 class Dawn(ResponseModel):
     time: datetime
     ranches: list[RanchDelay] = Field(description="The last to finish is first.")
+    gateways: list[GatewayLoad]

@@ -29,10 +29,13 @@ async def get_dawn(context: Context) -> Dawn:
         page = await list_ranches(context, page.next_cursor, MAX_PAGE_SIZE)
         ranches += page.items
     gateways: defaultdict[str, list[GatewayLoad]] = defaultdict(list)
-    for gateway in await fetch_gateway_loads(context, [ranch.id for ranch in ranches if ranch.queue_length]):
+    loads = await fetch_gateway_loads(context, [ranch.id for ranch in ranches])
+    for gateway in loads:
         gateways[gateway.ranch_id].append(gateway)
     delays = await asyncio.gather(*(_fetch_delay(context, ranch, gateways[ranch.id]) for ranch in ranches))
-    return Dawn.model_validate({"time": time.time(), "ranches": sorted(delays, key=_get_rank)})
+    return Dawn.model_validate(
+        {"time": time.time(), "ranches": sorted(delays, key=_get_rank), "gateways": loads}
+    )
 
 
 def find_delay_cause(

@@ -39,6 +39,18 @@ export function patchChildren(parent, ...children) {
   while (parent.childNodes.length > sources.length) parent.lastChild.remove();
 }
 
+/** Return a function that runs `callback` once after the current task, however often that task calls it. */
+export function coalesceCalls(callback) {
+  let isScheduled = false;
+  return async () => {
+    if (isScheduled) return;
+    isScheduled = true;
+    await Promise.resolve();
+    isScheduled = false;
+    callback();
+  };
+}
+
 function patchNode(target, source) {
   if (target.nodeName !== source.nodeName) {
     target.replaceWith(source);

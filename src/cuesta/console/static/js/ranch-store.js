@@ -4,16 +4,19 @@ import { FEATURE_KINDS } from "./feature-kinds.js";
 import { compareText } from "./format.js";
 import { mergeGateways } from "./gateway-status.js";
 import { Poller } from "./poller.js";
+import { takePrefetchedCollars } from "./prefetch.js";
 import { getAnimalName } from "./status.js";
 
 const FEATURE_MAX_AGE_MS = 30_000;
 
 export class RanchStore {
   #api;
+  #ranchId;
   #features = [];
   #featuresExpireAt = 0;
 
-  constructor(api, signal, onChange) {
+  constructor(api, ranchId, signal, onChange) {
+    this.#ranchId = ranchId;
     this.#api = api;
     this.poller = new Poller({ load: (previous) => this.#loadState(previous), onChange, signal });
   }
@@ -56,7 +59,7 @@ export class RanchStore {
       this.#api.listAll(["gateways"]),
       this.#loadFeatures(),
     ]);
-    const { collars } = feed;
+    const collars = feed.items;
     herds.sort((left, right) => compareText(left.id, right.id));
     const herdsById = new Map(herds.map((herd) => [herd.id, Object.assign(herd, { collars: [] })]));
     for (const collar of collars) herdsById.get(collar.herd_id)?.collars.push(collar);
@@ -64,12 +67,14 @@ export class RanchStore {
   }
 
   /** Apply the change feed to the previous result, which stays unchanged because loads can overlap. */
-  async #loadCollars({ collars, cursor } = { collars: [], cursor: null }) {
+  async #loadCollars(previousFeed) {
+    const { items: collars = [], cursor } =
+      previousFeed ?? (await takePrefetchedCollars(this.#ranchId)) ?? {};
     const page = await this.#api.get(["collar-changes"], { cursor });
     const changedDevEuis = new Set([...page.removed, ...page.items.map((collar) => collar.dev_eui)]);
     const unchanged = page.is_reset ? [] : collars.filter((collar) => !changedDevEuis.has(collar.dev_eui));
-    const feed = { collars: [...unchanged, ...page.items], cursor: page.cursor };
-    feed.collars.sort((left, right) => compareText(getAnimalName(left), getAnimalName(right)));
+    const feed = { items: [...unchanged, ...page.items], cursor: page.cursor };
+    feed.items.sort((left, right) => compareText(getAnimalName(left), getAnimalName(right)));
     return page.has_more ? this.#loadCollars(feed) : feed;
   }
 

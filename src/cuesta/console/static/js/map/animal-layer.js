@@ -1,5 +1,6 @@
 // Draws all animals on one canvas. A DOM marker for each would not scale to thousands of collars.
 
+import { coalesceCalls } from "../dom.js";
 import { getAnimalName } from "../status.js";
 import { ANIMAL_SYMBOLS, getAnimalSymbol } from "../symbols.js";
 
@@ -17,7 +18,7 @@ export class AnimalLayer {
   #canvas;
   #animals = [];
   #visibleAnimals = [];
-  #isDrawScheduled = false;
+  #scheduleDraw = coalesceCalls(() => this.#draw());
 
   constructor(map) {
     this.#map = map;
@@ -39,14 +40,7 @@ export class AnimalLayer {
     return hits.sort((left, right) => getDistance(left) - getDistance(right))[0]?.collar;
   }
 
-  /** Draw once, however many changes the current task makes. */
-  #scheduleDraw() {
-    if (!this.#isDrawScheduled) queueMicrotask(() => this.#draw());
-    this.#isDrawScheduled = true;
-  }
-
   #draw() {
-    this.#isDrawScheduled = false;
     const size = this.#map.getSize();
     const viewport = L.bounds([0, 0], size);
     this.#visibleAnimals = this.#animals
@@ -58,8 +52,13 @@ export class AnimalLayer {
       MIN_SCALE,
       1 - SCALE_PER_ZOOM_LEVEL * Math.max(0, FULL_SIZE_ZOOM - this.#map.getZoom()),
     );
+    const drawnKeys = new Set();
     for (const { collar, point } of this.#visibleAnimals) {
-      drawSymbol(context, getAnimalSymbol(collar), point, collar.needs_attention ? 1 : scale);
+      // Zoomed out, most animals share a cell of 2 by 2 pixels with an equal symbol.
+      const symbol = getAnimalSymbol(collar);
+      const key = `${point.x >> 1} ${point.y >> 1} ${symbol.fill} ${symbol.path}`;
+      if (!drawnKeys.has(key)) drawSymbol(context, symbol, point, collar.needs_attention ? 1 : scale);
+      drawnKeys.add(key);
     }
     const isCrowded = this.#visibleAnimals.length > MAX_LABEL_COUNT;
     const labelled = this.#visibleAnimals.filter(({ collar }) => !isCrowded || collar.needs_attention);

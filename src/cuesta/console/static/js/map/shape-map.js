@@ -1,15 +1,14 @@
 // A map of shapes. A shape is { geometry, style, label?, onTap? }, where `style` is a key of SHAPE_STYLES.
-// Leaflet parses strings as HTML, so labels are passed to it as elements.
 
 import { createElement } from "../dom.js";
 import { translate } from "../i18n.js";
 import { CoordinateFrame, createPoint } from "./coordinates.js";
+import { LabelLayer } from "./label-layer.js";
 import { SHAPE_STYLES } from "./legend.js";
 import { createLocateButton, createLocationPrompt } from "./locator.js";
 
 const MAX_ZOOM = 20;
 const MAX_TILE_ZOOM = 18;
-const MIN_FEATURE_LABEL_ZOOM = 14;
 const FIT_PADDING_PX = 36;
 const FIT_OPTIONS = { padding: [FIT_PADDING_PX, FIT_PADDING_PX], maxZoom: 17, animate: false };
 const MAP_OPTIONS = { maxZoom: MAX_ZOOM, zoomSnap: 0.25, attributionControl: false, zoomControl: false };
@@ -18,11 +17,12 @@ export class ShapeMap {
   element = createElement("div.map", { role: "region", "aria-label": translate("Map") });
   frame = new CoordinateFrame();
   #groups = new Map();
+  #labelLayer;
 
   /** `signal` releases the map. A prompt with `promptOptions` covers it until it is positioned. */
   constructor(signal, promptOptions) {
     this.leaflet = L.map(this.element, { ...MAP_OPTIONS, center: [0, 0], zoom: 2 });
-    this.leaflet.createPane("features");
+    this.#labelLayer = new LabelLayer(this.leaflet);
     addTiles(this.leaflet, document.documentElement.dataset);
     const titles = { zoomInTitle: translate("Zoom in"), zoomOutTitle: translate("Zoom out") };
     this.leaflet.addControl(L.control.zoom(titles)).addControl(L.control.scale({ imperial: false }));
@@ -30,9 +30,6 @@ export class ShapeMap {
     const prompt = createLocationPrompt(this, promptOptions);
     L.DomEvent.disableClickPropagation(prompt);
     this.element.append(prompt);
-    this.leaflet.on("zoomend", () => {
-      this.element.classList.toggle("zoomed-out", this.leaflet.getZoom() < MIN_FEATURE_LABEL_ZOOM);
-    });
     const resizeObserver = new ResizeObserver(() => this.leaflet.invalidateSize());
     resizeObserver.observe(this.element);
     signal.addEventListener("abort", () => {
@@ -93,34 +90,28 @@ export class ShapeMap {
     this.leaflet.invalidateSize().fitBounds(latLngs.flat(2), { ...FIT_OPTIONS, paddingBottomRight });
   }
 
-  /** Replace the shapes of the group `groupName`. */
+  /** Replace the shapes of the group `groupName`. The first is on top. */
   showShapes(groupName, shapes) {
     const serialized = JSON.stringify(shapes);
     const previous = this.#groups.get(groupName);
     if (serialized === previous?.serialized) return;
     previous?.group.remove();
-    const layers = shapes
+    const located = shapes
       .filter((shape) => shape.geometry)
-      .flatMap((shape) => this.#createLayers(groupName, shape));
-    this.#groups.set(groupName, { serialized, group: L.layerGroup(layers).addTo(this.leaflet) });
+      .map((shape) => ({ ...shape, latLngs: this.frame.toLatLngs(shape.geometry.coordinates) }));
+    const group = L.layerGroup(located.map(createLayer).reverse()).addTo(this.leaflet);
+    this.#groups.set(groupName, { serialized, group });
+    const labels = located
+      .filter((shape) => shape.label)
+      .map(({ label: text, latLngs }) => ({ text, latLngs }));
+    this.#labelLayer.setLabels(groupName, labels);
   }
+}
 
-  #createLayers(groupName, { geometry, style, label, onTap }) {
-    const latLngs = this.frame.toLatLngs(geometry.coordinates);
-    const createLayer = { Point: L.circleMarker, LineString: L.polyline, Polygon: L.polygon }[geometry.type];
-    const layer = createLayer(latLngs, { ...SHAPE_STYLES[style], interactive: Boolean(onTap) });
-    if (onTap) layer.on("click", onTap);
-    if (!label) return [layer];
-    // A herd's label sits on its fence's northern edge, clear of the animals and of the paddock's name in the centre.
-    const bounds = L.latLngBounds(geometry.type === "LineString" ? [latLngs[0]] : [latLngs].flat(2));
-    const isCentred = style === "paddock" || groupName === "overlay";
-    const anchor = isCentred ? bounds.getCenter() : [bounds.getNorth(), bounds.getCenter().lng];
-    // Unlike a tooltip, an icon is placed without forcing a layout, which matters with many paddocks.
-    const html = createElement(style === "paddock" ? "span.centred" : "span", {}, label);
-    const icon = L.divIcon({ html, className: `map-label ${groupName}-label`, iconSize: null });
-    const pane = groupName === "feature" ? "features" : "markerPane";
-    return [layer, L.marker(anchor, { icon, pane, interactive: false, keyboard: false })];
-  }
+function createLayer({ geometry, latLngs, style, onTap }) {
+  const createPath = { Point: L.circleMarker, LineString: L.polyline, Polygon: L.polygon }[geometry.type];
+  const layer = createPath(latLngs, { ...SHAPE_STYLES[style], interactive: Boolean(onTap) });
+  return onTap ? layer.on("click", onTap) : layer;
 }
 
 function addTiles(leaflet, { tileUrl, tileAttribution }) {

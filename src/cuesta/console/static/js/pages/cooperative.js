@@ -13,8 +13,6 @@ import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
 const POLL_INTERVAL_MS = 5_000;
-// The other gateways, which are less urgent, show their names only when the map is zoomed in.
-const LABELLED_GATEWAY_COUNT = 8;
 const TAB_LABELS = { dawn: translate("Dawn"), gateways: translate("Gateways"), nodes: translate("Servers") };
 const ROUTES = {
   dawn: { tab: "dawn", createView: createDawnView },
@@ -58,12 +56,8 @@ class CooperativeStore {
 }
 
 async function loadState(api) {
-  const [dawn, gateways, nodes] = await Promise.all([
-    api.get(["dawn"]),
-    api.listAll(["gateways"]),
-    api.listAll(["nodes"]),
-  ]);
-  return { ...dawn, gateways: mergeGateways(gateways), nodes };
+  const [dawn, nodes] = await Promise.all([api.get(["dawn"]), api.listAll(["nodes"])]);
+  return { ...dawn, gateways: mergeGateways(dawn.gateways), nodes };
 }
 
 class CooperativeMap extends ShapeMap {
@@ -77,7 +71,6 @@ class CooperativeMap extends ShapeMap {
       onTap: () => location.assign(buildHref("gateway", gateway.gateway_id)),
     }));
     if (!this.isPositioned) this.fitGeometries(gateways.map((gateway) => gateway.point));
-    this.showShapes("feature", shapes.slice(LABELLED_GATEWAY_COUNT));
-    this.showShapes("gateway", shapes.slice(0, LABELLED_GATEWAY_COUNT));
+    this.showShapes("gateway", shapes);
   }
 }

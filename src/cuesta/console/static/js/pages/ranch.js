@@ -63,7 +63,7 @@ export function createRanchPage(session, ranchId) {
     const api = session.api.selectRanch(ranchId);
     const buildLink = (...segments) => buildHref("ranches", ranchId, ...segments);
     const canEdit = hasRole(session.identity, "farmer");
-    const store = new RanchStore(api, signal, onChange);
+    const store = new RanchStore(api, ranchId, signal, onChange);
     const map = new RanchMap(signal, canEdit && buildLink("paddock-import"));
     return { session, api, store, map, buildLink, canEdit };
   }
