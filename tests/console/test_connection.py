@@ -12,12 +12,16 @@ from tests.support.browser import (
     start_move,
 )
 
+HAS_LOADED = "suffix => performance.getEntries().some(({ name }) => name.endsWith(suffix))"
+
 
 def send_move_offline(ranch, page):
     ranch.sign_in(page)
     start_move(page, "cows", "River")
     click_button(page, "Review move")
     expect(page.get_by_role("button", name="Send to")).to_be_visible()
+    for module_name in ("release", "paddocks", "point-editor"):  # Preloaded, for use while offline.
+        page.wait_for_function(HAS_LOADED, arg=f"/{module_name}.js")
     page.context.set_offline(True)
     click_button(page, "Send to")
     expect(page.locator(".outbox")).to_contain_text("Not saved yet")
@@ -41,7 +45,7 @@ def test_no_verdict_is_shown_while_offline(ranch, desktop):
     ranch.send_uplink("Bella")
     ranch.sign_in(desktop)
     follow_link(desktop, "cows")
-    for is_offline, verdict in [(True, "Status unknown"), (False, "Keep the gate closed")]:
+    for is_offline, verdict in [(False, "Keep the gate"), (True, "Status unknown"), (False, "Keep the gate")]:
         desktop.context.set_offline(is_offline)
         expect(desktop.locator(".gate")).to_contain_text(verdict)
 
@@ -77,3 +81,19 @@ def test_move_that_is_saved_late_says_so_and_keeps_the_current_drawing(ranch, de
     expect(desktop.locator(".outbox")).to_contain_text("Saved.")
     expect(desktop.locator(".fence-label")).to_have_text("cows")
     expect(desktop.locator(".corner-handle")).to_have_count(len(CORNERS))
+
+
+def test_view_that_failed_to_load_offers_a_reload_which_uses_cached_modules(ranch, phone):
+    session = phone.context.new_cdp_session(phone)
+    session.send("Network.enable")
+    session.send("Network.setBlockedURLs", {"urls": ["*/release.js"]})
+    ranch.sign_in(phone)
+    follow_link(phone, "Emergency")
+    expect(phone.get_by_text("Check your connection")).to_be_visible()
+    session.send("Network.setBlockedURLs", {"urls": []})
+    click_button(phone, "Try again")
+    expect(phone.get_by_role("button", name="Release all animals")).to_be_visible()
+    assert (
+        phone.evaluate("performance.getEntries().find(({ name }) => name.endsWith('/main.js')).transferSize")
+        == 0
+    )

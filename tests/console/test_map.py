@@ -109,7 +109,7 @@ def test_empty_ranch_is_positioned_before_the_first_drawing(empty_ranch, phone, 
 
 def test_coordinates_are_read_as_people_write_them(ranch, desktop):
     desktop.goto(ranch.console_url)
-    parse_coordinates = """text => import("./js/map/coordinates.js")
+    parse_coordinates = """text => import(new URL("map/coordinates.js", [...document.scripts].at(-1).src))
         .then((module) => module.parseCoordinates(text).coordinates).catch(() => null)"""
     for text in ("40.2,-4.5", "40,2 -4,5", "40,2; -4,5", "40.2n 4.5w", "40°12'00.0\"N 4°30'00.0\"O"):
         assert desktop.evaluate(parse_coordinates, text) == pytest.approx([-4.5, 40.2]), text

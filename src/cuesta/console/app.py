@@ -4,51 +4,63 @@ The browser contacts no other origin, except a configured tile server.
 """
 
 import re
-from importlib.metadata import distribution
-from pathlib import Path
 
 import jinja2
 from starlette.applications import Starlette
 from starlette.datastructures import MutableHeaders
 from starlette.middleware.gzip import GZipMiddleware
 from starlette.requests import Request
-from starlette.responses import HTMLResponse
+from starlette.responses import HTMLResponse, Response
 from starlette.routing import Mount, Route
 from starlette.staticfiles import StaticFiles
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-_STATIC_DIRECTORY = Path(__file__).with_name("static")
+from cuesta.console.assets import (
+    LEAFLET_DIRECTORY,
+    STATIC_DIRECTORY,
+    compute_asset_digest,
+    list_imported_modules,
+)
+
 _TILE_URL = re.compile(r"(?P<origin>https?://(\{s\}\.)?[A-Za-z0-9.-]+(:\d+)?)/\S*")
+
+
+class _ImmutableFiles(StaticFiles):
+    async def get_response(self, path: str, scope: Scope) -> Response:
+        response = await super().get_response(path, scope)
+        response.headers["Cache-Control"] = "public, max-age=31536000, immutable"
+        return response
 
 
 def create_console_app(tile_url: str | None, tile_attribution: str) -> ASGIApp:
     """Return the application to mount at /console. Raises ValueError for an invalid `tile_url`."""
-    index_page = _render_index_page(tile_url, tile_attribution)
+    asset_path = f"assets/{compute_asset_digest()}"
+    index_page = _render_index_page(asset_path, tile_url, tile_attribution)
 
     async def get_index_page(request: Request) -> HTMLResponse:
-        return HTMLResponse(index_page)
+        return HTMLResponse(index_page, headers={"Cache-Control": "no-cache"})
 
-    leaflet_directory = str(distribution("xstatic-leaflet").locate_file("xstatic/pkg/leaflet/data"))
     routes = [
         Route("/", get_index_page),
-        Mount("/leaflet", StaticFiles(directory=leaflet_directory)),
-        Mount("/", StaticFiles(directory=_STATIC_DIRECTORY)),
+        Mount(f"/{asset_path}/leaflet", _ImmutableFiles(directory=LEAFLET_DIRECTORY)),
+        Mount(f"/{asset_path}", _ImmutableFiles(directory=STATIC_DIRECTORY)),
     ]
     headers = {
         "Content-Security-Policy": _build_content_security_policy(tile_url),
         "X-Content-Type-Options": "nosniff",
         "Referrer-Policy": "strict-origin",  # Public tile servers refuse requests without a Referer.
-        "Cache-Control": "no-cache",  # Revalidation keeps the modules of two releases from being mixed.
     }
     return _add_headers(GZipMiddleware(Starlette(routes=routes), compresslevel=4), headers)
 
 
-def _render_index_page(tile_url: str | None, tile_attribution: str) -> str:
+def _render_index_page(asset_path: str, tile_url: str | None, tile_attribution: str) -> str:
     environment = jinja2.Environment(loader=jinja2.PackageLoader("cuesta.console"), autoescape=True)
     return environment.get_template("index.html.jinja").render(
         tile_url=tile_url,
         tile_attribution=tile_attribution,
-        module_paths=sorted(path.relative_to(_STATIC_DIRECTORY) for path in _STATIC_DIRECTORY.rglob("*.js")),
+        asset_path=asset_path,
+        module_paths=list_imported_modules("js/main.js"),
+        prefetch_module_paths=list_imported_modules("js/prefetch.js"),
     )
 
 

@@ -15,7 +15,8 @@ const CATALOG = LANGUAGE === "en" ? {} : await fetchCatalog();
 document.documentElement.lang = LANGUAGE;
 
 async function fetchCatalog() {
-  const fetchPart = async (name) => (await fetch(`locales/${LANGUAGE}/${name}.json`)).json();
+  const fetchPart = async (name) =>
+    (await fetch(import.meta.resolve(`../locales/${LANGUAGE}/${name}.json`))).json();
   return Object.assign(...(await Promise.all(CATALOG_NAMES.map(fetchPart))));
 }
 

@@ -1,22 +1,23 @@
-// Requests a ranch's collars, by far the largest response, while the other modules are still loading.
+// Sends a page's slowest request while the other modules are still loading: the first page of a ranch's
+// change feed, or the cooperative's dawn.
 
 import { parseRoute } from "./router.js";
 import { createClient, getToken } from "./session.js";
 
-let prefetched = prefetchCollars().catch(() => null); // The page repeats a failed request, and shows why.
+let prefetched = prefetchResponse().catch(() => null); // The page repeats a failed request, and shows why.
 
-async function prefetchCollars() {
+async function prefetchResponse() {
   if (!getToken()) return null;
   const api = createClient(getToken());
   const [section, routeRanchId] = parseRoute();
   const ranchId = section === "ranches" ? routeRanchId : (await api.get(["identity"])).ranch_id;
-  return ranchId && { ranchId, page: await api.selectRanch(ranchId).get(["collar-changes"]) };
+  return { ranchId, response: await api.get(ranchId ? ["ranches", ranchId, "collar-changes"] : ["dawn"]) };
 }
 
-/** Return the first page of the ranch's change feed, or null. Only the first call can return one. */
-export async function takePrefetchedCollars(ranchId) {
+/** Return the response for `ranchId`, which is null for the cooperative. Only the first call can return one. */
+export async function takePrefetchedResponse(ranchId) {
   const request = prefetched;
   prefetched = null;
   const result = await request;
-  return result?.ranchId === ranchId ? result.page : null;
+  return result?.ranchId === ranchId ? result.response : null;
 }

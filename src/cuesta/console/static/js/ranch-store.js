@@ -4,7 +4,7 @@ import { FEATURE_KINDS } from "./feature-kinds.js";
 import { compareText } from "./format.js";
 import { mergeGateways } from "./gateway-status.js";
 import { Poller } from "./poller.js";
-import { takePrefetchedCollars } from "./prefetch.js";
+import { takePrefetchedResponse } from "./prefetch.js";
 import { getAnimalName } from "./status.js";
 
 const FEATURE_MAX_AGE_MS = 30_000;
@@ -69,7 +69,7 @@ export class RanchStore {
   /** Apply the change feed to the previous result, which stays unchanged because loads can overlap. */
   async #loadCollars(previousFeed) {
     const { items: collars = [], cursor } =
-      previousFeed ?? (await takePrefetchedCollars(this.#ranchId)) ?? {};
+      previousFeed ?? (await takePrefetchedResponse(this.#ranchId)) ?? {};
     const page = await this.#api.get(["collar-changes"], { cursor });
     const changedDevEuis = new Set([...page.removed, ...page.items.map((collar) => collar.dev_eui)]);
     const unchanged = page.is_reset ? [] : collars.filter((collar) => !changedDevEuis.has(collar.dev_eui));

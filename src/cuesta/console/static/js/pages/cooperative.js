@@ -4,21 +4,14 @@ import { createGatewayShape, mergeGateways } from "../gateway-status.js";
 import { translate } from "../i18n.js";
 import { ShapeMap } from "../map/shape-map.js";
 import { Poller } from "../poller.js";
+import { takePrefetchedResponse } from "../prefetch.js";
 import { buildHref } from "../router.js";
-import { createDawnView } from "../views/cooperative/dawn.js";
-import { createNodesView } from "../views/cooperative/nodes.js";
-import { GATEWAY_ROUTES } from "../views/gateways/routes.js";
-import { createSignOutButton } from "../views/ranch/more.js";
+import { COOPERATIVE_ROUTES } from "./routes.js";
 import { TabbedPage } from "./tabbed-page.js";
-import { createTopBar } from "./top-bar.js";
+import { createSignOutButton, createTopBar } from "./top-bar.js";
 
 const POLL_INTERVAL_MS = 5_000;
 const TAB_LABELS = { dawn: translate("Dawn"), gateways: translate("Gateways"), nodes: translate("Servers") };
-const ROUTES = {
-  dawn: { tab: "dawn", createView: createDawnView },
-  ...GATEWAY_ROUTES,
-  nodes: { tab: "nodes", createView: createNodesView, layout: "list" },
-};
 
 export function createCooperativePage(session) {
   const createContext = (signal, onChange) => ({
@@ -33,7 +26,7 @@ export function createCooperativePage(session) {
       title: translate("Cooperative"),
       action: createSignOutButton(session, "inverse"),
     });
-  return new TabbedPage({ tabLabels: TAB_LABELS, routes: ROUTES, createContext, renderHeader });
+  return new TabbedPage({ tabLabels: TAB_LABELS, routes: COOPERATIVE_ROUTES, createContext, renderHeader });
 }
 
 class CooperativeStore {
@@ -56,7 +49,10 @@ class CooperativeStore {
 }
 
 async function loadState(api) {
-  const [dawn, nodes] = await Promise.all([api.get(["dawn"]), api.listAll(["nodes"])]);
+  const [dawn, nodes] = await Promise.all([
+    takePrefetchedResponse(null).then((response) => response ?? api.get(["dawn"])),
+    api.listAll(["nodes"]),
+  ]);
   return { ...dawn, gateways: mergeGateways(dawn.gateways), nodes };
 }
 

@@ -8,24 +8,7 @@ import { RanchMap } from "../map/ranch-map.js";
 import { RanchStore } from "../ranch-store.js";
 import { hasRole } from "../roles.js";
 import { buildHref } from "../router.js";
-import { createAnimalView } from "../views/animals/animal.js";
-import { createAnimalsView } from "../views/animals/animals.js";
-import { createAnimalHistoryView } from "../views/animals/history.js";
-import { createPenView } from "../views/animals/pen.js";
-import { createCollarImportView } from "../views/collar-import.js";
-import { GATEWAY_ROUTES } from "../views/gateways/routes.js";
-import { createHerdView } from "../views/herds/herd.js";
-import { createHerdsView } from "../views/herds/herds.js";
-import { createHistoryView } from "../views/herds/history.js";
-import { createMoveView } from "../views/herds/move.js";
-import { createPaddockImportView } from "../views/paddock-import.js";
-import { createFeatureView } from "../views/paddocks/feature.js";
-import { createPaddocksView } from "../views/paddocks/paddocks.js";
-import { createPlanView } from "../views/plan/plan.js";
-import { createMoreView } from "../views/ranch/more.js";
-import { createNotificationsView } from "../views/ranch/notifications.js";
-import { createPeopleView } from "../views/ranch/people.js";
-import { createReleaseView } from "../views/ranch/release.js";
+import { RANCH_ROUTES } from "./routes.js";
 import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
@@ -35,27 +18,6 @@ const TAB_LABELS = {
   paddocks: translate("Paddocks"),
   gateways: translate("Gateways"),
   more: translate("More"),
-};
-const EDITOR = { layout: "editor", role: "farmer", handlesMapTaps: true };
-const ROUTES = {
-  herds: { tab: "herds", createView: createHerdsView },
-  herd: { tab: "herds", createView: createHerdView },
-  move: { tab: "herds", createView: createMoveView, ...EDITOR },
-  history: { tab: "herds", createView: createHistoryView, layout: "list" },
-  plan: { tab: "herds", createView: createPlanView, handlesMapTaps: true },
-  release: { tab: "herds", createView: createReleaseView, layout: "list", role: "farmer" },
-  animals: { tab: "animals", createView: createAnimalsView },
-  animal: { tab: "animals", createView: createAnimalView },
-  "animal-history": { tab: "animals", createView: createAnimalHistoryView, layout: "list" },
-  pen: { tab: "animals", createView: createPenView, ...EDITOR },
-  "collar-import": { tab: "animals", createView: createCollarImportView, layout: "list", role: "farmer" },
-  paddocks: { tab: "paddocks", createView: createPaddocksView },
-  feature: { tab: "paddocks", createView: createFeatureView, ...EDITOR },
-  "paddock-import": { tab: "paddocks", createView: createPaddockImportView, ...EDITOR },
-  ...GATEWAY_ROUTES,
-  more: { tab: "more", createView: createMoreView, layout: "list" },
-  notifications: { tab: "more", createView: createNotificationsView, layout: "list" },
-  people: { tab: "more", createView: createPeopleView, layout: "list", role: "owner" },
 };
 
 export function createRanchPage(session, ranchId) {
@@ -67,7 +29,13 @@ export function createRanchPage(session, ranchId) {
     const map = new RanchMap(signal, canEdit && buildLink("paddock-import"));
     return { session, api, store, map, buildLink, canEdit };
   }
-  return new TabbedPage({ tabLabels: TAB_LABELS, routes: ROUTES, createContext, renderHeader, onOpenView });
+  return new TabbedPage({
+    tabLabels: TAB_LABELS,
+    routes: RANCH_ROUTES,
+    createContext,
+    renderHeader,
+    onOpenView,
+  });
 }
 
 function renderHeader(context) {

@@ -11,7 +11,12 @@ const INVITATION_REQUEST_KEY = "cuesta.invitation-request";
 
 function createCardPage(title, ...children) {
   document.title = title;
-  const icon = createElement("img", { src: "icon.svg", alt: "", width: 48, height: 48 });
+  const icon = createElement("img", {
+    src: import.meta.resolve("../../icon.svg"),
+    alt: "",
+    width: 48,
+    height: 48,
+  });
   return { element: createElement("main.sign-in.stack", {}, icon, createElement("h1", {}, title), children) };
 }
 

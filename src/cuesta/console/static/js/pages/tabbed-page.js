@@ -1,16 +1,17 @@
 // A page with a header, a map, tabs, and a panel that shows one view.
 //
-// A route is { tab, createView, layout?, role? }. `layout` divides a phone's screen between the map and the
-// panel: "editor" enlarges the map and "list" hides it.
 // A view is created as createView(context, ...routeArguments), and is { element, update?, hasUnsavedChanges? }.
 
-import { createEmptyState, createPlaceholder } from "../components.js";
+import { createButton, createEmptyState, createPlaceholder, createStack } from "../components.js";
 import { createElement, patchChildren, setChildren } from "../dom.js";
 import { translate } from "../i18n.js";
 import { outbox } from "../outbox.js";
 import { Poller } from "../poller.js";
 import { hasRole } from "../roles.js";
 import { createIcon } from "../symbols.js";
+import { importView } from "./routes.js";
+
+const PRELOAD_DELAY_MS = 500; // The first view loads its own data first.
 
 export class TabbedPage {
   #header = createElement("div");
@@ -20,14 +21,14 @@ export class TabbedPage {
   #viewController = new AbortController();
   #options;
   #context;
-  #route = [];
+  #target = null;
   #view = null;
   #viewPollers = [];
   #isViewFinished = false;
 
   /**
    * `options` is { tabLabels, routes, createContext(signal, onChange), renderHeader(context), onOpenView? }.
-   * The context is { session, api, store, map, buildLink }. The first route is the default.
+   * The context is { session, api, store, map, buildLink }.
    */
   constructor(options) {
     this.#options = options;
@@ -37,10 +38,15 @@ export class TabbedPage {
     this.element = createElement("div.page", {}, header, main);
   }
 
-  showRoute(route) {
+  async showRoute([name, ...routeArguments]) {
+    const { routes } = this.#options;
+    const route = Object.hasOwn(routes, name) ? routes[name] : Object.values(routes)[0];
+    const target = { ...route, routeArguments, createView: null };
     this.#viewController.abort();
     this.#view = null;
-    this.#route = route;
+    this.#target = target;
+    setChildren(this.#panel, createPlaceholder({}));
+    target.createView = await importView(route).catch(() => createReloadView);
     this.#update();
   }
 
@@ -58,20 +64,22 @@ export class TabbedPage {
     patchChildren(this.#header, this.#options.renderHeader(this.#context));
     if (!store.state) return;
     map.showState(store.state);
-    this.#view ??= this.#openView();
-    this.#view.update?.();
+    if (this.#target?.createView) this.#view ??= this.#openView();
+    this.#view?.update?.();
   }
 
   #openView() {
     const { routes, onOpenView } = this.#options;
-    const [name, ...routeArguments] = this.#route;
-    const route = Object.hasOwn(routes, name) ? routes[name] : Object.values(routes)[0];
+    const route = this.#target;
+    // Every view, the emergency release above all, must open even if the connection fails later.
+    if (!this.element.dataset.layout)
+      setTimeout(() => Promise.allSettled(Object.values(routes).map(importView)), PRELOAD_DELAY_MS);
     this.#showTabs(route.tab);
     this.element.dataset.layout = route.layout ?? "split";
     this.#context.map.showOverlay([]);
     const context = this.#createViewContext();
     const view = hasRole(context.session.identity, route.role ?? "viewer")
-      ? route.createView(context, ...routeArguments)
+      ? route.createView(context, ...route.routeArguments)
       : { element: createEmptyState(translate("Your role does not allow this.")) };
     onOpenView?.(context, route, view);
     setChildren(this.#panel, view.element);
@@ -112,4 +120,15 @@ export class TabbedPage {
       },
     };
   }
+}
+
+/** A browser does not retry a failed import until the page is reloaded. */
+function createReloadView() {
+  const reason = createEmptyState(translate("The server cannot be reached. Check your connection."));
+  return {
+    element: createStack(
+      reason,
+      createButton(translate("Try again"), () => location.reload()),
+    ),
+  };
 }

@@ -1,4 +1,5 @@
-import { createBackLink } from "../components.js";
+import { createBackLink, createButton } from "../components.js";
+import { confirmAction } from "../dialogs.js";
 import { createElement } from "../dom.js";
 import { joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
@@ -14,7 +15,12 @@ export function createTopBar({ session, store }, { title, detail, backHref, acti
     {},
     backHref
       ? createBackLink(backHref, translate("Cooperative"))
-      : createElement("img", { src: "icon.svg", alt: "Cuesta", width: 32, height: 32 }),
+      : createElement("img", {
+          src: import.meta.resolve("../../icon.svg"),
+          alt: "Cuesta",
+          width: 32,
+          height: 32,
+        }),
     createElement(
       "div.caption",
       {},
@@ -26,4 +32,17 @@ export function createTopBar({ session, store }, { title, detail, backHref, acti
   const { error, data } = store.poller;
   const message = error && [describeError(error), " ", data && translate("What you see may be out of date.")];
   return [bar, createElement("div.banner", { role: "alert" }, message)];
+}
+
+export function createSignOutButton(session, variant) {
+  const confirmSignOut = () =>
+    confirmAction({
+      title: translate("Sign out"),
+      explanation: translate(
+        "Every tab on this device signs out. To return, you need a token or a new invitation.",
+      ),
+      submitLabel: translate("Sign out"),
+      onConfirm: session.signOut,
+    });
+  return createButton(translate("Sign out"), confirmSignOut, variant);
 }

@@ -1,16 +1,9 @@
 // The account, and links to the ranch's settings.
 
-import {
-  createButton,
-  createFacts,
-  createList,
-  createRow,
-  createSection,
-  createStack,
-} from "../../components.js";
-import { confirmAction } from "../../dialogs.js";
+import { createFacts, createList, createRow, createSection, createStack } from "../../components.js";
 import { formatDateTime } from "../../format.js";
 import { translate } from "../../i18n.js";
+import { createSignOutButton } from "../../pages/top-bar.js";
 import { describeIdentity, hasRole } from "../../roles.js";
 import { createIcon } from "../../symbols.js";
 
@@ -35,17 +28,4 @@ export function createMoreView({ session, store, buildLink }) {
   );
   const account = createSection(translate("Account"), facts, createSignOutButton(session));
   return { element: createStack(createList(rows.filter(Boolean)), account) };
-}
-
-export function createSignOutButton(session, variant) {
-  const confirmSignOut = () =>
-    confirmAction({
-      title: translate("Sign out"),
-      explanation: translate(
-        "Every tab on this device signs out. To return, you need a token or a new invitation.",
-      ),
-      submitLabel: translate("Sign out"),
-      onConfirm: session.signOut,
-    });
-  return createButton(translate("Sign out"), confirmSignOut, variant);
 }

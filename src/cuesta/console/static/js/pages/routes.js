@@ -1,0 +1,54 @@
+// The routes of the tabbed pages. A route is { tab, view, layout?, role?, handlesMapTaps? }.
+//
+// `view` names a module in views/ and its function that creates the view. `layout` divides a phone's screen
+// between the map and the panel: "editor" enlarges the map and "list" hides it. The first route is the default.
+
+const EDITOR = { layout: "editor", role: "farmer", handlesMapTaps: true };
+const LIST = { layout: "list" };
+
+const GATEWAY_ROUTES = {
+  gateways: { tab: "gateways", view: ["gateways/gateways.js", "createGatewaysView"] },
+  gateway: { tab: "gateways", view: ["gateways/gateway.js", "createGatewayView"] },
+  "gateway-editor": {
+    tab: "gateways",
+    view: ["gateways/gateway.js", "createGatewayEditorView"],
+    ...EDITOR,
+    role: "administrator",
+  },
+};
+
+export const RANCH_ROUTES = {
+  herds: { tab: "herds", view: ["herds/herds.js", "createHerdsView"] },
+  herd: { tab: "herds", view: ["herds/herd.js", "createHerdView"] },
+  move: { tab: "herds", view: ["herds/move.js", "createMoveView"], ...EDITOR },
+  history: { tab: "herds", view: ["herds/history.js", "createHistoryView"], ...LIST },
+  plan: { tab: "herds", view: ["plan/plan.js", "createPlanView"], handlesMapTaps: true },
+  release: { tab: "herds", view: ["ranch/release.js", "createReleaseView"], ...LIST, role: "farmer" },
+  animals: { tab: "animals", view: ["animals/animals.js", "createAnimalsView"] },
+  animal: { tab: "animals", view: ["animals/animal.js", "createAnimalView"] },
+  "animal-history": { tab: "animals", view: ["animals/history.js", "createAnimalHistoryView"], ...LIST },
+  pen: { tab: "animals", view: ["animals/pen.js", "createPenView"], ...EDITOR },
+  "collar-import": {
+    tab: "animals",
+    view: ["collar-import.js", "createCollarImportView"],
+    ...LIST,
+    role: "farmer",
+  },
+  paddocks: { tab: "paddocks", view: ["paddocks/paddocks.js", "createPaddocksView"] },
+  feature: { tab: "paddocks", view: ["paddocks/feature.js", "createFeatureView"], ...EDITOR },
+  "paddock-import": { tab: "paddocks", view: ["paddock-import.js", "createPaddockImportView"], ...EDITOR },
+  ...GATEWAY_ROUTES,
+  more: { tab: "more", view: ["ranch/more.js", "createMoreView"], ...LIST },
+  notifications: { tab: "more", view: ["ranch/notifications.js", "createNotificationsView"], ...LIST },
+  people: { tab: "more", view: ["ranch/people.js", "createPeopleView"], ...LIST, role: "owner" },
+};
+
+export const COOPERATIVE_ROUTES = {
+  dawn: { tab: "dawn", view: ["cooperative/dawn.js", "createDawnView"] },
+  ...GATEWAY_ROUTES,
+  nodes: { tab: "nodes", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
+};
+
+export async function importView({ view: [path, functionName] }) {
+  return (await import(`../views/${path}`))[functionName];
+}
