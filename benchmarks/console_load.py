@@ -1,6 +1,7 @@
 """Time until each page of the console is usable, on a ranch of 5,000 collars in a fleet of 60,000.
 
-"Cold" opens the page with an empty browser cache. "Tap" reaches it from the start page.
+"Cold" opens the page with an empty browser cache, and "warm" with a filled one. "Tap" reaches it from the
+start page.
 
 Run from the repository root, with chromium on PATH: python -m benchmarks.console_load [HISTORY_DAYS]
 """
@@ -28,7 +29,7 @@ RANCH_ROUTES = [
     "notifications",
     "people",
 ]
-COOPERATIVE_ROUTES = ["dawn", "gateways"]
+COOPERATIVE_ROUTES = ["dawn", "gateways", "forecast"]
 MOBILE_NETWORK = {
     "offline": False,
     "latency": 50,
@@ -50,7 +51,7 @@ WAIT_UNTIL_USABLE = """(hash) => new Promise((resolve) => {
 
 
 def measure_route(browser, url, token, prefix, route, is_mobile):
-    """Return the cold time and the time after a tap, in milliseconds."""
+    """Return the cold, warm and tap times, in milliseconds."""
     with open_page(browser, PHONE if is_mobile else DESKTOP) as page:
         page.add_init_script(f"localStorage.setItem('cuesta.token', '{token}')")
         if is_mobile:
@@ -63,13 +64,14 @@ def measure_route(browser, url, token, prefix, route, is_mobile):
             page.evaluate(WAIT_UNTIL_USABLE, each) for each in (None, prefix, prefix + route)
         )
         assert page.locator(".banner:visible, .panel .notice.bad").all_inner_texts() == []
-        return cold_ms, tap_ms
+        page.reload(wait_until="commit")
+        return cold_ms, page.evaluate(WAIT_UNTIL_USABLE), tap_ms
 
 
 def measure_routes(cluster, ranch_token):
     cases = [(ranch_token, f"#/ranches/{RANCH_ID}/", route) for route in RANCH_ROUTES]
     cases += [(cluster.secrets.admin_token, "#/", route) for route in COOPERATIVE_ROUTES]
-    print("Median (maximum) in ms: desktop cold, desktop tap, phone cold, phone tap")
+    print("Median (maximum) in ms: desktop cold, warm, tap; phone cold, warm, tap")
     with launch_browser() as browser:
         for case in cases:
             cells = []

@@ -62,6 +62,30 @@ def test_late_ranch_leads_to_the_gateway_that_delays_it(backend, ranch, page):
     check_screen(page, "dawn")
 
 
+def test_forecast_names_a_late_ranch_and_its_remedies(ranch, page):
+    def shorten_deadline(route):
+        route.continue_(post_data=route.request.post_data_json | {"deadline_s": 10})
+
+    ranch.move_herd("cows", "Home")
+    for animal_id in ranch.dev_euis:
+        ranch.send_uplink(animal_id)
+    page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    follow_link(page, "Forecast")
+    page.get_by_label("If these herds move").select_option(ranch.id)
+    page.route("**/forecasts", shorten_deadline)
+    with page.expect_response("**/forecasts") as started:
+        click_button(page, "Run the forecast")
+    expected = {"id": started.value.json()["id"], "status": "complete"}
+    page.wait_for_event(
+        "response",
+        lambda each: "latest" in each.url and each.json().items() >= expected.items(),
+        timeout=60_000,
+    )
+    expect(page.locator(".row")).to_contain_text("4 of 4 collars late")
+    expect(page.locator(".row")).to_contain_text("Plan the moves at least")
+    check_screen(page, "forecast")
+
+
 def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, receiver_url):
     page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
     expect(page.get_by_role("heading", name="Cooperative")).to_be_visible()

@@ -47,9 +47,7 @@ async function openSession(token) {
 
 /** Follow a sign-in or a sign-out in another tab. */
 function synchronizeSession() {
-  if (!session || session.token === tokens.getToken()) return;
-  tokens.removeToken(session.token);
-  showLocation();
+  if (session && session.token !== tokens.getToken()) showLocation();
 }
 
 /** A link replaces the stored token only after the server has accepted it. */

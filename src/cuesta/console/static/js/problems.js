@@ -26,6 +26,7 @@ const PROBLEMS = {
   not_found: () => translate("This no longer exists. Someone may have removed it."),
   invalid_request: (_, { errors }) => describeInvalidFields(errors),
   invalid_destination: () => translate("The server cannot send to that address. Check how it is written."),
+  forecast_running: () => translate("Simulating. This can take a few minutes."),
   too_large: () => translate("This is too large for the server."),
 
   stale_version: describeConflict,

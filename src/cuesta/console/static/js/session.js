@@ -11,8 +11,8 @@ const GENERATION_KEY = "cuesta.generation";
 const getGeneration = (storage) => storage.getItem(GENERATION_KEY) ?? "";
 
 export function getToken() {
-  const isTabCurrent = getGeneration(sessionStorage) === getGeneration(localStorage);
-  return (isTabCurrent && sessionStorage.getItem(TOKEN_KEY)) || localStorage.getItem(TOKEN_KEY);
+  if (getGeneration(sessionStorage) !== getGeneration(localStorage)) sessionStorage.removeItem(TOKEN_KEY);
+  return sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
 }
 
 export function storeToken(token, isPersistent) {

@@ -11,7 +11,12 @@ import { TabbedPage } from "./tabbed-page.js";
 import { createSignOutButton, createTopBar } from "./top-bar.js";
 
 const POLL_INTERVAL_MS = 5_000;
-const TAB_LABELS = { dawn: translate("Dawn"), gateways: translate("Gateways"), nodes: translate("Servers") };
+const TAB_LABELS = {
+  dawn: translate("Dawn"),
+  gateways: translate("Gateways"),
+  forecast: translate("Forecast"),
+  nodes: translate("Servers"),
+};
 
 export function createCooperativePage(session) {
   const createContext = (signal, onChange) => ({

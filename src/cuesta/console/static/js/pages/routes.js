@@ -46,6 +46,7 @@ export const RANCH_ROUTES = {
 export const COOPERATIVE_ROUTES = {
   dawn: { tab: "dawn", view: ["cooperative/dawn.js", "createDawnView"] },
   ...GATEWAY_ROUTES,
+  forecast: { tab: "forecast", view: ["cooperative/forecast.js", "createForecastView"] },
   nodes: { tab: "nodes", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
 };
 

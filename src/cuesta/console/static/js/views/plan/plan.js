@@ -21,6 +21,9 @@ import { createStripsForm } from "./strips.js";
 import { createStorageNotice, createTimeline } from "./timeline.js";
 
 const PAGE_SIZE = 30;
+// Every poll reads all moves, so a longer plan is polled less often.
+const BASE_POLL_INTERVAL_MS = 2_000;
+const POLL_INTERVAL_PER_MOVE_MS = 100;
 
 export function createPlanView(context, herdId) {
   const { api, store, map, canEdit, buildLink, navigate } = context;
@@ -29,7 +32,10 @@ export function createPlanView(context, herdId) {
   const title = translate("Plan of {id}", herd);
   const path = ["herds", herdId, "plan"];
   const draft = new PlanDraft(store.state.ranch);
-  const poller = context.startPoller(() => api.get(path));
+  const poller = context.startPoller(
+    () => api.get(path),
+    BASE_POLL_INTERVAL_MS + POLL_INTERVAL_PER_MOVE_MS * herd.scheduled_count,
+  );
   const content = createStack();
   const form = createForm({ submitLabel: translate("Review plan"), onSubmit: reviewPlan }, content);
   const step = createStack(form);
