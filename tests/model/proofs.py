@@ -19,13 +19,17 @@ async def check_proof(world, step):
     reply = await world.send_json(ranch, "GET", "/proof", **query)
     if reply.refusal not in (None, "not_found"):
         raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
-    entries = [] if reply.refusal else await _verify_proof(world, ranch, reply)
+    entries = [] if reply.refusal else await _verify_proof(world, reply)
     for snapshot in snapshots:
         due_entries = [each for each in entries if _is_due(ranch, each, snapshot.now_s)]
         _check_instant(snapshot, due_entries, _list_subjects(ranch.model, snapshot, step))
+    for entry in due_entries if snapshots[-1].now_s > world.now_s - 1 and not world.backend_lag_s else ():
+        is_confirmed = entry["version"] == ranch.collars[entry["dev_eui"]]["confirmed_version"]
+        if is_confirmed and not entry["receipts"]:
+            raise MismatchError("proof of the present lacks a receipt", str(entry))
 
 
-async def _verify_proof(world, ranch, reply):
+async def _verify_proof(world, reply):
     """Return the proof's assignments, each with its edit's `geometry`."""
     public_key = bytes.fromhex(await world.harness.client.get_public_key())
     try:
@@ -40,8 +44,6 @@ async def _verify_proof(world, ranch, reply):
             if any(receipt["kind"] == "confirmed" for receipt in entry["receipts"]):
                 enforced = world.devices[entry["dev_eui"]].geometries.get(entry["version"], "no such version")
                 require_equal("proof's receipt", str(entry), geometry, enforced)
-            elif entry["version"] == ranch.collars.get(entry["dev_eui"], {}).get("confirmed_version"):
-                raise MismatchError("proof lacks a receipt", str(entry))
             entries.append(entry | {"geometry": geometry})
     return entries
 
