@@ -14,6 +14,7 @@ class AssignmentLog:
 
     def __init__(self) -> None:
         self._earliest_times_s: defaultdict[str, dict[Fence, float]] = defaultdict(dict)
+        self._fenced_dev_euis: set[str] = set()  # Collars that have enforced any fence.
 
     def record_plans(self, ranch: RanchModel) -> None:
         for dev_eui, collar in ranch.collars.items():
@@ -24,7 +25,9 @@ class AssignmentLog:
                     times_s[move.fence] = min(move.time_s, times_s.get(move.fence, move.time_s))
 
     def check_enforcement(self, dev_eui: str, geometry: Geometry, time_s: float, shapes: Shapes) -> None:
-        if not any(
+        if geometry:
+            self._fenced_dev_euis.add(dev_eui)
+        if dev_eui in self._fenced_dev_euis and not any(
             earliest_s <= time_s + _CLOCK_TOLERANCE_S and is_fence(geometry, fence, shapes)
             for fence, earliest_s in self._earliest_times_s[dev_eui].items()
         ):
