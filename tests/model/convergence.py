@@ -14,8 +14,9 @@ _ROUNDS_PER_READ = 3
 
 def _check_convergence(world, ranch, name):
     model, collar, device = ranch.model, ranch.collars[name], world.devices[name]
-    if name in world.stranded_names and not collar["has_due_fence"] and "unknown_version" in collar["flags"]:
-        return
+    is_flagged = not {"unknown_version", "not_receiving"}.isdisjoint(collar["flags"])
+    if name in world.stranded_names and is_flagged and not collar["has_due_fence"]:
+        return  # After a restore, such a collar waits for a farmer's edit.
     flash = device.firmware.flash
     versions = [move.version for move in (flash.active, *flash.stored_moves)]
     shown = {key: collar[key] for key in ("status", "flags", *VERSION_FIELDS)}
