@@ -14,8 +14,7 @@ from cuesta.storage.collars.collar_states import (
     fetch_collar_plans,
     select_collars,
 )
-from cuesta.storage.edits.edit_records import EDIT_COLUMNS, Edit, fetch_edit, parse_edit
-from cuesta.storage.plans.handovers import fetch_version_fences
+from cuesta.storage.edits.edit_records import EDIT_COLUMNS, Edit, decode_fence, fetch_edit, parse_edit
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # For each edit, the collars that were assigned it, with the highest version that each was assigned and the
@@ -177,11 +176,11 @@ async def update_previous_fences(ranch: RanchSnapshot, statuses: Collection[Edit
     reissued = {
         version for version, (edit, _) in zip(versions, statuses, strict=True) if version != edit.version
     }
-    fences = await fetch_version_fences(ranch, reissued) if reissued else {}
+    query = "SELECT version, previous_fence FROM versions WHERE ranch_id = $1 AND version = ANY ($2)"
+    rows = await ranch.connection.fetch(query, ranch.ranch_id, reissued) if reissued else []
+    fences = {version: fence and decode_fence(fence) for version, fence in rows}
     return [
-        EditStatus(
-            replace(edit, previous_fence=fences[version].previous_fence) if version in fences else edit,
-            progress,
-        )
+        EditStatus(edit if fence == edit.previous_fence else replace(edit, previous_fence=fence), progress)
         for version, (edit, progress) in zip(versions, statuses, strict=True)
+        for fence in [fences.get(version, edit.previous_fence)]
     ]
