@@ -2,7 +2,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from cuesta.client.api import CuestaClient
 from cuesta.server.api.dawn import find_delay_cause
+from tests.support.api import ADMIN_TOKEN
 
 FAST = SimpleNamespace(is_silent=False, backlog_s=20, pending_collar_count=2)
 BUSY = SimpleNamespace(is_silent=False, backlog_s=900, pending_collar_count=2)
@@ -23,3 +25,14 @@ DOWN_AND_UNUSED = SimpleNamespace(is_silent=True, backlog_s=None, pending_collar
 def test_cause_is_the_worst_obstacle_of_a_waiting_collar(queue_length, unreachable_count, gateways, expected):
     ranch = SimpleNamespace(queue_length=queue_length, unreachable_count=unreachable_count)
     assert find_delay_cause(ranch, gateways) == expected
+
+
+async def test_dawn_lists_a_ranch_as_waiting_until_its_collars_confirm(ranch):
+    async def get_cause():
+        async with CuestaClient(ranch.server.url, ADMIN_TOKEN) as client:
+            return next(each.cause for each in (await client.get_dawn()).ranches if each.id == ranch.id)
+
+    edit = await ranch.move_herd()
+    assert await get_cause() is not None
+    await ranch.acknowledge_edit(edit)
+    assert await get_cause() is None

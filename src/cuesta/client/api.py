@@ -15,6 +15,7 @@ from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
 from cuesta.schema.base import Page
+from cuesta.schema.dawn import Dawn
 from cuesta.schema.forecasts import Forecast, ForecastRequest
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
 from cuesta.schema.imports import CollarImportResult, CooperativeImportOptions
@@ -76,6 +77,9 @@ class CuestaClient:
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
         return (self._root / "ranches").iterate(Page[Ranch])
+
+    async def get_dawn(self) -> Dawn:
+        return await (self._root / "dawn").get(Dawn)
 
     def list_gateways(self) -> AsyncIterator[GatewayLoad]:
         return (self._root / "gateways").iterate(Page[GatewayLoad])
