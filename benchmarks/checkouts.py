@@ -11,8 +11,8 @@ from cuesta.deploy import configuration
 _SHARED_CLOCK_MODULE = "cuesta.cli.simulation.node"
 
 
-def use_checkout(root: Path):
-    """Make every later LocalCluster of this process run `root`, which has its own .venv."""
+def use_checkout(root: Path, variables=()):
+    """Make every later LocalCluster run `root`, which has its own .venv, with `variables`."""
     root = root.resolve()
     # Release 0.1.0 has no such module, and takes its time from the webhooks.
     has_shared_clock = (root / "src" / f"{_SHARED_CLOCK_MODULE.replace('.', '/')}.py").exists()
@@ -20,7 +20,13 @@ def use_checkout(root: Path):
 
     def create_other_cluster(cluster, config):
         arguments = config.backend_command[1:] if has_shared_clock else ("-P", "-m", "cuesta", "serve")
-        create_cluster(cluster, replace(config, backend_command=(str(root / ".venv/bin/python"), *arguments)))
+        environment = {**config.environment, **dict(each.split("=", 1) for each in variables)}
+        create_cluster(
+            cluster,
+            replace(
+                config, environment=environment, backend_command=(str(root / ".venv/bin/python"), *arguments)
+            ),
+        )
 
     LocalCluster.__init__ = create_other_cluster
     template = next((root / "src").rglob("nginx.conf.j2")).read_text()

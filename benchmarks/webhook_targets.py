@@ -31,7 +31,7 @@ def build_ramp(node_count):
 
 HEAVY = ["--mix=enqueue-heavy", "--nodes=3", "--collars=180000", "--rate=3300", "--duration=25"]
 # A step from idle, a steady phase, and a phase that starts with the loss of a node.
-MILLION = ["--collars=1000000", "--nodes=12", "--cores=16", "--duration=25", "--kill-node-at=50"]
+MILLION = ["--collars=1000000", "--nodes=12", "--cores=16", "--duration=20", "--kill-node-at=40"]
 CASES = {
     "heavy-tts": HEAVY,
     "heavy-chirpstack": [*HEAVY, "--dialect=chirpstack"],
@@ -82,11 +82,11 @@ def format_p99(summary):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--checkout", type=Path, help="Run the nodes and the load balancer of this checkout.")
+    parser.add_argument("--checkout", type=Path, default=Path(), help="Whose nodes and load balancer to run.")
+    parser.add_argument("--env", action="append", default=[], help="NAME=VALUE, for the nodes.")
     parser.add_argument("cases", nargs="+", choices=CASES)
     arguments, options = parser.parse_known_args()
-    if arguments.checkout:
-        use_checkout(arguments.checkout)
+    use_checkout(arguments.checkout, arguments.env)
     bench_command._print_report = print_report
     app = typer.Typer(pretty_exceptions_enable=False)
     app.command()(bench_command.bench)

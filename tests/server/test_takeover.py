@@ -6,6 +6,7 @@ import pytest
 import pytest_asyncio
 
 from cuesta.client.api import CuestaClient
+from cuesta.cluster.tasks import wait_until
 from tests.support.node_harness import start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -37,6 +38,13 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
         for node in (standby, other):
             await harness.wait_for_metric(node, ("cuesta_peer_up", owner.endpoint.address), 0)
         await collar.confirm_new_edit(other.url)
+
+        async def has_latest_contact():  # Without it, the delayed uplink is new, and gets a storage probe.
+            return (await peer_ranch.get_collar(collar.dev_eui)).containment not in (None, "no_fence")
+
+        async with CuestaClient(other.url, harness.cluster.secrets.admin_token) as client:
+            peer_ranch = client.select_ranch(collar.ranch_id)
+            await wait_until("the standby has written the latest contact", has_latest_contact)
         if action == "partition":
             await harness.wait_for_metric(owner, ("cuesta_store_available",), 0)
         request_count = len(harness.queue_requests)

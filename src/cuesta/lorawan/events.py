@@ -8,10 +8,6 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-# Gateways report few distinct levels, and a node keeps each collar's receptions. Sharing saves 96 bytes each.
-_share_level = lru_cache(maxsize=8192)(float)
-
-
 Location = tuple[float, float]  # Longitude and latitude in degrees.
 
 
@@ -22,6 +18,13 @@ class PathRank(IntEnum):
     FORWARDED = 1  # Through Packet Broker or a relay.
     PREFER_OTHER = 2
     NORMAL = 3
+
+
+# Gateways report few distinct levels, and a node keeps each collar's receptions. Sharing saves 96 bytes each.
+@lru_cache(maxsize=16_384)
+def _get_levels(rssi_dbm: float, snr_db: float) -> tuple[float, float, float]:
+    correction_db = snr_db if snr_db <= -5 else (snr_db - 10) / 3
+    return float(rssi_dbm), float(snr_db), rssi_dbm + min(correction_db, 0.0)
 
 
 class Reception(Struct, gc=False):
@@ -35,10 +38,7 @@ class Reception(Struct, gc=False):
     signal_dbm: float = 0.0  # Derived. RSSI measures signal plus noise; this omits the noise, to within 1 dB.
 
     def __post_init__(self) -> None:
-        rssi_dbm, snr_db = self.rssi_dbm, self.snr_db
-        correction_db = snr_db if snr_db <= -5 else (snr_db - 10) / 3
-        self.rssi_dbm, self.snr_db = _share_level(rssi_dbm), _share_level(snr_db)
-        self.signal_dbm = _share_level(rssi_dbm + correction_db) if correction_db < 0 else self.rssi_dbm
+        self.rssi_dbm, self.snr_db, self.signal_dbm = _get_levels(self.rssi_dbm, self.snr_db)
 
 
 class Uplink(Struct, frozen=True, gc=False, tag=True):

@@ -30,6 +30,7 @@ from cuesta.server.webhooks.downlinks import Downlinks
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Ingestion
+from cuesta.server.webhooks.pacing import BatchPacer
 from cuesta.server.webhooks.receipts import Receipts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
@@ -69,11 +70,20 @@ class Node:
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self.clock)
         ingestion = Ingestion(
-            ranches, receipts, self._downlinks, self._leases, self._loop_monitor, peers, metrics, self.clock
+            ranches,
+            receipts,
+            self._downlinks,
+            self._leases,
+            self._loop_monitor,
+            peers,
+            metrics,
+            self.clock,
+            tasks,
         )
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
-        self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, tasks, metrics)
+        pacer = BatchPacer(settings.batch_interval_s, database, lambda: self.webhook_endpoint.queue.length)
+        self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, pacer, metrics)
         metrics.registry.register(
             StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
         )

@@ -11,6 +11,7 @@ from cuesta.reconciler.settings import DeliverySettings
 
 KEY_BYTES = 32
 MIN_TOKEN_LENGTH = 16
+DEFAULT_BATCH_INTERVAL_MS = 6
 NODE_ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:]+\]|[A-Za-z0-9._-]+):[0-9]{1,5}\Z"
 
 _WILDCARD_HOSTS = ("0.0.0.0:", "[::]:")
@@ -72,6 +73,7 @@ class NodeSettings:
     network_server_urls: Mapping[str, str] = field(default_factory=dict)
     network_server_key: str = ""
     delivery: DeliverySettings = field(default_factory=DeliverySettings)
+    batch_interval_s: float = DEFAULT_BATCH_INTERVAL_MS / 1000
     tile_url: str | None = None
     tile_attribution: str = ""
 

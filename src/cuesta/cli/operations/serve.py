@@ -15,7 +15,13 @@ from cuesta.server.http.runner import NodeServer
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import LogLevel, configure_logging
 from cuesta.server.runtime.clock import SystemClock
-from cuesta.server.settings import NodeSettings, TlsFiles, format_address, parse_key
+from cuesta.server.settings import (
+    DEFAULT_BATCH_INTERVAL_MS,
+    NodeSettings,
+    TlsFiles,
+    format_address,
+    parse_key,
+)
 from cuesta.storage.errors import SchemaError
 
 _DEFAULTS = DeliverySettings()
@@ -85,6 +91,9 @@ def serve(
     large_fragments: Annotated[
         bool, _option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")
     ] = _DEFAULTS.large_fragments,
+    batch_interval_ms: Annotated[
+        int, _option("BATCH_INTERVAL_MS", "The delay that a busy node may add to save CPU.", min=0, max=20)
+    ] = DEFAULT_BATCH_INTERVAL_MS,
     tile_url: Annotated[str | None, _option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")] = None,
     tile_attribution: Annotated[str, _option("TILE_ATTRIBUTION", "The credit shown on the map.")] = "",
     log_level: Annotated[LogLevel, _option("LOG_LEVEL", "The lowest level to log.")] = LogLevel.INFO,
@@ -127,6 +136,7 @@ def serve(
             network_server_urls=_parse_ranch_urls(network_server_urls),
             network_server_key=network_server_key,
             delivery=delivery,
+            batch_interval_s=batch_interval_ms / 1000,
             tile_url=tile_url,
             tile_attribution=tile_attribution,
         )

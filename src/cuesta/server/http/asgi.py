@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from functools import lru_cache
 from http import HTTPStatus
 
 from starlette.types import Message, Receive, Send
@@ -61,11 +62,16 @@ async def send_no_content(send: Send) -> None:
     await send(_EMPTY_BODY)
 
 
+@lru_cache(maxsize=64)  # Under overload, encoding the same refusal took a tenth of a node's time.
+def _encode_problem_body(status: HTTPStatus, code: str, detail: str) -> bytes:
+    return (
+        Problem(title=status.phrase, status=status.value, detail=detail, code=code).model_dump_json().encode()
+    )
+
+
 def encode_problem(error: HttpError) -> tuple[list[tuple[bytes, bytes]], bytes]:
     """Return the headers and the body of the response."""
-    status = error.status
-    problem = Problem(title=status.phrase, status=status.value, detail=str(error), code=error.code)
-    body = problem.model_dump_json().encode()
+    body = _encode_problem_body(error.status, error.code, str(error))
     headers = [
         (b"content-type", b"application/problem+json"),
         (b"content-length", b"%d" % len(body)),

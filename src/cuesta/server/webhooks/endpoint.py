@@ -1,11 +1,11 @@
 """The webhook route: `POST /v1/webhooks/{dialect}[/{ranch_id}]`.
 
 The network server presents the webhook token, and a peer that forwards a webhook presents the node token.
-Most webhooks cause no I/O, and are answered within their batch. Only the others get a task.
+A webhook that causes no I/O is answered within its batch.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import cache
 from http import HTTPStatus
 from typing import Literal
@@ -18,11 +18,11 @@ from cuesta.server.http.asgi import HttpError, read_body, send_no_content, send_
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.runtime.clock import ClockSkewError
-from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import AcceptedTokens, NodeSettings
 from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
 from cuesta.server.webhooks.forwarding import WebhookRouter
-from cuesta.server.webhooks.ingestion import Outcome
+from cuesta.server.webhooks.pacing import BatchPacer
+from cuesta.server.webhooks.pending import Outcome
 
 WEBHOOK_PREFIX = "/v1/webhooks/"
 MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
@@ -34,11 +34,12 @@ def build_clock_error(fault: str) -> HttpError:
 
 class WebhookEndpoint:
     def __init__(
-        self, settings: NodeSettings, router: WebhookRouter, tasks: BackgroundTasks, metrics: Metrics
+        self, settings: NodeSettings, router: WebhookRouter, pacer: BatchPacer, metrics: Metrics
     ) -> None:
         self.queue = AdmissionQueue(self._handle_batch)
         self._router = router
-        self._tasks = tasks
+        self._pacer = pacer
+        self._waiting: dict[asyncio.Future[Outcome], Webhook] = {}
         self._get_counter = cache(metrics.webhooks.labels)
         self._get_counter("handled")  # The alert CuestaNoWebhooks needs this series before the first one.
         self._dialect = settings.delivery.network_server
@@ -113,15 +114,20 @@ class WebhookEndpoint:
                 finished.append(webhook)
                 outcomes.append(outcome)
             else:
-                self._tasks.start(self._finish_webhook(webhook, outcome))
+                self._waiting[outcome] = webhook
+                outcome.add_done_callback(self._finish_webhook)
         for outcome in set(outcomes):
             self._get_counter(outcome).inc(outcomes.count(outcome))
         for webhook in finished:  # Last, because each response is a system call.
             webhook.respond(None)
+        self._pacer.finish_batch(len(batch))
 
-    async def _finish_webhook(self, webhook: Webhook, outcome: Awaitable[Outcome]) -> None:
+    def _finish_webhook(self, outcome: asyncio.Future[Outcome]) -> None:
+        webhook = self._waiting.pop(outcome)
+        if outcome.cancelled():  # The node is exiting.
+            return
         try:
-            self._get_counter(await outcome).inc()
+            self._get_counter(outcome.result()).inc()
         except Exception as error:
             webhook.respond(self._record_failure(error))
         else:

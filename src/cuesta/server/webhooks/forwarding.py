@@ -4,7 +4,7 @@ The ranch in a webhook's URL only saves a lookup: a collar that is not in that r
 A forwarded webhook is handled by the node that receives it, so nodes that disagree cannot form a loop.
 """
 
-from collections.abc import Awaitable
+import asyncio
 from http import HTTPStatus
 
 from cuesta.lorawan.events import NetworkEvent
@@ -13,7 +13,8 @@ from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import PeerError, Peers
 from cuesta.server.webhooks.admission import Webhook
 from cuesta.server.webhooks.directory import NOT_REGISTERED, Directory
-from cuesta.server.webhooks.ingestion import Attempt, Ingestion, Outcome, await_attempt, build_store_error
+from cuesta.server.webhooks.ingestion import Attempt, Ingestion, await_attempt
+from cuesta.server.webhooks.pending import Outcome, build_store_error
 
 FORWARD_TIMEOUT_S = 2.0
 
@@ -28,11 +29,13 @@ class WebhookRouter:
         self._directory = directory
         self._peers = peers
 
-    def route_webhook(self, webhook: Webhook, event: NetworkEvent) -> Outcome | Awaitable[Outcome]:
-        """Return an awaitable only if the webhook causes I/O."""
+    def route_webhook(self, webhook: Webhook, event: NetworkEvent) -> Outcome | asyncio.Future[Outcome]:
+        """Return a future only if the webhook causes I/O."""
         cached_ranch_id = None if webhook.is_forwarded else self._directory.get_cached(event.dev_eui)
         attempt = self._send_to_owner(cached_ranch_id or webhook.ranch_id, webhook, event)
-        return attempt if isinstance(attempt, str) else self._finish_attempt(attempt, webhook, event)
+        if isinstance(attempt, (str, asyncio.Future)):
+            return attempt
+        return asyncio.create_task(self._finish_attempt(attempt, webhook, event))
 
     async def _finish_attempt(self, attempt: Attempt, webhook: Webhook, event: NetworkEvent) -> Outcome:
         """Wait for `attempt`, and look the collar up if it is not in the assumed ranch."""

@@ -44,6 +44,8 @@ def configure_cluster(
         "network_server_url": default_queue_url,
         "network_server_urls": json.dumps(ranch_queue_urls),
         "network_server_key": queue_api_key,
+        # An accelerated cell waits for each response, so a delay would only slow the run.
+        **({"batch_interval_ms": 0} if node_clock else {}),
         **describe_network(scenario),
         **options.policy,
     }

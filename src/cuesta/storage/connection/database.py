@@ -51,6 +51,7 @@ class Database:
 
     def __init__(self, url: str, pool_size: int = 8) -> None:
         self.disk_full_at = -inf  # The monotonic time at which the server last reported a full disk.
+        self.operation_count = 0  # In progress.
         self._urls = split_hosts(url)
         self._pool_size = pool_size
         self._primary: Primary | None = None
@@ -71,7 +72,10 @@ class Database:
         return time.monotonic() - self.disk_full_at < DISK_FULL_DURATION_S
 
     def add_change_listener(self, listener: Callable[[str], None]) -> None:
-        """Call `listener(ranch_id)` after a ranch's revision rises. Calls are missed while disconnected."""
+        """Call `listener(ranch_id)` after a ranch's revision rises. Add it before the first operation.
+
+        Calls are missed while disconnected.
+        """
         self._change_listeners.append(listener)
 
     async def close(self) -> None:
@@ -124,6 +128,7 @@ class Database:
 
     @asynccontextmanager
     async def _use_primary(self, timeout_s: float | None) -> AsyncIterator[Primary]:
+        self.operation_count += 1
         try:
             async with asyncio.timeout(timeout_s):
                 yield await self._get_primary()
@@ -133,6 +138,8 @@ class Database:
             if isinstance(error, asyncpg.DiskFullError):
                 self.disk_full_at = time.monotonic()
             raise StoreUnavailableError(f"the database is unavailable: {describe_error(error)}") from error
+        finally:
+            self.operation_count -= 1
 
     async def _get_primary(self) -> Primary:
         if self._primary and self._primary.is_open:
@@ -148,7 +155,8 @@ class Database:
             self._primary.close()
         await asyncio.sleep(max(0.0, self._next_discovery_time - time.monotonic()))
         self._next_discovery_time = time.monotonic() + RECONNECT_INTERVAL_S
-        self._primary = await find_primary(self._urls, self._pool_size, self._notify_listeners)
+        on_change = self._notify_listeners if self._change_listeners else None
+        self._primary = await find_primary(self._urls, self._pool_size, on_change)
         return self._primary
 
     def _notify_listeners(self, ranch_id: str) -> None:

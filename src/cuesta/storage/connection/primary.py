@@ -206,7 +206,9 @@ class Primary:
             return True
 
 
-async def find_primary(urls: dict[str, str], pool_size: int, on_change: Callable[[str], None]) -> Primary:
+async def find_primary(
+    urls: dict[str, str], pool_size: int, on_change: Callable[[str], None] | None
+) -> Primary:
     """Try all hosts concurrently, and return the first that passes a barrier.
 
     A host that refuses is tried again until all have failed, so that a silent one does not hide a promotion.
@@ -241,14 +243,15 @@ async def find_primary(urls: dict[str, str], pool_size: int, on_change: Callable
     raise StoreUnavailableError(f"no database primary is available ({'; '.join(sorted(failures.values()))})")
 
 
-async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], None]) -> Primary:
+async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], None] | None) -> Primary:
     control = await _open_connection(url)
     primary = Primary(url, control, pool_size)
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             if await control.fetchval("SELECT pg_is_in_recovery()"):
                 raise ConnectionError("the server is a standby")
-            await control.add_listener(CHANGE_CHANNEL, lambda *arguments: on_change(str(arguments[-1])))
+            if on_change:
+                await control.add_listener(CHANGE_CHANNEL, lambda *arguments: on_change(str(arguments[-1])))
         await primary.wait_for_replication()
     except BaseException:
         primary.close()

@@ -1,0 +1,72 @@
+"""The outcome of a webhook that waits for commits or for its queue update, without a task or a timer."""
+
+import asyncio
+import time
+from http import HTTPStatus
+from typing import Any, Literal
+
+from cuesta.server.http.asgi import HttpError
+from cuesta.server.ranches.registry import LoadedRanch
+
+# From the arrival of a webhook. The load balancer tries another node after 2.5 s.
+RESPONSE_TIMEOUT_S = 1.5
+_EXPIRY_INTERVAL_S = 0.05
+
+Outcome = Literal["handled", "forwarded", "unknown_collar", "ignored"]
+
+
+def build_store_error(consequence: str) -> HttpError:
+    detail = f"the database did not answer in time, so {consequence}"
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "store_unavailable", detail)
+
+
+class PendingOutcome:
+    """Succeeds only if all `commits` do. A queue update continues after the timeout, and cannot fail it."""
+
+    __slots__ = ("_awaits_update", "_commits", "_ranch", "deadline", "future")
+
+    def __init__(
+        self, ranch: LoadedRanch, commits: list[asyncio.Future[Any]], awaits_update: bool, started_at: float
+    ) -> None:
+        self.future: asyncio.Future[Outcome] = asyncio.Future()
+        self.deadline = started_at + RESPONSE_TIMEOUT_S
+        self._ranch, self._commits = ranch, commits
+        self._awaits_update = awaits_update
+        ranch.waiting_webhook_count += 1
+        for commit in commits:
+            commit.add_done_callback(self._check_completion)
+
+    def stop_awaiting_update(self) -> None:
+        self._awaits_update = False
+        self._check_completion()
+
+    def _check_completion(self, _commit: object = None) -> None:
+        if not self._awaits_update and all(map(asyncio.Future.done, self._commits)):
+            self.resolve()
+
+    def resolve(self) -> None:
+        if self.future.done():
+            return
+        self._ranch.waiting_webhook_count -= 1
+        if not self._commits or all(commit.done() and commit.result() for commit in self._commits):
+            self.future.set_result("handled")
+        else:
+            self.future.set_exception(build_store_error("the report is not known to be durable"))
+
+
+class Deadlines:
+    def __init__(self) -> None:
+        self._outcomes: list[PendingOutcome] = []
+
+    def add_outcome(self, outcome: PendingOutcome) -> None:
+        if not self._outcomes:
+            asyncio.get_running_loop().call_later(_EXPIRY_INTERVAL_S, self._expire_outcomes)
+        self._outcomes.append(outcome)
+
+    def _expire_outcomes(self) -> None:
+        outcomes, self._outcomes, now = self._outcomes, [], time.monotonic()
+        for outcome in outcomes:
+            if outcome.deadline <= now:
+                outcome.resolve()
+            elif not outcome.future.done():
+                self.add_outcome(outcome)
