@@ -1,0 +1,90 @@
+"""Times parsing and reconciliation alone, on a recorded run of the enqueue-heavy mix.
+
+The digest covers every command, so it shows whether an optimization has changed behaviour.
+"""
+
+import hashlib
+import time
+from itertools import islice
+from random import Random
+
+from cuesta.bench.fleet import PROJECTION, Fleet
+from cuesta.bench.network_server import NetworkServer
+from cuesta.bench.plan import Mix, Traffic, plan_ranches
+from cuesta.integrations.chirpstack.queue_items import get_item_id
+from cuesta.integrations.dialect import Dialect, load_adapter
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.records import ClaimResult, CollarRecord
+from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.simulator.scenario import EditWave
+from cuesta.simulator.world.fence_shapes import draw_new_ring
+from cuesta.simulator.world.messages import QueueItem
+
+COLLAR_COUNT = 3000
+UPLINK_COUNT = 4500
+EPOCH = 1_800_000_000
+
+
+def create_reconcilers(fleet, dialect):
+    settings = DeliverySettings(network_server=dialect.value)
+    reconcilers = {ranch: RanchReconciler(settings) for ranch in fleet.ranches}
+    for dev_eui, device in fleet.devices.items():
+        fence = device.herd.fences.get(1)
+        assignments = (Assignment(1, fence, assigned_at=EPOCH),) if fence else ()
+        reconcilers[device.herd.ranch].update_collar(CollarRecord(dev_eui, device.key, assignments=assignments))
+    return reconcilers
+
+
+def handle_event(reconciler, event, now):
+    commands = reconciler.handle_event(event, now)
+    for claim in commands.claims if commands else ():
+        reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+    return commands and commands.queue_update
+
+
+def record_webhooks(dialect):
+    """Return the fleet, and each webhook's ranch, time and parser arguments."""
+    traffic, stream = Traffic(Mix.ENQUEUE_HEAVY, dialect, max_downlinks_per_minute=0), Random(1)
+    fleet, server = Fleet(plan_ranches(COLLAR_COUNT, 1), traffic, stream), NetworkServer(traffic, stream)
+    for herd in fleet.herds[::2]:
+        herd.fences[1] = Fence((draw_new_ring(EditWave(), herd.center, PROJECTION, stream),))
+    fleet.start_reports()
+    reconcilers, parse_webhook, trace = create_reconcilers(fleet, dialect), load_adapter(dialect).parse_webhook, []
+
+    def send_webhook(ranch, now, webhooks):
+        target, (body,) = webhooks
+        trace.append((ranch, now, (body, b"application/json", target.partition(b"?")[2])))
+        return handle_event(reconcilers[ranch], parse_webhook(*trace[-1][2]), now)
+
+    for device in islice(fleet.iterate_transmitters(), UPLINK_COUNT):
+        ranch, now = device.herd.ranch, EPOCH + fleet.time_s
+        payload, _ = device.build_report(now, stream)
+        update = send_webhook(ranch, now, server.receive_uplink(device, payload, now))
+        if update and update.payload:
+            device.queue = (QueueItem(update.port, update.payload, item_id=get_item_id(device.collar.dev_eui)),)
+            send_webhook(ranch, now, server.transmit_downlink(device, now))
+    return fleet, trace
+
+
+def replay_webhooks(dialect, fleet, trace):
+    """Return the CPU seconds of parsing and of reconciling, and the queue updates."""
+    reconcilers, parse_webhook = create_reconcilers(fleet, dialect), load_adapter(dialect).parse_webhook
+    times = [time.process_time()]
+    events = [(reconcilers[ranch], parse_webhook(*arguments), now) for ranch, now, arguments in trace]
+    times.append(time.process_time())
+    updates = [handle_event(*each) for each in events]
+    times.append(time.process_time())
+    return times[1] - times[0], times[2] - times[1], updates
+
+
+if __name__ == "__main__":
+    for dialect in Dialect:
+        recording = record_webhooks(dialect)
+        parsing_s, reconciling_s, [updates, *_] = zip(*(replay_webhooks(dialect, *recording) for _ in range(5)), strict=True)
+        print(
+            f"{dialect}: parsing {min(parsing_s) / UPLINK_COUNT * 1e6:.1f} us,",
+            f"reconciling {min(reconciling_s) / UPLINK_COUNT * 1e6:.1f} us,",
+            f"{sum(map(bool, updates)) / UPLINK_COUNT:.2f} queue updates per uplink,",
+            f"digest {hashlib.sha256(repr(updates).encode()).hexdigest()[:12]}",
+        )
