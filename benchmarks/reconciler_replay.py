@@ -32,7 +32,9 @@ def create_reconcilers(fleet, dialect):
     for dev_eui, device in fleet.devices.items():
         fence = device.herd.fences.get(1)
         assignments = (Assignment(1, fence, assigned_at=EPOCH),) if fence else ()
-        reconcilers[device.herd.ranch].update_collar(CollarRecord(dev_eui, device.key, assignments=assignments))
+        reconcilers[device.herd.ranch].update_collar(
+            CollarRecord(dev_eui, device.key, assignments=assignments)
+        )
     return reconcilers
 
 
@@ -50,7 +52,11 @@ def record_webhooks(dialect):
     for herd in fleet.herds[::2]:
         herd.fences[1] = Fence((draw_new_ring(EditWave(), herd.center, PROJECTION, stream),))
     fleet.start_reports()
-    reconcilers, parse_webhook, trace = create_reconcilers(fleet, dialect), load_adapter(dialect).parse_webhook, []
+    reconcilers, parse_webhook, trace = (
+        create_reconcilers(fleet, dialect),
+        load_adapter(dialect).parse_webhook,
+        [],
+    )
 
     def send_webhook(ranch, now, webhooks):
         target, (body,) = webhooks
@@ -62,7 +68,9 @@ def record_webhooks(dialect):
         payload, _ = device.build_report(now, stream)
         update = send_webhook(ranch, now, server.receive_uplink(device, payload, now))
         if update and update.payload:
-            device.queue = (QueueItem(update.port, update.payload, item_id=get_item_id(device.collar.dev_eui)),)
+            device.queue = (
+                QueueItem(update.port, update.payload, item_id=get_item_id(device.collar.dev_eui)),
+            )
             send_webhook(ranch, now, server.transmit_downlink(device, now))
     return fleet, trace
 
@@ -81,7 +89,9 @@ def replay_webhooks(dialect, fleet, trace):
 if __name__ == "__main__":
     for dialect in Dialect:
         recording = record_webhooks(dialect)
-        parsing_s, reconciling_s, [updates, *_] = zip(*(replay_webhooks(dialect, *recording) for _ in range(5)), strict=True)
+        parsing_s, reconciling_s, [updates, *_] = zip(
+            *(replay_webhooks(dialect, *recording) for _ in range(5)), strict=True
+        )
         print(
             f"{dialect}: parsing {min(parsing_s) / UPLINK_COUNT * 1e6:.1f} us,",
             f"reconciling {min(reconciling_s) / UPLINK_COUNT * 1e6:.1f} us,",

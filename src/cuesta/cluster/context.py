@@ -6,13 +6,11 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from pyreqwest.client import Client
-
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.network.topology import Network
 from cuesta.deploy.credentials import Secrets, TlsIdentity, load_credentials
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import create_client
+from cuesta.deploy.probes import Client, create_client
 
 
 @dataclass(frozen=True)

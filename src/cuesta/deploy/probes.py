@@ -2,45 +2,58 @@
 
 import asyncio
 import json
-from datetime import timedelta
+import ssl
+import tempfile
+from contextlib import aclosing
+from http import HTTPStatus
 from typing import Any
+from urllib.parse import urlsplit
 
 import asyncpg
-from pyreqwest.client import Client, ClientBuilder
-from pyreqwest.exceptions import PyreqwestError
-from pyreqwest.request import RequestBuilder
 
 from cuesta.deploy.credentials import TlsIdentity
+from cuesta.network.http1 import Http1Client
 
 PROBE_TIMEOUT_S = 3
 
 
-def create_client(identity: TlsIdentity, token: str | None = None) -> Client:
-    return (
-        ClientBuilder()
-        .no_proxy()
-        .default_headers({"Authorization": f"Bearer {token}"} if token else {})
-        .timeout(timedelta(seconds=PROBE_TIMEOUT_S))
-        .error_for_status(True)
-        .add_root_certificate_pem(identity.authority.encode())
-        .identity_pem((identity.certificate + identity.private_key).encode())
-        .build()
-    )
+class Client:
+    """Presents `identity`, and trusts its authority as well as the system's."""
+
+    def __init__(self, identity: TlsIdentity, token: str | None) -> None:
+        self._token = token
+        self._pools: dict[str, Http1Client] = {}
+        self._tls_context = ssl.create_default_context()
+        self._tls_context.load_verify_locations(cadata=identity.authority)
+        with tempfile.NamedTemporaryFile("w") as file:  # The ssl module reads a private key only from a file.
+            print(identity.certificate + identity.private_key, file=file, flush=True)
+            self._tls_context.load_cert_chain(file.name)
+
+    def get_pool(self, origin: str) -> Http1Client:
+        if origin not in self._pools:
+            self._pools[origin] = Http1Client(origin, self._token, self._tls_context)
+        return self._pools[origin]
+
+    async def aclose(self) -> None:
+        for pool in self._pools.values():
+            pool.close()
+
+
+def create_client(identity: TlsIdentity, token: str | None = None) -> aclosing[Client]:
+    return aclosing(Client(identity, token))
 
 
 async def fetch_body(client: Client, url: str, request_body: object = None) -> bytes | None:
     """GET `url`, or POST `request_body` as JSON. Return None unless the response is successful."""
-    request = client.get(url) if request_body is None else client.post(url).body_json(request_body)
-    # pyreqwest discards a cancellation that races with the response, so a polling loop would never end.
-    return await asyncio.shield(_send_request(request))
-
-
-async def _send_request(request: RequestBuilder) -> bytes | None:
+    origin = "{}://{}".format(*urlsplit(url))
+    method, body = (b"GET", b"") if request_body is None else (b"POST", json.dumps(request_body).encode())
     try:
-        response = await request.build().send()
-        return bytes(await response.bytes())
-    except PyreqwestError:
+        response = await client.get_pool(origin).send_request(
+            method, url[len(origin) :].encode(), b"application/json", body, PROBE_TIMEOUT_S
+        )
+    except OSError:
         return None
+    return response.body if response.status < HTTPStatus.MULTIPLE_CHOICES else None
 
 
 async def fetch_json(client: Client, url: str, request_body: object = None) -> dict[str, Any]:

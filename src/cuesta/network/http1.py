@@ -99,11 +99,13 @@ class _Connection(asyncio.Protocol):
 class Http1Client:
     """Every request goes below `url`, with `token` as its bearer token."""
 
-    def __init__(self, url: str, token: str, tls_context: ssl.SSLContext | None = None) -> None:
+    def __init__(self, url: str, token: str | None, tls_context: ssl.SSLContext | None = None) -> None:
         self._origin = Origin(url, tls_context)
         self._base_path = quote(urlsplit(url).path, safe="/%").encode()
         # A node's fast path (server/http/protocol.py) expects these headers, in this order.
-        self._headers = f"Host: {self._origin.authority}\r\nAuthorization: Bearer {token}".encode()
+        self._headers = f"Host: {self._origin.authority}".encode()
+        if token:
+            self._headers += f"\r\nAuthorization: Bearer {token}".encode()
         self._idle: dict[_Connection, float] = {}  # With their expiry times, oldest first.
         self._busy: set[_Connection] = set()
         self._connect_tasks: set[asyncio.Task[None]] = set()

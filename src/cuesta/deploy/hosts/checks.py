@@ -11,10 +11,9 @@ from pathlib import Path
 from typing import Any
 
 from cryptography import x509
-from pyreqwest.client import Client
 
 from cuesta.deploy.hosts.layout import PORTS
-from cuesta.deploy.probes import fetch_json, query_value
+from cuesta.deploy.probes import Client, fetch_json, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 
 MAX_CLOCK_OFFSET_S = 0.5

@@ -15,11 +15,10 @@ from pathlib import Path
 from typing import TextIO
 
 import msgspec
-from pyreqwest.client import Client
 
 from cuesta.deploy.configuration import SYNCHRONOUS_NODE_COUNT
 from cuesta.deploy.credentials import TlsIdentity
-from cuesta.deploy.probes import create_client, fetch_json
+from cuesta.deploy.probes import Client, create_client, fetch_json
 from cuesta.deploy.recovery.blocking import StartBlockedError, retry_while_blocked
 from cuesta.deploy.recovery.leader_state import Changes, LeaderState, fetch_leader_state
 from cuesta.deploy.recovery.wal_position import (

@@ -8,10 +8,9 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
-from pyreqwest.client import Client
 
 from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE
-from cuesta.deploy.probes import PROBE_TIMEOUT_S, fetch_body
+from cuesta.deploy.probes import PROBE_TIMEOUT_S, Client, fetch_body
 from cuesta.deploy.recovery.etcd_log import LogPosition
 
 RUNNING = LogPosition(2**64, 0)  # Stands for a member whose etcd has started; above every real position.

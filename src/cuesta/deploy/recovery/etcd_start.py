@@ -15,11 +15,10 @@ from pathlib import Path
 from typing import Literal, TextIO
 
 import msgspec
-from pyreqwest.client import Client
 
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.files import sync_directory
-from cuesta.deploy.probes import create_client, fetch_json
+from cuesta.deploy.probes import Client, create_client, fetch_json
 from cuesta.deploy.recovery.blocking import StartBlockedError, retry_while_blocked
 from cuesta.deploy.recovery.etcd_exchange import RUNNING, PositionExchange
 from cuesta.deploy.recovery.etcd_log import EMPTY_LOG, read_log_position

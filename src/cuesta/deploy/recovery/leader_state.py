@@ -5,9 +5,7 @@ import json
 from dataclasses import dataclass
 from typing import Any, Literal, get_args
 
-from pyreqwest.client import Client
-
-from cuesta.deploy.probes import fetch_json
+from cuesta.deploy.probes import Client, fetch_json
 
 KEY_PREFIX = "/service/cuesta/"  # Patroni's default namespace, and the scope in patroni.yml.
 

@@ -4,10 +4,9 @@ import asyncio
 from pathlib import Path
 
 import structlog
-from pyreqwest.client import Client
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import create_client, fetch_body, fetch_json, query_value
+from cuesta.deploy.probes import Client, create_client, fetch_body, fetch_json, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.wal_position import WalPosition, read_last_record_position
 

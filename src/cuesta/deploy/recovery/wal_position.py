@@ -6,10 +6,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from pyreqwest.client import Client
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import fetch_json, query_condition
+from cuesta.deploy.probes import Client, fetch_json, query_condition
 
 SEGMENT_NAME_PATTERN = "[0-9A-F]" * 24  # The first 8 digits are the timeline.
 RECORD_LSN_PATTERN = re.compile(rb"^rmgr: .*? lsn: (\w+)/(\w+),", re.MULTILINE)
