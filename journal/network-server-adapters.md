@@ -35,3 +35,26 @@ CPU time for one real uplink with one gateway, best of 25 batches on one core of
 
 Protobuf is slower here because its fields are read one by one in Python and then validated by the same structs. So `setup`
 registers JSON.
+
+## Sharing a device's queue
+
+Release 0.1.0 replaced the whole queue, which deleted other services' downlinks. The rules below come from the source of The
+Things Stack (`24f72ab29`) and ChirpStack 4.20.2. They were tested against stand-ins, not against the real servers.
+
+| Question | Answer |
+|---|---|
+| How is one item removed? | ChirpStack has `DeleteQueueItem`. The Things Stack can only list and replace, and it accepts listed items back as they are (`CleanDownlinks`). |
+| Listing needs `RIGHT_APPLICATION_TRAFFIC_READ`, which the old manual did not ask for | Such a key still pushes, and the update is reported as failed. Falling back to a replacement would delete other items. |
+| Must every enqueue list the queue? | No. After a sent event the backend has no item there, and one push suffices. |
+| Never rewrite a queue that holds another service's item? | Rejected: the superseded fragment would be sent, with no airtime reserved for it. |
+
+An update can now be two requests, so those of one device are serialized. Only the newest waiting one is kept.
+
+## Rate limits and slow servers
+
+Pushes and replacements are limited per application and method (`DownlinkQueueRequest.RateLimitKey`), so a 429 opens only that
+application's breaker. `X-Rate-Limit-Retry` is rounded down to seconds, so it is 0 for any limit above 60 a minute, and commands
+add half a second to it.
+
+The 1 s timeout made every call to a 2 s server fail, and the open breaker then allowed one at a time. The timeout is now that
+of the receive windows. The webhook no longer waits for all of it, because the load balancer would mark the node as failed.
