@@ -3,6 +3,7 @@
 The digest covers every command, so it shows whether an optimization has changed behaviour.
 """
 
+import gc
 import hashlib
 import time
 from itertools import islice
@@ -87,6 +88,7 @@ def replay_webhooks(dialect, fleet, trace):
 
 
 if __name__ == "__main__":
+    gc.disable()  # Collections would traverse the recording.
     for dialect in Dialect:
         recording = record_webhooks(dialect)
         parsing_s, reconciling_s, [updates, *_] = zip(
