@@ -14,6 +14,7 @@ from starlette.types import Receive, Scope, Send
 
 from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
+from cuesta.lorawan.events import NetworkEvent
 from cuesta.server.http.asgi import HttpError, read_body, send_no_content, send_problem
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
@@ -101,11 +102,19 @@ class WebhookEndpoint:
             respond(self._record_failure(refusal))
 
     def _handle_batch(self, batch: list[Webhook]) -> None:
-        finished: list[Webhook] = []
-        outcomes: list[Outcome] = []
+        """Each stage takes the whole batch, so that its code stays in the processor's caches."""
+        events: list[tuple[Webhook, NetworkEvent | None]] = []
         for webhook in batch:
             try:
-                event = self._parse_webhook(webhook.body, webhook.content_type, webhook.query)
+                events.append(
+                    (webhook, self._parse_webhook(webhook.body, webhook.content_type, webhook.query))
+                )
+            except Exception as error:
+                webhook.respond(self._record_failure(error))
+        finished: list[Webhook] = []
+        outcomes: list[Outcome] = []
+        for webhook, event in events:
+            try:
                 outcome = self._router.route_webhook(webhook, event) if event else "ignored"
             except Exception as error:
                 webhook.respond(self._record_failure(error))

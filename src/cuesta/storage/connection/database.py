@@ -40,6 +40,8 @@ MAX_QUEUE_FRACTION = 0.6
 DISK_FULL_DURATION_S = 120.0
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
+# A plan outlives the growth of a table until the next ANALYZE, so it must not scan a small one.
+_REUSE_PLANS = "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL enable_seqscan = off; "
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
 
 
@@ -104,19 +106,20 @@ class Database:
 
     @asynccontextmanager
     async def write(
-        self, timeout_s: float | None = TIMEOUT_S, lock_key: str | None = None
+        self, timeout_s: float | None = TIMEOUT_S, lock_key: str | None = None, reuses_plans: bool = False
     ) -> AsyncIterator[Connection]:
         """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent.
 
         Transactions with the same `lock_key` wait for each other without a connection, so that contention
-        for one row cannot exhaust the pool.
+        for one row cannot exhaust the pool. `reuses_plans` is for frequent transactions that find every row
+        by its key: planning them took three times as long as running them.
         """
         lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else None
         is_commit_sent = False
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
-                _begin(primary, "READ COMMITTED", timeout_s, lock) as connection,
+                _begin(primary, "READ COMMITTED", timeout_s, lock, reuses_plans) as connection,
             ):
                 yield connection
                 is_commit_sent = True
@@ -170,7 +173,11 @@ def _compute_queue_deadline(timeout_s: float | None) -> float | None:
 
 @asynccontextmanager
 async def _begin(
-    primary: Primary, isolation: str, timeout_s: float | None, lock: asyncio.Lock | None
+    primary: Primary,
+    isolation: str,
+    timeout_s: float | None,
+    lock: asyncio.Lock | None,
+    reuses_plans: bool = False,
 ) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
     deadline = _compute_queue_deadline(timeout_s)
@@ -182,7 +189,9 @@ async def _begin(
         if timeout_s and connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
             # No other timeout ends the session of a node that is suspended between Parse and Bind.
             settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'"
-        await connection.execute(f"BEGIN ISOLATION LEVEL {isolation}; {settings}")
+        await connection.execute(
+            f"BEGIN ISOLATION LEVEL {isolation}; {_REUSE_PLANS * reuses_plans}{settings}"
+        )
         try:
             yield connection
         except RequestError as error:
