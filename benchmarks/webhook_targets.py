@@ -64,7 +64,7 @@ def print_phase(phase, duration_s):
     main_cores = [each.main_process_cpu_cores for name, each in phase.services.items() if "backend" in name]
     nodes, balancers, total = (
         sum(each.cpu_cores for name, each in phase.services.items() if kind in name)
-        for kind in ("backend", "balancer", "")
+        for kind in ("backend", "nginx", "")
     )
     print(
         f" {uplink_count // duration_s}/s, {operations['webhook'].failure_count} failed,",

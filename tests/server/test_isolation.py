@@ -104,6 +104,15 @@ async def test_excess_imports_are_refused_before_their_body(harness, node, colla
         read.cancel()
 
 
+async def test_one_client_can_hold_many_event_streams(harness, collar):
+    url = f"{harness.cluster.url}/v1/ranches/{collar.ranch_id}/events/stream"
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(20):
+            request = harness.http.get(url).bearer_auth(harness.cluster.secrets.admin_token)
+            response = await stack.enter_async_context(request.streamed_read_buffer_limit(1).build_streamed())
+            assert response.status == 200
+
+
 async def test_delivery_continues_while_every_api_worker_is_blocked(node, collar):
     version = await collar.save_edit()
     with contextlib.ExitStack() as stack:
