@@ -16,7 +16,7 @@ import typer
 from benchmarks.checkouts import use_checkout
 from cuesta.cli.simulation import bench as bench_command
 
-RAMP_RATES = [2000, 3000, 4000, 5000, 6000, 7000]  # Per node.
+RAMP_RATES = [2000, 3000, 3400, 3800, 4200, 4600, 5000]  # Per node.
 TIMELINE_S = 15
 
 
@@ -26,10 +26,10 @@ def list_rates(*rates):
 
 def build_ramp(node_count):
     rates = list_rates(*(rate * node_count for rate in RAMP_RATES))
-    return [f"--nodes={node_count}", f"--collars={80_000 * node_count}", "--duration=6", *rates]
+    return [f"--nodes={node_count}", f"--collars={60_000 * node_count}", "--duration=4", *rates]
 
 
-HEAVY = ["--mix=enqueue-heavy", "--nodes=3", "--collars=180000", "--rate=3300", "--duration=25"]
+HEAVY = ["--mix=enqueue-heavy", "--duration=25"]
 # A step from idle, a steady phase, and a phase that starts with the loss of a node.
 MILLION = ["--collars=1000000", "--nodes=12", "--cores=16", "--duration=20", "--kill-node-at=40"]
 CASES = {

@@ -70,8 +70,9 @@ class TransferPlan(NamedTuple):
     payload_bytes: int  # The same with the header.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
-        body = self.encoded + self.compute_checksum(key, dev_eui)
-        size = self.data_bytes
+        body, size = self.encoded, self.data_bytes
+        if (fragment_index + 1) * size > len(body):
+            body += self.compute_checksum(key, dev_eui)
         data = body[fragment_index * size : (fragment_index + 1) * size]
         return encode_fragment(Fragment(self.transfer, fragment_index, hint, data))
 

@@ -78,7 +78,7 @@ class AirtimeAccount:
         return self.own.get_total_s(now) + self.others.get_total_s(now)
 
     def get_free_s(self, now: float) -> float:
-        return self._limit_s - self.get_used_s(now)
+        return self._limit_s - (self.own.get_total_s(now) + self.others.get_total_s(now))
 
     def get_lease_s(self, now: float) -> float:
         return self.lease_s if now < self._lease_expires_at else 0.0

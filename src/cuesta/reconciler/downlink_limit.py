@@ -22,7 +22,7 @@ class DownlinkLimitEstimator:
     def __init__(self) -> None:
         self.limit: float = inf
         self.has_evidence = False
-        self._sent_times = [deque([-inf] * limit, limit) for limit in _LIMITS]
+        self.sent_times = [deque([-inf] * limit, limit) for limit in _LIMITS]  # Under each hypothesis.
         self._penalties = [0.0] * len(_LIMITS)
         self._no_limit_penalty = 0.0
 
@@ -32,12 +32,6 @@ class DownlinkLimitEstimator:
             self.limit, self._no_limit_penalty = limit, 2 * _ACCEPTED_PENALTY
             self._penalties = [self._no_limit_penalty * (item > limit) for item in _LIMITS]
 
-    def has_capacity(self, hypothesis_index: int, time: float) -> bool:
-        return self._sent_times[hypothesis_index][0] + MINUTE_S <= time
-
-    def add_downlink(self, hypothesis_index: int, time: float) -> None:
-        self._sent_times[hypothesis_index].append(time)
-
     def add_penalties(self, penalties: list[float], no_limit_penalty: float) -> None:
         self._penalties = [
             total * _PENALTY_DECAY + penalty
@@ -45,6 +39,9 @@ class DownlinkLimitEstimator:
         ]
         self._no_limit_penalty = self._no_limit_penalty * _PENALTY_DECAY + no_limit_penalty
         self.has_evidence = True
+        if self._no_limit_penalty <= _ACCEPTED_PENALTY:
+            self.limit = inf
+            return
         max_penalty = min(self._penalties) + _ACCEPTED_PENALTY
         pairs = zip((inf, *_LIMITS), (self._no_limit_penalty, *self._penalties), strict=True)
         self.limit = next(limit for limit, penalty in pairs if penalty <= max_penalty)
@@ -55,9 +52,10 @@ def record_outcome(estimators: Sequence[DownlinkLimitEstimator], time: float, is
     penalties = []
     for index in range(len(_LIMITS)):
         for estimator in estimators:
-            if estimator.has_capacity(index, time):
+            sent_times = estimator.sent_times[index]
+            if sent_times[0] + MINUTE_S <= time:
                 if is_sent:
-                    estimator.add_downlink(index, time)
+                    sent_times.append(time)
                 penalties.append(0.0 if is_sent else 1.0)
                 break
         else:

@@ -142,12 +142,14 @@ class Router:
         """Return False if the network enforces no limit, and one of its choices would exceed one."""
         if self._is_enforced:
             return True
-        return all(
-            gateway.get_free_frame_count(now + window.offset_s) >= 1
-            and self.get_free_airtime_s(gateway, window, now) >= window.compute_airtime_s(payload_bytes)
-            for gateway in (self._table[reception.gateway_id] for reception in candidates)
-            for window in windows
-        )
+        for reception in candidates:
+            gateway = self._table[reception.gateway_id]
+            for window in windows:
+                if gateway.get_free_frame_count(now + window.offset_s) < 1:
+                    return False
+                if self.get_free_airtime_s(gateway, window, now) < window.compute_airtime_s(payload_bytes):
+                    return False
+        return True
 
     def get_free_airtime_s(self, gateway: Gateway, window: Window, now: float) -> float:
         account = self._gateways.use_account(gateway, window.sub_band, now)
@@ -157,8 +159,10 @@ class Router:
         return account.get_free_s(now) - self._table.mac_traffic.estimate_airtime_s(account, now, mac_frame_s)
 
     def _is_in_off_time(self, gateway: Gateway, window: Window, now: float, factor: float) -> bool:
+        if not factor:
+            return False
         start, airtime_s = gateway.get_account(window.sub_band).last_frame
-        return factor > 0 and now + window.offset_s < start + airtime_s * factor
+        return now + window.offset_s < start + airtime_s * factor
 
     def _find_route(
         self, reception: Reception, windows: Sequence[Window], payload_bytes: int, now: float

@@ -71,13 +71,17 @@ class Gateway:
         return inf if self.downlink_limit == inf else self.schedule.get_next_start(time - MINUTE_S) + MINUTE_S
 
     def get_free_frame_count(self, time: float) -> float:
-        return self.downlink_limit - self.schedule.count_frames(time - MINUTE_S)
+        limit = self.downlink_limit
+        return limit if limit == inf else limit - self.schedule.count_frames(time - MINUTE_S)
 
     def get_account(self, sub_band: SubBand) -> AirtimeAccount:
-        if sub_band not in self.accounts:
+        account = self.accounts.get(sub_band)
+        if account is None:
             is_enforced = not self._settings.must_enforce_duty_cycle
-            self.accounts[sub_band] = AirtimeAccount(self.gateway_id, sub_band, is_enforced, self._is_leased)
-        return self.accounts[sub_band]
+            account = self.accounts[sub_band] = AirtimeAccount(
+                self.gateway_id, sub_band, is_enforced, self._is_leased
+            )
+        return account
 
 
 class GatewayTable(dict[str, Gateway]):
@@ -150,7 +154,7 @@ class RanchGateways(dict[str, GatewayLink]):
             self[receptions[0].gateway_id].last_preferred_at = now
 
     def use_account(self, gateway: Gateway, sub_band: SubBand, now: float) -> AirtimeAccount:
-        account = gateway.get_account(sub_band)
+        account = gateway.accounts.get(sub_band) or gateway.get_account(sub_band)
         if sub_band.duty_cycle < 1:
             self.account_use_times[account] = now
         return account

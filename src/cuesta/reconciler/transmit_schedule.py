@@ -18,7 +18,8 @@ class TransmitSchedule:
 
     def add_frame(self, frame: Frame) -> None:
         insort(self._frames, frame)
-        del self._frames[: bisect_left(self._frames, (frame[0] - _HISTORY_S,))]
+        if self._frames[0][0] < frame[0] - _HISTORY_S:
+            del self._frames[: bisect_left(self._frames, (frame[0] - _HISTORY_S,))]
 
     def remove_frame(self, frame: Frame) -> None:
         index = bisect_left(self._frames, frame)
@@ -33,6 +34,8 @@ class TransmitSchedule:
         return self._frames[-count][0] if count else inf
 
     def list_overlaps(self, start: float, airtime_s: float) -> list[Frame]:
+        if not self._frames or self._frames[-1][0] < start - _MAX_AIRTIME_S:
+            return []
         return [
             frame
             for frame in self._frames[bisect_left(self._frames, (start - _MAX_AIRTIME_S,)) :]
@@ -41,7 +44,8 @@ class TransmitSchedule:
 
     def has_interference(self, other: Frame) -> bool:
         """Return whether a frame overlaps `other` with the same frequency and spreading factor."""
-        return any(frame[2:] == other[2:] for frame in self.list_overlaps(other[0], other[1]))
+        overlaps = self.list_overlaps(other[0], other[1])
+        return bool(overlaps) and any(frame[2:] == other[2:] for frame in overlaps)
 
     def compute_frames_per_minute(self, now: float) -> float:
         return self.count_frames(now - _HISTORY_S) * MINUTE_S / _HISTORY_S

@@ -1,7 +1,7 @@
 """The receive windows in which a fragment can follow an uplink, and the chance that the collar hears it."""
 
-from collections.abc import Sequence
-from functools import lru_cache
+from collections.abc import Callable, Sequence
+from functools import cache, lru_cache, partial
 from math import erfc, sqrt
 
 from msgspec import Struct
@@ -29,12 +29,10 @@ class Window(Struct, frozen=True, gc=False):
     # After a frame, the sub-band is blocked for a multiple of its airtime.
     off_time_factor: float  # The next window is tried instead.
     gateway_off_time_factor: float  # The frame is dropped.
+    compute_airtime_s: Callable[[int], float]  # From the payload's length. An enqueue calls it 20 times.
 
     def predict_success(self, reception: Reception) -> float:
         return erfc((self.threshold_dbm - reception.signal_dbm) / _ERFC_SCALE_DB) / 2
-
-    def compute_airtime_s(self, payload_bytes: int) -> float:
-        return compute_downlink_airtime_s(payload_bytes, self.data_rate)
 
 
 @lru_cache(maxsize=1024)
@@ -89,6 +87,7 @@ def compute_downlink_rate(settings: DeliverySettings, windows: Sequence[Window],
     return min(settings.max_downlink_rate, compute_duty_cycle_rate(settings, windows, payload_bytes))
 
 
+@lru_cache(maxsize=1024)
 def _build_window(settings: DeliverySettings, channel: Channel, offset_s: float = 0.0) -> Window | None:
     region = REGIONS[settings.region]
     try:
@@ -99,7 +98,10 @@ def _build_window(settings: DeliverySettings, channel: Channel, offset_s: float 
     gain_db = sub_band.gateway_eirp_dbm - region.device_eirp_dbm
     threshold_dbm = get_device_sensitivity_dbm(channel.data_rate) - gain_db
     off_time_factors = _get_off_time_factors(settings, sub_band)
-    return Window(offset_s, *channel, sub_band, payload_limit, threshold_dbm, *off_time_factors)
+    compute_airtime_s = cache(partial(compute_downlink_airtime_s, data_rate=channel.data_rate))
+    return Window(
+        offset_s, *channel, sub_band, payload_limit, threshold_dbm, *off_time_factors, compute_airtime_s
+    )
 
 
 def _get_off_time_factors(settings: DeliverySettings, sub_band: SubBand) -> tuple[float, float]:

@@ -211,18 +211,21 @@ class Ranches:
         invalidation_count = ranch.invalidation_count
         since_revision = 0 if ranch.is_stale else ranch.revision or 0
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
-        self._store_changes(ranch, changes)
+        records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
+        self._store_changes(ranch, changes, records)
         await self._apply_all_records(ranch)
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count
 
-    def _store_changes(self, ranch: LoadedRanch, changes: RanchChanges) -> None:
+    def _store_changes(
+        self, ranch: LoadedRanch, changes: RanchChanges, records: dict[str, CollarRecord]
+    ) -> None:
         if changes.is_complete:
             self.drain_contacts(ranch)
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.unapplied_records = {}
         ranch.revision = changes.revision
-        ranch.unapplied_records.update({record.dev_eui: record for record in changes.collars})
+        ranch.unapplied_records |= records
         for dev_eui in changes.removed_dev_euis:
             ranch.unapplied_records.pop(dev_eui, None)
         removals = list(filter(None, map(ranch.reconciler.remove_collar, changes.removed_dev_euis)))

@@ -19,7 +19,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 
 # A transaction costs the node and the database as much as tens of claims.
-MIN_COMMIT_INTERVAL_S = 0.02
+MIN_COMMIT_INTERVAL_S = 0.025
 
 
 class Receipts:

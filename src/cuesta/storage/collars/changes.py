@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cache
 from sys import intern
+from typing import NamedTuple
 
 from asyncpg import Record
 
@@ -19,15 +20,16 @@ from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans, resolve_key
 from cuesta.storage.connection.batches import iterate_batches
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
 LOADED_MOVE_COUNT = 32  # More than a collar stores. Later moves are loaded as earlier ones become due.
+_PAGE_SIZE = 5000  # Reading or freeing a page blocks the event loop for a few milliseconds.
 
 _Versions = tuple[int, ...]
 
-_SELECT_COLLARS = """
+_SELECT_COLLARS = f"""
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
         capabilities IS NOT NULL AND (SELECT ranch_id = $1 FROM receipts r
@@ -35,8 +37,15 @@ _SELECT_COLLARS = """
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup,
         has_wrong_clock, containment, uplink_order, gateway_id
-    FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2
+    FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
+    ORDER BY dev_eui LIMIT {_PAGE_SIZE}
 """
+
+
+class _Page(NamedTuple):
+    rows: list[Record]
+    selected: list[tuple[Record, _Versions, _Versions]]
+    assignments: dict[int, Assignment]
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,25 +79,32 @@ async def load_ranch(
         )
         if ranch is None:
             raise RanchNotFoundError(ranch_id)
-        rows = await connection.fetch(
-            _SELECT_COLLARS, ranch_id, 0 if ranch["is_complete"] else since_revision
-        )
-        plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
-        selected = [
-            (row, *_select_versions(row, plans[row["cohort_id"]]))
-            async for batch in iterate_batches(rows)
-            for row in batch
-            if row["retired_at"] is None
-        ]
-        version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
-        keys = {(ranch_id, version) for versions in version_lists for version in versions}
-        keys.update((ranch_id, version) for version in {row["confirmed_version"] for row in rows})
-        assignments = {each.version: each for each in (await fetch_assignments(connection, keys)).values()}
+        since_revision = 0 if ranch["is_complete"] else since_revision
+        pages = [await _fetch_page(connection, ranch_id, since_revision, "")]
+        while len(rows := pages[-1].rows) == _PAGE_SIZE:
+            pages.append(await _fetch_page(connection, ranch_id, since_revision, rows[-1]["dev_eui"]))
 
-    collars = await _build_records(selected, assignments, fleet_key)
-    removed = {*ranch["departed"], *(row["dev_eui"] for row in rows if row["retired_at"] is not None)}
-    removed.difference_update(each.dev_eui for each in collars)
+    collars, removed = [], set(ranch["departed"])
+    while pages:
+        rows, selected, assignments = pages.pop(0)
+        records = await _build_records(selected, assignments, fleet_key)
+        removed.update(row["dev_eui"] for row in rows if row["retired_at"] is not None)
+        removed.difference_update(each.dev_eui for each in records)
+        collars += records
     return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed))
+
+
+async def _fetch_page(connection: Connection, ranch_id: str, since_revision: int, after: str) -> _Page:
+    rows = await connection.fetch(_SELECT_COLLARS, ranch_id, since_revision, after)
+    plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
+    selected = [
+        (row, *_select_versions(row, plans[row["cohort_id"]])) for row in rows if row["retired_at"] is None
+    ]
+    version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
+    keys = {(ranch_id, version) for versions in version_lists for version in versions}
+    keys.update((ranch_id, version) for version in {row["confirmed_version"] for row in rows})
+    assignments = await fetch_assignments(connection, keys)
+    return _Page(rows, selected, {each.version: each for each in assignments.values()})
 
 
 def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Versions]:
