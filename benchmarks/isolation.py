@@ -92,6 +92,7 @@ async def main(names, core_count):
         environment = {
             "CUESTA_NETWORK_SERVER_KEY": "key",
             "CUESTA_NETWORK_SERVER_URLS": json.dumps(urls),
+            "CUESTA_RX1_DELAY_S": "0",
             "CUESTA_MAX_DOWNLINKS_PER_MINUTE": "0",
         }
         os.sched_setaffinity(0, cpus[:core_count])

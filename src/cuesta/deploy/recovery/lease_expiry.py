@@ -7,9 +7,8 @@ Safety does not depend on the lease: a former primary cannot commit without its 
 import asyncio
 
 import structlog
-from pyreqwest.client import Client
 
-from cuesta.deploy.probes import create_client, fetch_json
+from cuesta.deploy.probes import Client, create_client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.leader_state import encode_key
 
