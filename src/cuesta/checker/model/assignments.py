@@ -20,9 +20,11 @@ class AssignmentLog:
         for dev_eui, collar in ranch.collars.items():
             times_s = self._earliest_times_s[dev_eui]
             due_move = ranch.get_due_move(collar, ranch.now_s)._replace(time_s=ranch.now_s)
-            for move in (*ranch.list_future_moves(collar), due_move):
-                if move.name or times_s:  # A collar that never had a move is assigned nothing.
-                    times_s[move.fence] = min(move.time_s, times_s.get(move.fence, move.time_s))
+            moves = [due_move, *ranch.list_future_moves(collar)]
+            if not times_s and not any(move.name for move in moves):
+                continue  # A collar that never had a move is assigned nothing.
+            for move in moves:
+                times_s[move.fence] = min(move.time_s, times_s.get(move.fence, move.time_s))
 
     def check_enforcement(self, dev_eui: str, geometry: Geometry, time_s: float, shapes: Shapes) -> None:
         if geometry:

@@ -2,7 +2,15 @@
 
 from cuesta.checker.model import operations
 from cuesta.checker.model.edits import apply_policy, drop_unused_transits
-from cuesta.checker.model.state import Change, Delta, RanchModel, RefusalError, UnspecifiedError, pair_plans
+from cuesta.checker.model.state import (
+    Change,
+    Delta,
+    RanchModel,
+    RefusalError,
+    Timeline,
+    UnspecifiedError,
+    pair_plans,
+)
 
 
 def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
@@ -70,6 +78,7 @@ def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     moves, live_moves = ranch.timelines[key], ranch.list_live_moves(key)
     if added and set(added).isdisjoint(live_moves):
         return False
+    _require_known_ends(ranch, key, dropped)
     ranch.drop_moves(key, added)
     used_times_s = {move.time_s for move in ranch.list_pending_moves(key)}
     ranch.add_moves(key, [move for move in dropped if move.time_s not in used_times_s])
@@ -78,3 +87,12 @@ def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     if ranch.list_live_moves(key) == live_moves:
         ranch.timelines[key] = moves
     return ranch.timelines[key] != moves
+
+
+def _require_known_ends(ranch: RanchModel, key: str, moves: Timeline) -> None:
+    """The manual does not say which herd's move ends a pen that is restored after a change of herd."""
+    joined_s = max((each.joined_s for each in ranch.collars.values() if each.timeline_key == key), default=0)
+    times_s = [each.time_s for timeline in ranch.timelines.values() for each in timeline if each.is_scheduled]
+    for move in moves:
+        if move.ends_at_herd_move and any(move.time_s < time_s <= joined_s for time_s in times_s):
+            raise UnspecifiedError(f"move {move.name} may have ended before its collar changed herd")
