@@ -118,6 +118,7 @@ def check_due_moves(script: Script) -> None:
         notice = plan_due_notice(moves[min(2, script.capabilities.plan_size)].version)
         script.send_payloads([notice.build_payload(bytes(16), script.dev_eui, 0)])
         script.send_plan(notice._replace(compute_checksum=plan_due_notice(1).compute_checksum))
+        script.send_payloads([script.list_payloads(notice)[0] + b"\0"])
         script.send_plan(notice)
         script.send_plan(plan_due_notice(script.version + 1))
 
@@ -136,6 +137,9 @@ def check_short_reports(script: Script) -> None:
     script.check_reports(9)
     for script.has_valid_time in (False, True):
         script.check_reports(3, CENTER, 11)
+    script.send_fence(fence)
+    script.check_reports(11, CENTER, 11)
+    script.check_reports(2)
 
 
 def check_timed_hints(script: Script) -> None:
@@ -149,6 +153,9 @@ def check_timed_hints(script: Script) -> None:
         for payload in script.list_payloads(plan_transfer(script.create_move(script.draw_fence(24))), hint):
             script.send_payloads([payload])
             script.check_reports(8)
+        script.run_command(f"downlink {payload.hex()}")
+        script.restart()
+        script.check_state()
 
 
 def check_downlink_size(script: Script) -> None:

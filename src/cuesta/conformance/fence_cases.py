@@ -102,6 +102,8 @@ def check_version_order(script: Script) -> None:
     two, three, raw = map(script.list_payloads, plans)
     raw_two = script.list_payloads(plans[0]._replace(transfer=Transfer(move.version, True, 2)))
     script.send_payloads([two[0], three[1], raw[2], two[1], raw_two[0], new[0], *three])
+    payloads = script.list_payloads(plan_transfer(script.create_move(fences[1])))
+    script.send_payloads([payloads[0][:-1], *payloads])
 
 
 def check_containment(script: Script) -> None:
@@ -152,7 +154,7 @@ def check_unset_clock(script: Script) -> None:
     script.has_valid_time = False
     script.check_reports(2)
     script.send_fence(script.draw_fence())
-    script.send_fence(script.draw_fence(), -100)
+    script.send_fence(script.draw_fence(), -10_000)
     script.check_reports(2)
     script.has_valid_time = True
     script.check_reports(1)
@@ -178,13 +180,19 @@ def check_power_and_storage_loss(script: Script) -> None:
 
 
 def check_transfer_timeout(script: Script) -> None:
-    """A partial transfer is discarded 12 hours after its last fragment."""
+    """A partial transfer is discarded 12 hours after its last fragment, by the timer. A failure remains."""
     payloads = script.list_payloads(plan_transfer(script.create_move(script.draw_fence()), is_raw=True))
     for payload in payloads[:2]:
         script.send_payloads([payload])
         script.advance_time(TRANSFER_TIMEOUT_S - 1)
         script.check_state()
     script.advance_time(1)
+    script.check_state()
+    script.send_payloads(payloads[:1])
+    script.now += TRANSFER_TIMEOUT_S
+    script.check_reports(1)
+    script.send_payloads([*payloads[1:-1], payloads[-1][:-1]])
+    script.advance_time(TRANSFER_TIMEOUT_S + 1)
     script.check_state()
 
 

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from cuesta.conformance.script import CENTER, Script, create_rectangle
 from cuesta.protocol.fence import HALF_TURN, NO_FENCE, Fence, Point, add_points
+from cuesta.protocol.fragment import plan_transfer
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 
 
@@ -44,11 +45,13 @@ def check_handover_entry(script: Script) -> None:
         _start_handover(script)
         _check_walk(script, [300] * 5, interval_s)
     _start_handover(script)
-    _check_walk(script, [300, 300])
+    script.send_fence(_SECOND)
+    _check_walk(script, [100, 300, 300])
     script.restart()
     _check_walk(script, [300, 300])
-    script.send_fence(_SECOND)
-    _check_walk(script, [100, 300, 300, 300, 100])
+    [reissue] = script.list_payloads(plan_transfer(script.create_move(_SECOND)))
+    script.run_command(f"downlink {reissue.hex()}")
+    _check_walk(script, [300, 100])
 
 
 def check_handover_margin(script: Script) -> None:
@@ -64,6 +67,9 @@ def check_handover_margin(script: Script) -> None:
     _start_handover(script, new=Fence((create_rectangle(0, 0, 200, 100),)))
     for northing in (11, 12):
         _check_walk(script, [100] * 4, northing=northing)
+    _start_handover(script)
+    script.send_moves(script.create_move(_create_paddock(-1), previous=_FIRST))
+    _check_walk(script, [-5] * 4 + [-50] * 4)
 
 
 def check_handover_seam(script: Script) -> None:
@@ -86,6 +92,14 @@ def check_handover_zones(script: Script) -> None:
     _check_walk(script, [130, 50])
     script.send_moves(script.create_move(_FIRST, previous=fence))
     _check_walk(script, [130, 500])
+    # The first zone of the next fence is unarmed, and so are the zones of a handover that has ended.
+    for eastings, zone in (([50] * 3, create_rectangle(200, -20, 240, 20)), ([50] * 3 + [300] * 3, zones[0])):
+        _start_handover(script, new=fence)
+        _check_walk(script, eastings)
+        script.send_moves(
+            script.create_move(Fence((create_rectangle(90, -90, 390, 90), zone)), previous=fence)
+        )
+        _check_walk(script, [220, 111, 130])
 
 
 def check_handover_conditions(script: Script) -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import psutil
 
-from cuesta.conformance import capability_cases, fence_cases, handover_cases
+from cuesta.conformance import capability_cases, fence_cases, handover_cases, limit_cases
 from cuesta.conformance.random_case import check_random_traffic
 from cuesta.conformance.script import Script
 from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
@@ -27,8 +27,12 @@ class CaseResult(NamedTuple):
 
 async def run_cases(command: Sequence[str], seed: int, timeout_s: float) -> AsyncIterator[CaseResult]:
     capabilities = await _read_capabilities(command, timeout_s)
-    protocol_2_cases = [*capability_cases.CASES, *handover_cases.CASES] if capabilities else []
-    for case in [*fence_cases.CASES, *protocol_2_cases, check_random_traffic]:
+    protocol_2_cases = (
+        [*capability_cases.CASES, *handover_cases.CASES, *limit_cases.PROTOCOL_2_CASES]
+        if capabilities
+        else []
+    )
+    for case in [*fence_cases.CASES, *limit_cases.CASES, *protocol_2_cases, check_random_traffic]:
         name = case.__name__.removeprefix("check_")
         case(script := Script(capabilities, Random(f"{name} {seed}")))
         count, actual_reply = await _find_difference(command, script.exchanges, timeout_s)
