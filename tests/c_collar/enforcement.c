@@ -1,0 +1,120 @@
+/* Containment and handovers. */
+#include "collar.h"
+
+enum { PROBE_COUNT = 8, GAP_DISTANCE = 3, MARGIN_DISTANCE = 12 };
+
+/* Start a handover from the active fence to the fence of `move`, or clear the enforcement state. */
+void switch_fence(const Move *move) {
+    OpenFence listed[1 + MAX_OPEN_FENCES] = {{flash.active.fence, flash.armed_zones}};
+    if (DEFECT(open_fence_loses_armed_zones)) listed[0].armed_zones = 0;
+    memcpy(listed + 1, flash.open, flash.open_count * sizeof(OpenFence));
+    bool is_listed = DEFECT(skips_handover_fingerprint_check);
+    int open_count = 0;
+    for (int i = 0; i <= flash.open_count; i++) {
+        if (!i || !DEFECT(handover_matches_only_active_fence))
+            is_listed |= compute_fingerprint(&listed[i].fence) == move->handover;
+        if (!are_fences_equal(&listed[i].fence, &move->fence) || DEFECT(new_fence_stays_open))
+            listed[open_count++] = listed[i];
+    }
+    if (DEFECT(keeps_one_open_fence)) open_count = 1;
+    if (DEFECT(truncates_open_fences)) open_count = MIN(open_count, MAX_OPEN_FENCES);
+
+    bool starts_handover = move->has_handover && is_listed &&
+                           (flash.has_entered || DEFECT(handover_starts_before_entry)) &&
+                           (move->fence.ring_count || DEFECT(removal_starts_handover)) &&
+                           open_count <= MAX_OPEN_FENCES - DEFECT(open_fence_limit_off_by_one);
+    flash.open_count = starts_handover ? open_count : 0;
+    memcpy(flash.open, listed, flash.open_count * sizeof(OpenFence));
+    if (!starts_handover && !DEFECT(activation_keeps_entered)) flash.has_entered = false;
+    if (!DEFECT(new_fence_inherits_armed_zones)) flash.armed_zones = 0;
+    if (!DEFECT(activation_keeps_runs)) memset(ram.runs, 0, sizeof ram.runs);
+}
+
+static void compute_probes(Point position, int distance, Point *probes) {
+    int degrees = MIN(abs(position.y) / 100000, DEFECT(probe_latitude_is_not_capped) ? 89 : 80);
+    int east = distance * (32400 + degrees * degrees) / (32400 - 4 * degrees * degrees);
+    if (DEFECT(probes_ignore_latitude)) east = distance;
+    for (int i = -1; i <= 1; i++)
+        for (int j = -1; j <= 1; j++) {
+            int north = DEFECT(omits_diagonal_probes) && i ? 0 : distance;
+            if (i || j) *probes++ = (Point){reduce_longitude(position.x + i * east), position.y + j * north};
+        }
+}
+
+/* Return a bitmap of the probes at `distance` from `position` that are inside `fence`. */
+static unsigned find_probes_inside(const Fence *fence, Point position, int distance) {
+    Point probes[PROBE_COUNT];
+    compute_probes(position, distance, probes);
+    unsigned bitmap = 0;
+    for (int i = 0; i < PROBE_COUNT; i++) bitmap |= is_inside(fence, probes[i]) << i;
+    return bitmap;
+}
+
+static bool is_in_armed_zone(const OpenFence *candidate, Point position) {
+    for (int i = 1; i < candidate->fence.ring_count; i++) {
+        Fence zone = extract_ring(&candidate->fence, i);
+        bool is_armed = candidate->armed_zones >> i & 1 || DEFECT(arms_zones_immediately);
+        if (is_armed && is_inside(&zone, position)) return true;
+    }
+    return false;
+}
+
+static bool is_permitted(Point position) {
+    const OpenFence active = {flash.active.fence, flash.armed_zones};
+    int adjacent_count = 0, distance = GAP_DISTANCE + DEFECT(gap_distance_off_by_one);
+    for (int i = 0; i <= flash.open_count; i++) {
+        const OpenFence *candidate = i ? &flash.open[i - 1] : &active;
+        if (is_inside(&candidate->fence, position)) return true;
+        if (is_in_armed_zone(candidate, position)) return false;
+        adjacent_count += find_probes_inside(&candidate->fence, position, distance) != 0;
+    }
+    return adjacent_count >= (DEFECT(bridges_gap_with_one_fence) ? 1 : 2) && !DEFECT(never_bridges_gap);
+}
+
+/* Extend or end `run` with the current fix, and return whether it is complete. */
+static bool update_run(Run *run, bool is_satisfied) {
+    if (!is_satisfied) {
+        if (!DEFECT(run_counts_nonconsecutive_fixes)) run->fix_count = 0;
+        return false;
+    }
+    int64_t now = DEFECT(run_uses_clock) ? ram.clock : ram.timer;
+    if (!run->fix_count++) run->started_at = now;
+    return run->fix_count >= (DEFECT(run_completes_at_second_fix) ? 2 : 3) &&
+           (now - run->started_at >= 60 + DEFECT(run_duration_off_by_one) || DEFECT(run_ignores_duration));
+}
+
+static void update_handover(Point position) {
+    const Fence *active = &flash.active.fence;
+    int distance = MARGIN_DISTANCE - DEFECT(margin_off_by_one);
+    for (int i = 1; i < active->ring_count && !DEFECT(never_arms_zones); i++) {
+        Fence zone = extract_ring(active, i);
+        bool is_near = find_probes_inside(&zone, position, distance) && !DEFECT(arms_zone_without_margin);
+        if (update_run(&ram.runs[i], !is_near && !is_inside(&zone, position))) flash.armed_zones |= 1u << i;
+    }
+    unsigned open_probes = DEFECT(margin_applies_to_every_edge) ? 0xff : 0;
+    for (int i = 0; i < (DEFECT(margin_tests_only_first_open_fence) ? 1 : flash.open_count); i++)
+        open_probes |= find_probes_inside(&flash.open[i].fence, position, distance);
+    if (DEFECT(handover_ends_without_margin)) open_probes = 0;
+    bool has_passed_margin = !(open_probes & ~find_probes_inside(active, position, distance));
+    if (update_run(&ram.runs[0], has_passed_margin && is_inside(active, position))) {
+        flash.open_count = 0;
+        if (!DEFECT(handover_end_keeps_armed_zones)) flash.armed_zones = 0;
+    }
+}
+
+Containment process_fix(const Point *position) {
+    if (!flash.active.fence.ring_count) return NO_FENCE;
+    if (!position) {
+        if (!DEFECT(invalid_fix_keeps_runs)) memset(ram.runs, 0, sizeof ram.runs);
+        if (DEFECT(invalid_fix_clears_entered)) flash.has_entered = false;
+        return NOT_ENFORCED;
+    }
+    if (flash.open_count) update_handover(*position);
+    if (flash.open_count ? is_permitted(*position) : is_inside(&flash.active.fence, *position)) {
+        flash.has_entered = true;
+        return CONTAINED;
+    }
+    if (!flash.has_entered) return NOT_ENFORCED;
+    if (DEFECT(escape_clears_entered)) flash.has_entered = false;
+    return ESCAPED;
+}
