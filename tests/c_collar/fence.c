@@ -76,13 +76,19 @@ bool are_fences_equal(const Fence *first, const Fence *second) {
            !memcmp(first->corners, second->corners, first->corner_count * sizeof(Point));
 }
 
+static void build_crc_table(uint32_t *table) {
+    for (int i = 0; i < 256; i++) {
+        table[i] = i;
+        for (int bit = 0; bit < 8; bit++) table[i] = table[i] >> 1 ^ (table[i] & 1 ? 0xedb88320 : 0);
+    }
+}
+
 uint32_t compute_fingerprint(const Fence *fence) {
+    static uint32_t table[256];
+    if (!table[1]) build_crc_table(table);
     uint8_t bytes[MAX_CANONICAL_BYTES];
     int size = encode_canonical(fence, bytes);
     uint32_t crc = UINT32_MAX;
-    for (int i = 0; i < size; i++) {
-        crc ^= bytes[i];
-        for (int bit = 0; bit < 8; bit++) crc = crc >> 1 ^ (crc & 1 ? 0xedb88320 : 0);
-    }
+    for (int i = 0; i < size; i++) crc = crc >> 8 ^ table[(crc ^ bytes[i]) & 0xff];
     return ~crc;
 }

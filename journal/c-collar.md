@@ -1,0 +1,60 @@
+# Testing the specification with a C collar
+
+## Problem
+
+With only the protocol 1 vectors, 24 of 28 defective collars passed. `cuesta collar test` replaces them, but it compares with the
+reference collar, so it shows neither that the specification is sufficient nor that its own cases are.
+
+## Method
+
+A model that had not read the reference collar, the conformance cases or the decoder wrote `tests/c_collar/` from `docs/protocol.md`,
+`docs/collar-test.md` and the vectors. It wrote all 177 defects, and assigned each a capability set, before the first run.
+
+## Gaps in the specification
+
+The collar passed on its first run with five capability sets, and then with each optional capability alone. No answer came from a
+test failure. These points needed a guess:
+
+| Question | Guess |
+|---|---|
+| Is a protocol 1 collar's maximum downlink 51 or 242 bytes? It depended on a backend setting. | Both were built, and both passed |
+| Can `MAX_BYTES` exceed 51? | Yes; cap it |
+| Is a fragment of version 0 malformed? | No; rule 2 applies |
+| Is activation time 0 the same as none? Their tags are equal. | No; it needs valid time |
+| Do a due notice's index, count and `is_raw` matter? | No |
+| What does a due notice for a version that is not held do? | It fails as a body, with state 3 |
+| Does a delta shape of no rings have a fingerprint, kx and ky? | Yes |
+| Does an announcement count as the last protocol 2 report? | Yes |
+| Is the due flag sent without an activation time? | No |
+| Does a failure state expire, or block lower versions? | Neither |
+
+There were no protocol 2 vectors, and the vectors named states differently from the specification.
+
+## Gaps in the conformance cases
+
+On the first run, with seed 0, 149 defects failed and 28 survived. The five that motivated the test all failed: ignored exclusion zones,
+a bounding box, an unchecked removal, mixed versions and a cancelled move that is kept.
+
+| Missing input | Survivors |
+|---|---|
+| A CMAC message of whole blocks, such as a handover to a fence of two rings and an odd corner count | `cmac_uses_wrong_subkey_for_full_block` |
+| Valid but unusual encodings | `rejects_overlong_version`, `limits_rice_quotient_to_31`, `limits_body_to_255_bytes` |
+| A malformed message with the checksum that a lenient decoder computes | `skips_point_longitude_check`, `skips_point_latitude_check`, `skips_offset_latitude_check`, `accepts_reserved_handover_kind`, `accepts_reserved_fence_kind`, `accepts_version_overflow`, `accepts_time_overflow`, `accepts_due_notice_with_trailing_bytes` |
+| A fragment that replaces a different one | `keeps_first_duplicate_fragment` |
+| Loss of valid time, a clock step, a long wait | `uses_invalid_clock`, `treats_time_zero_as_absent`, `failure_state_expires`, `timer_follows_clock` (protocol 1 only) |
+| Geometry at its limits | `tests_only_eight_rings`, `cross_product_in_float`, `compares_fences_by_fingerprint` |
+| A plan at its size limit | `plan_size_counts_due_moves`, `rejected_plan_changes_library` |
+| Consecutive activations with handovers | `new_fence_inherits_armed_zones`, `handover_end_keeps_armed_zones`, `margin_tests_only_first_open_fence`, `equal_fence_ends_runs` |
+| Report state across a reboot or a change of size limit | `reboot_keeps_hint`, `partial_report_keeps_tag_counter` |
+
+## Running the defects in the test suite
+
+All times are from a busy machine, so only CPU time is given.
+
+| Option | CPU time |
+|---|---|
+| `run_cases` for each defect, up to its first failed case | 188 s |
+| Record the cases once per capability set; replay them whole, without and with each defect | 83 s, with the same 28 survivors |
+| Replay up to the first wrong reply, with a table-driven CRC and six capability sets instead of nine. Chosen. | 35 s |
+
+The five motivating defects also go through `run_cases`, which covers the runner's own comparison.

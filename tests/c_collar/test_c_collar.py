@@ -1,0 +1,169 @@
+"""The conformance test accepts a C collar written from the specification, and rejects its planted defects."""
+
+import asyncio
+import contextlib
+import functools
+import json
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cuesta.conformance.runner import run_cases
+
+SOURCE_DIRECTORY = Path(__file__).parent
+VECTORS_PATH = SOURCE_DIRECTORY.parents[1] / "docs" / "protocol-vectors.json"
+SEED = 0
+TIMEOUT_S = 30
+
+# Values of the collar's CAPABILITIES argument.
+PROFILES = {
+    "protocol_1": "protocol-1",
+    "cuesta": "560cfc",
+    "minimal": "084cc0",
+    "maximal": "fffcbc",
+    "handover_and_timed_hints": "084ce4",
+    "slots_and_short_reports": "084cd8",
+}
+PROFILE_BY_DEFECT = dict(
+    re.findall(r"(?m)^DEFINE_DEFECT\((\w+), (\w+)\)", (SOURCE_DIRECTORY / "defects.def").read_text())
+)
+# Gaps in the conformance cases; see journal/c-collar.md.
+SURVIVING_DEFECTS = {
+    "rejects_overlong_version",
+    "limits_rice_quotient_to_31",
+    "skips_point_longitude_check",
+    "skips_point_latitude_check",
+    "skips_offset_latitude_check",
+    "accepts_reserved_handover_kind",
+    "accepts_reserved_fence_kind",
+    "accepts_version_overflow",
+    "accepts_time_overflow",
+    "limits_body_to_255_bytes",
+    "accepts_due_notice_with_trailing_bytes",
+    "keeps_first_duplicate_fragment",
+    "failure_state_expires",
+    "new_fence_inherits_armed_zones",
+    "margin_tests_only_first_open_fence",
+    "handover_end_keeps_armed_zones",
+    "cross_product_in_float",
+    "tests_only_eight_rings",
+    "compares_fences_by_fingerprint",
+    "timer_follows_clock",
+    "reboot_keeps_hint",
+    "treats_time_zero_as_absent",
+    "uses_invalid_clock",
+    "equal_fence_ends_runs",
+    "plan_size_counts_due_moves",
+    "rejected_plan_changes_library",
+    "partial_report_keeps_tag_counter",
+    "cmac_uses_wrong_subkey_for_full_block",
+}
+
+
+def run_collar(command, lines):
+    stdin_text = "".join(f"{line}\n" for line in lines)
+    return subprocess.check_output(command, input=stdin_text, text=True, timeout=TIMEOUT_S).splitlines()
+
+
+@pytest.fixture(scope="module")
+def executable(tmp_path_factory):
+    if shutil.which("cc") is None:
+        pytest.skip("needs a C compiler: cc is not on PATH")
+    path = str(tmp_path_factory.mktemp("c_collar") / "collar")
+    subprocess.run(["cc", "-std=c11", "-O1", "-o", path, *SOURCE_DIRECTORY.glob("*.c")], check=True)
+    return path
+
+
+@pytest.fixture(scope="module")
+def get_results(executable):
+    """Return a cached function from a profile to the case results of the collar without a defect."""
+
+    async def collect_results(profile):
+        return [result async for result in run_cases([executable, PROFILES[profile]], SEED, TIMEOUT_S)]
+
+    return functools.cache(lambda profile: asyncio.run(collect_results(profile)))
+
+
+@pytest.fixture(scope="module")
+def find_mismatch(executable, get_results):
+    """Return a function that replays a profile's cases and returns the first exchange whose reply differs.
+
+    It replays the recorded commands as one batch, because run_cases takes seconds per defect.
+    """
+
+    def replay_cases(profile, *arguments):
+        exchanges = [exchange for result in get_results(profile) for exchange in result.exchanges]
+        input_path = Path(executable).with_suffix(".input")
+        input_path.write_text("".join(f"{line}\n" for line, _ in exchanges))
+        command = [executable, PROFILES[profile], *arguments]
+        with (
+            input_path.open() as input_file,
+            subprocess.Popen(command, stdin=input_file, stdout=subprocess.PIPE, text=True) as process,
+        ):
+            for (line, expected_reply), reply in zip(exchanges, process.stdout, strict=True):
+                if reply.strip() != expected_reply:
+                    return line, expected_reply
+        return None
+
+    return replay_cases
+
+
+@pytest.mark.parametrize("profile", PROFILES)
+def test_collar_passes_every_case(get_results, find_mismatch, profile):
+    results = get_results(profile)
+
+    assert results
+    assert [result.name for result in results if result.actual_reply is not None] == []
+    assert find_mismatch(profile) is None
+
+
+def test_collar_reproduces_the_vectors(executable):
+    vectors = json.loads(VECTORS_PATH.read_text())
+    lines = [f"reset {vectors['dev_eui']} {vectors['key']}"]
+    for step in vectors["steps"]:
+        position = " ".join(map(str, step["position"] or ["-"]))
+        lines.append(f"time {step['time']} {step['time']}")
+        if step["downlink"]:
+            lines.append(f"downlink {step['downlink']}")
+        lines += [
+            "fence",
+            "interval",
+            f"report {step['max_uplink_bytes']} {step['battery_percent']} {position}",
+        ]
+
+        *_, fence, interval, uplink = run_collar([executable, PROFILES["protocol_1"]], lines)
+
+        assert fence.split()[1] == (step["expected_fence"] or "-"), step["description"]
+        assert interval == f"{step['expected_interval_s']} jitter", step["description"]
+        assert uplink == step["expected_uplink"], step["description"]
+
+
+@pytest.mark.parametrize("defect", PROFILE_BY_DEFECT)
+def test_defect_changes_a_reply_in_some_case(find_mismatch, defect):
+    mismatch = find_mismatch(PROFILE_BY_DEFECT[defect], defect)
+
+    if mismatch is None and defect in SURVIVING_DEFECTS:
+        pytest.xfail(f"no conformance case detects {defect}")
+    assert mismatch is not None
+
+
+@pytest.mark.parametrize(
+    "defect",
+    [
+        "ignores_exclusion_zones",
+        "tests_only_bounding_box",
+        "skips_removal_checksum",
+        "mixes_versions",
+        "keeps_cancelled_move",
+    ],
+)
+async def test_runner_reports_a_failed_case(executable, defect):
+    command = [executable, PROFILES[PROFILE_BY_DEFECT[defect]], defect]
+    async with contextlib.aclosing(run_cases(command, SEED, TIMEOUT_S)) as results:
+        async for result in results:
+            if result.actual_reply is not None:
+                return
+    pytest.fail(f"every case passed with defect={defect}")
