@@ -189,7 +189,8 @@ def check_transfer_timeout(script: Script) -> None:
     script.advance_time(1)
     script.check_state()
     script.send_payloads(payloads[:1])
-    script.now += TRANSFER_TIMEOUT_S
+    if script.is_protocol_2:
+        script.now += TRANSFER_TIMEOUT_S
     script.check_reports(1)
     script.send_payloads([*payloads[1:-1], payloads[-1][:-1]])
     script.advance_time(TRANSFER_TIMEOUT_S + 1)
