@@ -16,6 +16,7 @@ class RanchDelay(Ranch):
     estimated_completion_at: datetime | None = Field(
         description="When its responsive collars should have their fences; null if none waits, or if unknown."
     )
+    estimated_remaining_s: float | None = Field(description="The same estimate, in seconds from now.")
     cause: DelayCause | None = Field(description="Null if no collar waits.")
     gateway_id: str | None = Field(description="The gateway that `cause` refers to.")
     gateway_name: str | None = Field(description="Its name, or else its id.")

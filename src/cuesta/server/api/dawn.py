@@ -61,6 +61,7 @@ async def _fetch_delay(context: ApiContext, ranch: Ranch, gateways: Sequence[Gat
     view = await context.live_view.get_ranch(ranch.id) if is_progressing else None
     fields = {
         "estimated_completion_at": view and view.completion_time,
+        "estimated_remaining_s": view and view.completion_time and view.completion_time - view.time,
         "cause": cause,
         "gateway_id": gateway and gateway.gateway_id,
         "gateway_name": gateway and (gateway.name or gateway.gateway_id),
@@ -69,5 +70,5 @@ async def _fetch_delay(context: ApiContext, ranch: Ranch, gateways: Sequence[Gat
 
 
 def _get_rank(delay: RanchDelay) -> tuple[float, bool, str]:
-    completion_time = delay.estimated_completion_at.timestamp() if delay.estimated_completion_at else 0
-    return -inf if delay.cause == "gateway_silent" else -completion_time, delay.cause is None, delay.name
+    remaining_s = inf if delay.cause == "gateway_silent" else delay.estimated_remaining_s or 0
+    return -remaining_s, delay.cause is None, delay.name

@@ -71,10 +71,9 @@ function createSummary({ store, buildLink }) {
   );
 }
 
-function createRanchRow({ store, buildLink }, ranch) {
+function createRanchRow({ buildLink }, ranch) {
   const { queue_length: count, collar_count: total, estimated_completion_at: completionTime } = ranch;
   const cause = CAUSES[ranch.cause];
-  const remainingS = (Date.parse(completionTime) - Date.parse(store.state.time)) / 1000;
   return createRow({
     href: buildLink("ranches", ranch.id),
     leading: createToneIcon(cause?.tone ?? "good"),
@@ -86,7 +85,7 @@ function createRanchRow({ store, buildLink }, ranch) {
     trailing:
       completionTime &&
       createRowValue(
-        createElement("strong", {}, formatDuration(remainingS)),
+        createElement("strong", {}, formatDuration(ranch.estimated_remaining_s)),
         createElement("br"),
         formatTime(completionTime, ranch),
       ),
