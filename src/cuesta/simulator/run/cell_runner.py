@@ -9,12 +9,13 @@ from cuesta.client.api import CuestaClient
 from cuesta.simulator.run.clock import CellClock, CellLimiter, TimePublisher
 from cuesta.simulator.run.farmer import Farmer
 from cuesta.simulator.run.operator import Operator
+from cuesta.simulator.run.readers import are_collars_synced
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.webhooks import WebhookSender, is_success
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.edit_plan import PlannedEdit
-from cuesta.simulator.world.layout import CellLayout
+from cuesta.simulator.world.layout import CellLayout, RanchLayout
 from cuesta.simulator.world.messages import (
     CollarFault,
     FenceEnforced,
@@ -24,6 +25,7 @@ from cuesta.simulator.world.messages import (
     Webhook,
 )
 
+_POLL_INTERVAL_S = 180
 _FOLLOW_UP_FACTOR = 1.1  # Covers the time until the next request of the same queue update.
 
 
@@ -80,7 +82,7 @@ class CellRunner(ConnectedCell):
         super().__init__(cell, layout, sender, publish_time)
         self.is_finished = False
         self._recorder = recorder
-        self._operators: list[Operator] = []
+        self._unfinished_ranch_ids: set[str] = set()
         self._are_collars_stopped = False
 
     def start_farmers(
@@ -95,11 +97,30 @@ class CellRunner(ConnectedCell):
             ]
             for farmer in farmers:
                 self.clock.start_task(farmer.perform_actions([*ranch_edits, *ranch.replacements]))
-            if scenario.operations.count:
-                operator = Operator(client, self._recorder, self.clock, scenario, ranch)
-                origin = self.layout.projection.to_point(ranch.herds[0].center)
-                self.clock.start_task(operator.perform_operations(farmers, origin, epoch))
-                self._operators.append(operator)
+            collar = scenario.collar
+            if scenario.operations.count or collar.wrong_clock_fraction or collar.storage_loss_fraction:
+                self._unfinished_ranch_ids.add(ranch.ranch_id)
+                self.clock.start_task(self._finish_ranch(client, scenario, ranch, farmers, epoch))
+
+    async def _finish_ranch(
+        self,
+        client: CuestaClient,
+        scenario: Scenario,
+        ranch: RanchLayout,
+        farmers: list[Farmer],
+        epoch: float,
+    ) -> None:
+        """Perform the operations, then wait for new and reissued versions, which only the API knows."""
+        while not all(farmer.is_finished for farmer in farmers):
+            await self.clock.sleep_until(self.clock.synchronize() + _POLL_INTERVAL_S)
+        if scenario.operations.count:
+            operator = Operator(client, self._recorder, self.clock, scenario, ranch)
+            await operator.perform_operations(
+                farmers, self.layout.projection.to_point(ranch.herds[0].center), epoch
+            )
+        while not await are_collars_synced(client, ranch):
+            await self.clock.sleep_until(self.clock.synchronize() + _POLL_INTERVAL_S)
+        self._unfinished_ranch_ids.remove(ranch.ranch_id)
 
     async def run_until(self, until_s: float, limiter: CellLimiter | None) -> None:
         """Run until `until_s` or until completion: in real time, or accelerated under `limiter`."""
@@ -110,11 +131,7 @@ class CellRunner(ConnectedCell):
 
     def _check_completion(self) -> bool:
         """Stop the collars once the cell has converged, and return whether no webhook remains."""
-        if (
-            not self._are_collars_stopped
-            and self.cell.is_converged()
-            and all(operator.is_finished for operator in self._operators)
-        ):
+        if not self._are_collars_stopped and self.cell.is_converged() and not self._unfinished_ranch_ids:
             self._are_collars_stopped = True
             self.cell.stop_collars()
         self.is_finished = (

@@ -35,7 +35,6 @@ class Operator:
     def __init__(
         self, client: CuestaClient, recorder: Recorder, clock: Clock, scenario: Scenario, ranch: RanchLayout
     ) -> None:
-        self.is_finished = False
         self._client = client
         self._recorder = recorder
         self._clock = clock
@@ -45,8 +44,6 @@ class Operator:
 
     async def perform_operations(self, farmers: list[Farmer], origin: Point, epoch: float) -> None:
         """`origin` is the centre of the first shape, and `epoch` the Unix time of simulated time 0."""
-        while not all(farmer.is_finished for farmer in farmers):
-            await self._sleep(_READ_INTERVAL_S)
         model = await self._start_model(farmers, origin, epoch)
         # If the backend saves what the model refuses, no further result is known. The checker reports it.
         with contextlib.suppress(RefusalError, UnspecifiedError):
@@ -57,9 +54,8 @@ class Operator:
                 self._recorder.write_event(response)
                 if not response.refusal:
                     model = apply_operation(model.advance_time(response.simulated_s), response.operation)
-        while not await self._are_collars_synced():
-            await self._poll_herds(model, _READ_INTERVAL_S)
-        self.is_finished = True
+        end_s = max((move.time_s for moves in model.timelines.values() for move in moves), default=0)
+        await self._poll_herds(model, max(0, end_s - self._clock.synchronize()) + _READ_INTERVAL_S)
 
     def _draw_interval(self) -> float:
         """An interval ends early at the start of a fault, so that every fault meets operations."""
@@ -122,11 +118,6 @@ class Operator:
             self._recorder.write_event(
                 events.HerdRead(time.monotonic(), self._ranch.ranch_id, started_at, start_s, end_s, herds)
             )
-
-    async def _are_collars_synced(self) -> bool:
-        dev_euis = {collar.dev_eui for collar in self._ranch.list_devices() if collar.is_reachable}
-        collars = [collar for collar in await self._list_items("/collars") if collar["dev_eui"] in dev_euis]
-        return all(collar["confirmed_version"] == collar["desired_version"] for collar in collars)
 
     async def _list_items(self, path: str) -> list[Json]:
         items: list[Json] = []

@@ -7,7 +7,7 @@ from http import HTTPStatus
 
 from cuesta.checker import events
 from cuesta.client.api import CuestaClient
-from cuesta.client.transport import ApiError, UnavailableError
+from cuesta.client.transport import ApiError, ClientError, UnavailableError
 from cuesta.simulator.run.access import SINGLE_ATTEMPT
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.world.layout import RanchLayout
@@ -39,6 +39,16 @@ async def poll_status(
             ranch_id, dev_eui = random.choice(recorder.recent_collars if is_recent else all_collars)
             if dev_eui not in retired_dev_euis:
                 await _read_status(client, node_url, recorder, ranch_id, dev_eui)
+
+
+async def are_collars_synced(client: CuestaClient, ranch: RanchLayout) -> bool:
+    """Return whether the API answers, and shows that each reachable collar has confirmed its whole plan."""
+    dev_euis = {collar.dev_eui for collar in ranch.list_devices() if collar.is_reachable}
+    try:
+        collars = [collar async for collar in client.select_ranch(ranch.ranch_id).list_collars()]
+    except ClientError:
+        return False
+    return all(each.confirmed_version == each.desired_version for each in collars if each.dev_eui in dev_euis)
 
 
 async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: RanchLayout) -> None:
