@@ -30,3 +30,30 @@ a repeat, so it sits at the target.
 It does not transfer to other conditions. Before the refit it was within 25% for 41% of edits in shared cells, where
 it cannot see the other ranch, for about 6% in storm, and for none with 25% burst loss, where one collar's bad luck
 decides the outcome.
+
+## The 90% time and a range
+
+That estimator had no loss, no neighbours and no learned limit, and its target was partly luck. The estimate is now the
+time until 90% of a herd holds the fence, and a range for its last collar. The inputs and outcomes of 372 edits were recorded in
+process: about 900 collars of each generated scenario 1 to 30, and parts of dawn, field and storm (seed 21) with and without a
+limit. The figures are on those same edits, for the generated scenarios.
+
+| Model | 90% time within 25% | Last collar in the range |
+|---|---|---|
+| Pouring over the whole cell, plus a wait of one report interval per lost attempt; guessed constants (187 of the edits) | 63% | 76% |
+| The same with a congestion term, 14 constants fitted freely | 70% | 77% |
+| No limit on offers at a gateway that reaches the whole herd; shares kept at most 1 | 71% | 78% |
+| As implemented: the two waits overlap, and a herd's gateways lose some of each other's slots | 71% | 79% |
+
+The free fit chose a precedence of 1.8 and a collision share of 3.1, which are shares, and was 57% too late on dawn without a limit.
+It was compensating for a double count: the wait for a collar's report was in both the offer rate and the report wait. With that
+removed, the fit added the two waits, and an existing test showed the result to be twice too late for one saturated gateway. The
+sum had stood in for the inefficiency of sharing a herd between gateways, which now has its own term. Constants that fitted to
+their neutral value were deleted, among them the exponent of the predicted downlink success.
+
+What remains:
+
+- A scenario's first edits are saved when the backend has heard each collar once or never, so it has no loss to observe. In
+  storm without a limit, those estimates were up to 5 times too early. A running fleet has that history.
+- The loss is that of uplinks on the strongest links. A few weak collars decide the 90% time of some herds, at 300 s a retry.
+- Later edits take some slots from earlier ones.

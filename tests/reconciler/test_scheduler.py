@@ -139,12 +139,11 @@ def test_gateway_load_and_estimates_follow_the_backlog():
         ranch.update_record(collar, assignments=(assignment,))
     [load] = ranch.reconciler.get_gateway_loads(ranch.now)
     assert (load.pending_collar_count, load.pending_fragment_count) == (180, 360)
-    old, new, urgent = (
-        ranch.reconciler.estimate_completion(version, ranch.now) - ranch.now for version in (1, 2, 3)
-    )
+    estimator = ranch.reconciler.estimator
+    old, new, urgent = (estimator.estimate_version(version, ranch.now).last_s for version in (1, 2, 3))
     assert 1200 < urgent < 2100 < old < new  # 120 fragments take 1,200 s at 6 a minute.
-    assert ranch.reconciler.estimate_completion(4, ranch.now) is None
-    assert ranch.reconciler.estimate_completion(1, ranch.now + 7200) is None  # Every collar is silent.
+    assert estimator.estimate_version(4, ranch.now) is None
+    assert estimator.estimate_version(1, ranch.now + 7200) is None  # Every collar is silent.
 
 
 def test_there_is_no_limit_per_minute_until_items_stay_unsent():

@@ -22,6 +22,7 @@ from cuesta.protocol.fence import NO_FENCE, Assignment, snap_point
 from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag, derive_collar_key
+from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.gateways import GatewayLoad
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
@@ -40,6 +41,7 @@ ADMIN_TOKEN = "administrator-token"
 FLEET_KEY = bytes(range(32))
 SIGNING_KEY = bytes(range(32, 64))
 ESTIMATED_DURATION_S = 600
+ESTIMATE = Estimate(400, ESTIMATED_DURATION_S, 450, 1200)
 HERD_ID = "heifers"
 WEST_PADDOCK = make_polygon(make_rectangle(0, 0, 200, 200))
 EAST_PADDOCK = make_polygon(make_rectangle(300, 0, 600, 200))
@@ -54,7 +56,10 @@ class ConstantLiveView:
             GatewayLoad("idle", now, 0, 0, 0.0, 0.0, 1.0),
             GatewayLoad("busy", now, 40, 80, 6.0, 1.0, 0.7),
         ]
-        return RanchView("node:1", now, dict.fromkeys(versions, now + ESTIMATED_DURATION_S), loads)
+        return RanchView("node:1", now, dict.fromkeys(versions, ESTIMATE), loads)
+
+    async def estimate_proposal(self, ranch_id, proposal):
+        return None
 
     async def get_survey(self, ranch_id):
         return None

@@ -30,7 +30,7 @@ async def run_scenario(name, output_directory, overrides=(), **options):
 
 
 def assert_success(report):
-    assert report.violations == []
+    assert report.violations == [], report.violations
     assert report.unconfirmed_count == 0
     assert report.assignment_count > report.unreachable_count
 

@@ -17,7 +17,7 @@ from cuesta.forecast.inputs import ForecastInput, ObservedGateway, ObservedHerd,
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Fence, Point, convert_to_degrees
 from cuesta.protocol.flash import Flash
-from cuesta.reconciler.link_survey import LinkCounts
+from cuesta.reconciler.link_survey import LinkCounts, sum_counts
 from cuesta.simulator.in_process import CellRun
 from cuesta.simulator.scenario import EditWave, NetworkServerSettings, RadioSettings, Scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit
@@ -54,7 +54,7 @@ class CellModel:
             [*filter(None, learned_limits)] or [0]
         )
         self._settings = settings = replace_fields(forecast.settings, max_downlinks_per_minute=limit)
-        counts = link_model.sum_counts(ranch.link_counts for ranch in ranches)
+        counts = sum_counts(ranch.link_counts for ranch in ranches)
         radio = RadioSettings(
             region=settings.region,
             min_spreading_factor=median_low(each.spreading_factor for each in observations),
@@ -124,7 +124,7 @@ class CellModel:
         for survey, reconciler in zip(surveys, run.reconcilers.values(), strict=True):
             survey.sample_size = reconciler.collar_count
         run.advance(_CALIBRATION_S)
-        return link_model.sum_counts(survey.counts for survey in surveys)
+        return sum_counts(survey.counts for survey in surveys)
 
     def _create_run(
         self, radio: RadioSettings, seed: int, edits: list[PlannedEdit], new_gateway: Point | None

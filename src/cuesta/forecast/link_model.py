@@ -1,11 +1,11 @@
 """Estimates the simulator's radio parameters from what the backend has observed."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from math import dist, log10, sqrt
 from statistics import NormalDist, fmean, linear_regression, pstdev
 from typing import NamedTuple
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from cuesta.forecast.inputs import ObservedHerd
 from cuesta.lorawan.airtime import DataRate
@@ -29,10 +29,6 @@ _EXPONENT_RANGE = 2.0, 4.5
 class HerdLinks(NamedTuple):
     mean_losses_db: dict[str, float]  # By the id of each gateway that has heard the herd.
     shadowing_sigma_db: float  # Between its collars.
-
-
-def sum_counts(counts: Iterable[LinkCounts]) -> LinkCounts:
-    return LinkCounts(*map(sum, zip(*map(astuple, counts), strict=True)))
 
 
 def estimate_fading(radio: RadioSettings, counts: LinkCounts) -> RadioSettings:

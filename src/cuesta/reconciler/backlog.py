@@ -10,6 +10,7 @@ class Backlog:
     def __init__(self, gateways: RanchGateways) -> None:
         self.by_collar: dict[str, Delivery] = {}
         self.by_version: dict[int, dict[str, Delivery]] = {}
+        self.peak_counts: dict[int, int] = {}  # The most deliveries that each version has had.
         self._gateways = gateways
         for link in gateways.values():
             link.add_pending(-link.pending_collar_count, -link.pending_fragment_count)
@@ -17,8 +18,10 @@ class Backlog:
     def add_delivery(self, delivery: Delivery) -> None:
         dev_eui = delivery.collar.record.dev_eui
         self.by_collar[dev_eui] = delivery
-        group = self.by_version.setdefault(delivery.assignment.version, {})
+        version = delivery.assignment.version
+        group = self.by_version.setdefault(version, {})
         group[dev_eui] = delivery
+        self.peak_counts[version] = max(self.peak_counts.get(version, 0), len(group))
         # Only a version's first collar is planned now. The others are corrected at their next uplinks.
         self.update_gateway_totals(delivery, next(iter(group.values())).plan.transfer.fragment_count)
 
@@ -27,7 +30,7 @@ class Backlog:
             version = delivery.assignment.version
             del self.by_version[version][dev_eui]
             if not self.by_version[version]:
-                del self.by_version[version]
+                del self.by_version[version], self.peak_counts[version]
             self._add_to_gateway(delivery, -1)
             delivery.withdraw_expected_uplinks()
 

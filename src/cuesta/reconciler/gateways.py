@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 from math import inf
+from typing import Any
+from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
@@ -89,6 +91,8 @@ class GatewayTable(dict[str, Gateway]):
 
     def __init__(self, settings: DeliverySettings, is_shared: bool = False) -> None:
         self.mac_traffic = MacTraffic()
+        # Each loaded ranch's CompletionEstimator, by the id of its RanchGateways.
+        self.estimators: WeakValueDictionary[int, Any] = WeakValueDictionary()
         self._settings = settings
         self.is_leased = is_shared and settings.must_enforce_duty_cycle
 

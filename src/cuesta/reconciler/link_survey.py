@@ -1,9 +1,10 @@
 """Measures fading and loss bursts on the strongest links of a sample of a ranch's collars, for forecasts."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from itertools import islice
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from cuesta.reconciler.collar import CollarState
 
@@ -19,6 +20,10 @@ class LinkCounts(Struct):
     lost_count: float = 0.0
     burst_count: float = 0.0
     fading_variance_sum: float = 0.0  # In dB squared, with one term for each heard frame.
+
+
+def sum_counts(counts: Iterable[LinkCounts]) -> LinkCounts:
+    return LinkCounts(*map(sum, zip(*map(astuple, counts), strict=True)))
 
 
 class CollarObservation(Struct, frozen=True, array_like=True, gc=False):
@@ -88,4 +93,4 @@ class LinkSurvey:
         counts.burst_count += lost_count > 0
         counts.fading_variance_sum += signal_change_db**2 / 2
         if counts.heard_count > _MAX_FRAME_COUNT:
-            self.counts = LinkCounts(*(getattr(counts, name) / 2 for name in counts.__struct_fields__))
+            self.counts = LinkCounts(*(value / 2 for value in astuple(counts)))

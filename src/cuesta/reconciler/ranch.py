@@ -6,19 +6,23 @@ latest can only yield receipt claims and a proved storage loss, which the databa
 `now` is the backend's clock. Timestamps are converted to it here, so the dispatcher sees no other time.
 """
 
+from collections.abc import Sequence
 from functools import lru_cache
 
 from msgspec import Struct, structs
 
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import Containment, Report, decode_report
 from cuesta.reconciler.airtime_ledger import AirtimeClaim
 from cuesta.reconciler.collar import CollarState, merge_receptions
+from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
-from cuesta.reconciler.estimate import CompletionEstimator
+from cuesta.reconciler.estimates.estimator import CompletionEstimator
+from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.link_survey import LinkSurvey, RanchSurvey
 from cuesta.reconciler.settings import DeliverySettings
@@ -54,7 +58,8 @@ class RanchReconciler:
             gateways = RanchGateways(GatewayTable(settings))
         self.link_survey = LinkSurvey()
         self._dispatcher = Dispatcher(settings, gateways)
-        self._estimator = CompletionEstimator(settings, self._dispatcher)
+        self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey)
+        self._encoding = settings.encoding
         self._collars: dict[str, CollarState] = {}
         self._contacted: dict[str, CollarState] = {}
 
@@ -128,14 +133,24 @@ class RanchReconciler:
         contacted, self._contacted = self._contacted, {}
         return list(map(self._build_contact, contacted.values()))
 
-    def estimate_completion(self, version: int, now: float) -> float | None:
-        """Return the time by which `version` should be delivered; None if no collar awaits it."""
-        remaining_s = self._estimator.estimate_remaining_s(version, now)
-        return None if remaining_s is None else now + remaining_s
+    def estimate_proposal(
+        self, assignment: Assignment, dev_euis: Sequence[str], collar_count: int
+    ) -> Estimate | None:
+        """Estimate `assignment` for `collar_count` collars, of which `dev_euis` is a sample."""
+        sample = [
+            Delivery(collar, assignment, self._encoding)
+            for collar in map(self._collars.get, dev_euis)
+            if collar
+        ]
+        for delivery in sample:
+            delivery.missing_count = delivery.plan.transfer.fragment_count
+        return self.estimator.estimate_proposal(sample, collar_count, assignment.assigned_at)
 
     def estimate_last_completion(self, now: float) -> float | None:
-        times = (self.estimate_completion(version, now) for version in self._dispatcher.backlog.by_version)
-        return max(filter(None, times), default=None)
+        estimates = (
+            self.estimator.estimate_version(each, now) for each in self._dispatcher.backlog.by_version
+        )
+        return max((now + estimate.last_s for estimate in estimates if estimate), default=None)
 
     def get_gateway_loads(self, now: float) -> list[GatewayLoad]:
         return [link.build_load(now) for link in self._dispatcher.gateways.values()]

@@ -82,12 +82,6 @@ def compute_duty_cycle_rate(
     )
 
 
-def compute_downlink_rate(settings: DeliverySettings, windows: Sequence[Window], payload_bytes: int) -> float:
-    """Return the downlinks per second that one gateway can sustain in `windows`."""
-    return min(settings.max_downlink_rate, compute_duty_cycle_rate(settings, windows, payload_bytes))
-
-
-@lru_cache(maxsize=1024)
 def _build_window(settings: DeliverySettings, channel: Channel, offset_s: float = 0.0) -> Window | None:
     region = REGIONS[settings.region]
     try:

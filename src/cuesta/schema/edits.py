@@ -129,6 +129,14 @@ class EditWarning(ResponseModel):
     locations: list[tuple[float, float]] = Field(default=[], description="(longitude, latitude) to mark.")
 
 
+class Estimate(ResponseModel):
+    """Seconds from now until the collars that respond should hold the fence."""
+
+    p90_s: float = Field(description="Until 90% of them do.")
+    last_min_s: float = Field(description="The range for the last one.")
+    last_max_s: float
+
+
 class EditPreview(ResponseModel):
     """What saving an edit would do."""
 
@@ -141,6 +149,11 @@ class EditPreview(ResponseModel):
     activate_at: datetime | None
     collar_count: int
     warnings: list[EditWarning]
+    estimate: Estimate | None = Field(
+        exclude_if=lambda value: value is None,  # The response to saving has only fields that never change.
+        default=None,
+        description="Given by a dry run, and by `GET` while collars are pending, if it is known.",
+    )
     changes: ChangeSet | None = Field(
         default=None, description="What saving it changed. Null where the edit is part of a larger response."
     )

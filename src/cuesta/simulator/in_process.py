@@ -25,6 +25,7 @@ from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
 from cuesta.simulator.world.messages import QueueItem, QueueRequest, Webhook
+from cuesta.simulator.world.results import PredictedTimes
 
 EPOCH = 1_800_000_000
 
@@ -81,8 +82,11 @@ class CellRun:
                 structs.replace(record, assignments=assignments, held_fences=held_fences)
             )
             self._update_queue(reconciler, record.dev_eui, removal)
-        estimate = reconciler.estimate_completion(assignment.version, now)
-        self.cell.rollout.record_saved_edit(edit, assignment.version, estimate and estimate - EPOCH)
+        estimate = reconciler.estimator.estimate_version(assignment.version, now)
+        prediction = (
+            PredictedTimes(*(edit.at_s + duration_s for duration_s in estimate)) if estimate else None
+        )
+        self.cell.rollout.record_saved_edit(edit, assignment.version, prediction)
 
     def _handle_webhook(self, webhook: Webhook) -> None:
         reconciler = self.reconcilers[webhook.ranch_id]

@@ -22,6 +22,7 @@ from cuesta.simulator.world.results import (
     EditResult,
     GatewayResult,
     LinkResult,
+    PredictedTimes,
     TrafficCounts,
 )
 from tests.support.world import create_driver
@@ -37,7 +38,8 @@ def create_assignment(dev_eui, confirmed_at_s=1000.0, **changes):
 
 def create_edit(assignments, estimate_s=None, **changes):
     edit = replace(PlannedEdit(0, 0, "north", "herd", 0.0, (), False, None, True), **changes)
-    return EditResult(edit, edit.at_s, estimate_s, 1, assignments)
+    prediction = estimate_s and PredictedTimes(estimate_s / 2, estimate_s, 0.4 * estimate_s, 1.2 * estimate_s)
+    return EditResult(edit, edit.at_s, prediction, 1, assignments)
 
 
 def create_cell(*edits, gateway_count=1):
@@ -108,6 +110,15 @@ def test_figures_cover_measured_edits_and_reachable_collars():
     )
     assert report.completion_estimates.within_25_percent_ratio == 0.5
     assert report.timeline.confirmed_counts[:9] == [1, 1, 1, 2, 2, 2, 2, 2, 3]
+
+
+def test_a_superseded_edit_is_left_out_of_the_estimates_and_a_missing_one_is_a_miss():
+    estimates = summarize_edits(
+        create_edit([create_assignment("a", 400)], estimate_s=5000),
+        create_edit([create_assignment("a", 400)], estimate_s=900, index=1, at_s=100),
+        create_edit([create_assignment("b", 400)], index=2, herd_id="other"),
+    ).completion_estimates
+    assert (estimates.p90_within_25_percent_ratio, estimates.last_within_range_ratio) == (0.5, 0.5)
 
 
 def test_scheduled_moves_report_their_switch_delay():

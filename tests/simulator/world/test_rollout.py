@@ -1,6 +1,7 @@
 from math import inf
 
 import pytest
+from msgspec.structs import replace
 
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.event_queue import EventQueue
@@ -60,3 +61,16 @@ def test_traffic_counts_from_the_first_attempt_even_while_refused(events, tracke
     tracker.record_uplink(DEV_EUI, "collision")
     assert tracker.traffic.measured_uplink_count == 1
     assert tracker.traffic.uplink_outcomes == {(0, "collision"): 1}
+
+
+def test_a_run_waits_for_a_scheduled_move_that_a_reissued_fence_has_overtaken(events):
+    move = replace(FIRST_EDIT, activate_at_s=100.0)
+    tracker = RolloutTracker(LAYOUT, [move], events)
+    events.advance(30)
+    tracker.record_saved_edit(move, 7)
+    for time_s, version in [(50, 16), (120, 17)]:
+        assert not tracker.is_converged()
+        events.advance(time_s)
+        tracker.record_enforcement(DEV_EUI, version)
+        tracker.record_ingestion(DEV_EUI, ReportedState(version, 0))
+    assert tracker.is_converged()

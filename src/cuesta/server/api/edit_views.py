@@ -31,17 +31,18 @@ def convert_reversal(outcome: Outcome) -> Reversal:
 
 def convert_edit(status: EditStatus, view: RanchView | None, change: ChangeRecord | None = None) -> Edit:
     edit, progress = status
-    completion_time = remaining_s = None
+    estimate = completion_time = None
     if view is not None and progress.counts["pending"]:
-        completion_time = max(filter(None, map(view.completion_times.get, progress.versions)), default=None)
-        remaining_s = None if completion_time is None else max(0.0, completion_time - view.time)
+        estimate = max(filter(None, map(view.estimates.get, progress.versions)), default=None)
+        completion_time = estimate and view.time + estimate.last_s
     return Edit.model_validate(
         {
             **_describe_edit(edit, change),
             "versions": sorted({edit.version, *progress.versions}),
             "progress": {**_ZERO_COUNTS, **progress.counts},
             "estimated_completion_at": completion_time,
-            "estimated_remaining_s": remaining_s,
+            "estimated_remaining_s": estimate and estimate.last_s,
+            "estimate": estimate and estimate._asdict(),
         }
     )
 

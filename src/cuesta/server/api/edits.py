@@ -1,10 +1,12 @@
 """Routes that save edits and transit moves, and their dry runs."""
 
 from cuesta.domain.transits import TransitOutdatedError
+from cuesta.reconciler.estimates.estimator import SAMPLE_SIZE
 from cuesta.schema.base import RanchId
 from cuesta.schema.edits import (
     EditPreview,
     EditRequest,
+    Estimate,
     SavedEdit,
     TransitMove,
     TransitMovePreview,
@@ -17,6 +19,9 @@ from cuesta.server.api.drafts import prepare_edit, prepare_transit_move
 from cuesta.server.api.edit_views import convert_saved_edit
 from cuesta.server.api.operations import Operation, PlanOperation
 from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.server.ranches.live_view import Proposal
+from cuesta.storage.collars.groups import sample_herd
+from cuesta.storage.edits import edit_records
 from cuesta.storage.plans import editing
 from cuesta.storage.plans.submissions import Outcome, Submission
 
@@ -36,7 +41,25 @@ async def save_edit(operation: Operation, request: EditRequest, key: Idempotency
         return await operation.run(editing.save_edit, *arguments)
 
     outcome = await operation.recall_if_refused(prepare_and_save())
-    return convert_saved_edit(outcome.edits[0], outcome.change)
+    saved = convert_saved_edit(outcome.edits[0], outcome.change)
+    if not operation.submission.is_dry_run:
+        return saved
+    dev_euis = [dev_eui for group in convert_change(outcome.change).fences for dev_eui in group.dev_euis]
+    estimate = await _estimate_edit(operation, outcome.edits[0], dev_euis or request.dev_euis or [])
+    return saved.model_copy(update={"estimate": estimate})
+
+
+async def _estimate_edit(
+    operation: PlanOperation, edit: edit_records.Edit, dev_euis: list[str]
+) -> Estimate | None:
+    context, ranch_id, sample = operation.context, operation.ranch_id, dev_euis[:SAMPLE_SIZE]
+    if edit.herd_id:
+        sample = await sample_herd(context.database, ranch_id, edit.herd_id, SAMPLE_SIZE)
+    proposal = Proposal(
+        edit.version, edit.fence.to_bytes(), edit.activate_at, edit.urgent, edit.collar_count, sample
+    )
+    estimate = await context.live_view.estimate_proposal(ranch_id, proposal)
+    return Estimate(**estimate._asdict()) if estimate else None
 
 
 @router.post("/edits/dry-run")

@@ -10,6 +10,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.gateways import GatewayLoad
 from cuesta.reconciler.link_survey import RanchSurvey
 
@@ -22,9 +23,20 @@ class RanchView(Struct, frozen=True):
 
     owner: str
     time: float
-    completion_times: dict[int, float | None]  # By requested version.
+    estimates: dict[int, Estimate | None]  # By requested version.
     gateway_loads: list[GatewayLoad]  # Only if no version was requested.
     completion_time: float | None = None  # Of all versions. Only if no version was requested.
+
+
+class Proposal(Struct, frozen=True):
+    """An edit that is not saved."""
+
+    version: int
+    fence: bytes
+    activate_at: int | None
+    urgent: bool
+    collar_count: int
+    sample_dev_euis: list[str]
 
 
 class NodeView(Struct, frozen=True):
@@ -37,6 +49,8 @@ class NodeView(Struct, frozen=True):
 class LiveView(Protocol):
     async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
         """Ask the ranch's owner. Given `versions`, the owner first loads the ranch's latest changes."""
+
+    async def estimate_proposal(self, ranch_id: str, proposal: Proposal) -> Estimate | None: ...
 
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
         """Wait until the ranch's owner has loaded `version`."""

@@ -6,10 +6,18 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 
 from cuesta.domain.clock import Clock
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.link_survey import RanchSurvey
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, PeerError, Peers
-from cuesta.server.ranches.live_view import LIVE_VIEW_TIMEOUT_S, SURVEY_TIMEOUT_S, NodeView, RanchView
+from cuesta.server.ranches.live_view import (
+    LIVE_VIEW_TIMEOUT_S,
+    SURVEY_TIMEOUT_S,
+    NodeView,
+    Proposal,
+    RanchView,
+)
 from cuesta.server.ranches.registry import Ranches
 
 RANCH_VIEW_PATH = "/internal/ranch-view"
@@ -20,6 +28,7 @@ class RanchQuery(Struct, frozen=True):
     ranch_id: str
     min_version: int  # The owner loads this version before it answers.
     versions: list[int]  # Those to estimate.
+    proposal: Proposal | None = None  # Its estimate is that of version 0.
 
 
 class OwnerView:
@@ -39,6 +48,10 @@ class OwnerView:
 
     async def get_ranch(self, ranch_id: str, versions: Sequence[int] = ()) -> RanchView | None:
         return await self._ask_owner(RanchQuery(ranch_id, max(versions, default=0), list(versions)))
+
+    async def estimate_proposal(self, ranch_id: str, proposal: Proposal) -> Estimate | None:
+        view = await self._ask_owner(RanchQuery(ranch_id, 0, [], proposal))
+        return view.estimates[0] if view else None
 
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
         await self._ask_owner(RanchQuery(ranch_id, version, []))
@@ -86,12 +99,19 @@ class OwnerView:
             if self._ranches.is_store_available:
                 ranch.loaded_version = max(ranch.loaded_version, query.min_version)
         reconciler, now = ranch.reconciler, self._clock.get_time(query.ranch_id)
+        estimates = {
+            version: reconciler.estimator.estimate_version(version, now) for version in query.versions
+        }
+        if proposal := query.proposal:
+            fence = Fence.from_bytes(proposal.fence)
+            assignment = Assignment(proposal.version, fence, proposal.activate_at, proposal.urgent, now)
+            estimates[0] = reconciler.estimate_proposal(
+                assignment, proposal.sample_dev_euis, proposal.collar_count
+            )
         return RanchView(
             owner=self._ownership.own_address,
             time=now,
-            completion_times={
-                version: reconciler.estimate_completion(version, now) for version in query.versions
-            },
+            estimates=estimates,
             gateway_loads=[] if query.min_version else reconciler.get_gateway_loads(now),
             completion_time=None if query.min_version else reconciler.estimate_last_completion(now),
         )

@@ -18,6 +18,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.notifications.conditions import announce_conditions
+from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
@@ -72,10 +73,11 @@ class PeriodicWrites:
 
     async def write_condition_events(self) -> None:
         for ranch in self._ranches.list_owned():
+            now = self._clock.get_time(ranch.ranch_id)
             try:
-                await announce_conditions(
-                    self._database, ranch.ranch_id, self._clock.get_time(ranch.ranch_id)
-                )
+                await announce_conditions(self._database, ranch.ranch_id, now)
+                if versions := ranch.reconciler.estimator.list_versions_at_risk(now):
+                    await announce_moves_at_risk(self._database, ranch.ranch_id, versions, now)
             except StoreUnavailableError:
                 raise
             except Exception as error:

@@ -44,6 +44,8 @@ class EstimateAccuracy(Struct, frozen=True):
     edit_count: int
     relative_error: Percentiles
     within_25_percent_ratio: float | None
+    p90_within_25_percent_ratio: float | None
+    last_within_range_ratio: float | None
 
 
 class Timeline(Struct, frozen=True):

@@ -6,10 +6,10 @@ from itertools import chain
 from math import inf
 from typing import Any
 
+from cuesta.simulator.report.estimates import summarize_estimates
 from cuesta.simulator.report.ideal import compute_ideal_latencies
 from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.model import (
-    EstimateAccuracy,
     FaultResult,
     Handovers,
     RanchSummary,
@@ -22,7 +22,6 @@ from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.results import CellResult, EditResult, HandoverCounts
 
 SWITCH_TOLERANCE_S = 5.0
-ESTIMATE_TOLERANCE = 0.25
 THROUGHPUT_PERCENT = 90  # The confirmation rate excludes the tail, in which gateways are idle.
 
 
@@ -92,7 +91,7 @@ def build_report(
         ),
         handovers=_summarize_handovers([cell.handovers for cell in cells]),
         scheduled_moves=_summarize_scheduled_moves(edits),
-        completion_estimates=_summarize_estimates(reachable_edits),
+        completion_estimates=summarize_estimates(cells),
         settings=dict(settings),
         scenario=scenario,
         ranches=ranches,
@@ -176,19 +175,3 @@ def _summarize_handovers(cells: list[HandoverCounts]) -> Handovers:
             sum(counts.extra_fix_count for counts in cells), len(delays_s)
         ),
     )
-
-
-def _summarize_estimates(edits: list[EditResult]) -> EstimateAccuracy:
-    errors = [_get_estimate_error(result) for result in edits if result.saved_at_s < inf]
-    accurate_count = sum(error <= ESTIMATE_TOLERANCE for error in errors)
-    return EstimateAccuracy(
-        len(errors), compute_percentiles(errors), compute_ratio(accurate_count, len(errors))
-    )
-
-
-def _get_estimate_error(result: EditResult) -> float:
-    """Return the error relative to the time from saving to completion; inf if either time is missing."""
-    completed_at_s = max(assignment.confirmed_at_s for assignment in result.reachable_assignments)
-    if result.estimated_completion_s is None or not result.saved_at_s < completed_at_s < inf:
-        return inf
-    return abs(result.estimated_completion_s - completed_at_s) / (completed_at_s - result.saved_at_s)

@@ -18,6 +18,7 @@ from cuesta.schema.ranches import Ranch, RanchRequest
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout, Replacement
+from cuesta.simulator.world.results import PredictedTimes
 from cuesta.simulator.world.rollout import RolloutTracker
 
 _DEFAULT_RETRY_DELAY_S = 1.0  # After a failure that has no Retry-After.
@@ -150,11 +151,15 @@ class Farmer:
         self.saved_edits.append(history)
         return saved
 
-    async def _fetch_estimate(self, saved: SavedEdit) -> float | None:
-        """Return the estimated time of completion on the cell's clock, if the backend gives one now."""
+    async def _fetch_estimate(self, saved: SavedEdit) -> PredictedTimes | None:
         with contextlib.suppress(ClientError):
-            if estimate := (await self._client.get_edit(saved.id)).estimated_completion_at:
-                return estimate.timestamp() - self._epoch
+            edit = await self._client.get_edit(saved.id)
+            if (estimate := edit.estimate) and edit.estimated_completion_at:
+                last_s = edit.estimated_completion_at.timestamp() - self._epoch
+                now_s = last_s - (edit.estimated_remaining_s or 0)
+                return PredictedTimes(
+                    now_s + estimate.p90_s, last_s, now_s + estimate.last_min_s, now_s + estimate.last_max_s
+                )
         return None
 
     async def _replace_collar(self, replacement: Replacement) -> None:

@@ -1,6 +1,6 @@
 """The measurements of one cell, from which the report is computed. A time of inf means never."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 
@@ -26,10 +26,19 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     is_protocol_1: bool = False
 
 
+class PredictedTimes(NamedTuple):
+    """What the backend predicted on saving, as times on the cell's clock."""
+
+    p90_s: float
+    last_s: float
+    last_min_s: float
+    last_max_s: float
+
+
 class EditResult(Struct, frozen=True):
     edit: PlannedEdit
     saved_at_s: float
-    estimated_completion_s: float | None  # The time of completion that the backend predicted on saving.
+    prediction: PredictedTimes | None
     refusal_count: int
     assignments: list[AssignmentResult]
 

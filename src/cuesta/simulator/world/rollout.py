@@ -18,6 +18,7 @@ from cuesta.simulator.world.results import (
     EditResult,
     HandoverCounts,
     LossCause,
+    PredictedTimes,
     TrafficCounts,
 )
 
@@ -50,9 +51,12 @@ class _CollarProgress:
     enforced: _VersionLog = field(default_factory=_VersionLog)
     fragment_counts: dict[float, int] = field(default_factory=dict)  # By version.
     pending_edits: list["_EditProgress"] = field(default_factory=list)
+    scheduled_edits: list["_EditProgress"] = field(default_factory=list)
     has_measured_edit: bool = False
     required_version: int = 0  # The highest version that the backend is known to have assigned.
     has_lost_fence: bool = False
+    # It enforces a version above that of a move which is not yet due, so that move will come under another.
+    awaits_reissued_move: bool = False
     is_protocol_1: bool = False
 
 
@@ -62,7 +66,7 @@ class _EditProgress:
     collars: list[_CollarProgress]  # The herd's live list until the first attempt, then a copy.
     version: float = inf
     saved_at_s: float = inf
-    estimated_completion_s: float | None = None
+    prediction: PredictedTimes | None = None
     refusal_count: int = 0
 
 
@@ -112,13 +116,12 @@ class RolloutTracker:
         self._edits[edit.index].refusal_count += 1
 
     def record_saved_edit(
-        self, edit: PlannedEdit, version: int, estimated_completion_s: float | None = None
+        self, edit: PlannedEdit, version: int, prediction: PredictedTimes | None = None
     ) -> None:
-        """`estimated_completion_s` is a time on the cell's clock, not a duration."""
         progress = self._edits[edit.index]
         progress.version = version
         progress.saved_at_s = self._events.time_s
-        progress.estimated_completion_s = estimated_completion_s
+        progress.prediction = prediction
         self._unsaved_edit_indexes.discard(edit.index)
         for collar in self._herds[edit.ranch_id, edit.herd_id]:
             self._require_version(collar, version)
@@ -142,6 +145,10 @@ class RolloutTracker:
         collar = self._collars[dev_eui]
         collar.enforced.raise_version(version, self._events.time_s)
         collar.has_lost_fence = False
+        collar.awaits_reissued_move = any(
+            progress.version < version and self._events.time_s < (progress.edit.activate_at_s or 0)
+            for progress in collar.scheduled_edits
+        )
         self._require_version(collar, version)
 
     def record_storage_loss(self, dev_eui: str) -> None:
@@ -180,7 +187,7 @@ class RolloutTracker:
             EditResult(
                 progress.edit,
                 progress.saved_at_s,
-                progress.estimated_completion_s,
+                progress.prediction,
                 progress.refusal_count,
                 [
                     _build_assignment_result(
@@ -215,6 +222,8 @@ class RolloutTracker:
         progress.collars = list(progress.collars)
         for collar in progress.collars:
             collar.pending_edits.append(progress)
+            if progress.edit.activate_at_s is not None:
+                collar.scheduled_edits.append(progress)
             self._update_pending(collar)
 
     def _require_version(self, collar: _CollarProgress, version: int) -> None:
@@ -231,7 +240,12 @@ class RolloutTracker:
         self.confirmed_count += len(collar.pending_edits) - len(pending_edits)
         collar.pending_edits = pending_edits
         collar.has_measured_edit = any(progress.edit.measured for progress in pending_edits)
-        if pending_edits or collar.has_lost_fence or confirmed_version < collar.required_version:
+        if (
+            pending_edits
+            or collar.has_lost_fence
+            or collar.awaits_reissued_move
+            or confirmed_version < collar.required_version
+        ):
             self._pending_collars.add(collar)
         else:
             self._pending_collars.discard(collar)

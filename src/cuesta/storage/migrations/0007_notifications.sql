@@ -23,3 +23,5 @@ CREATE TABLE collar_conditions (
     due_at float8,  -- NULL after the event.
     PRIMARY KEY (ranch_id, dev_eui, type)
 );
+
+CREATE INDEX events_of_moves_at_risk ON events (ranch_id, edit_id) WHERE type = 'move_at_risk';

@@ -1,0 +1,1 @@
+"""Predicts when each pending version will have reached its collars."""

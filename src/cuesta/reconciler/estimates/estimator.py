@@ -1,0 +1,120 @@
+"""Collects the pending versions of all ranches that share gateways, and caches their estimates."""
+
+from collections.abc import Sequence
+from math import inf
+from typing import NamedTuple
+
+from cuesta.reconciler.delivery import Delivery
+from cuesta.reconciler.dispatcher import Dispatcher
+from cuesta.reconciler.estimates.model import CellQueue, Estimate
+from cuesta.reconciler.estimates.workload import Workload, summarize_deliveries
+from cuesta.reconciler.link_survey import LinkSurvey, sum_counts
+from cuesta.reconciler.settings import DeliverySettings
+
+SAMPLE_SIZE = 28  # Collars per version.
+_CACHE_LIFETIME_S = 10.0
+_SILENCE_S = 3600.0  # A collar unheard for this long since its assignment is not waited for.
+_UNRESPONSIVE_NOTICE_S = 12 * 3600.0  # How long before its time a move that such a collar lacks is at risk.
+
+
+class _QueuedVersion(NamedTuple):
+    rank: tuple[bool, float]
+    workload: Workload
+    late_count: float
+
+
+class CompletionEstimator:
+    def __init__(self, settings: DeliverySettings, dispatcher: Dispatcher, survey: LinkSurvey) -> None:
+        self._settings = settings
+        self._dispatcher = dispatcher
+        self._survey = survey
+        self._versions: dict[int, _QueuedVersion | None] = {}
+        self._estimates: dict[int, Estimate] = {}
+        self._computed_at = -inf
+        dispatcher.gateways.table.estimators[id(dispatcher.gateways)] = self
+
+    def estimate_version(self, version: int, now: float) -> Estimate | None:
+        """Return None if no responsive collar awaits `version`."""
+        if version not in self._dispatcher.backlog.by_version or version not in self._describe_versions(now):
+            return None
+        if version not in self._estimates:
+            self._estimates = self._serve_versions(self._describe_versions(now), now)
+        return self._estimates[version]
+
+    def estimate_proposal(self, sample: Sequence[Delivery], collar_count: int, now: float) -> Estimate | None:
+        """Estimate an edit that is not saved. It replaces the deliveries in progress to its collars."""
+        proposal = self._describe_deliveries(sample, collar_count, collar_count, now)
+        if proposal is None:
+            return None
+        replaced = [self._dispatcher.backlog.by_collar.get(each.collar.record.dev_eui) for each in sample]
+        replaced_versions = [delivery.assignment.version for delivery in replaced if delivery]
+        versions = {
+            version: queued
+            for version, queued in self._describe_versions(now).items()
+            if queued.workload.collar_count / 2
+            > collar_count * replaced_versions.count(version) / len(sample)
+        }
+        return self._serve_versions(versions | {0: proposal}, now)[0]
+
+    def list_versions_at_risk(self, now: float) -> list[int]:
+        """List the scheduled versions that some collar will probably not have stored by their time."""
+        versions = []
+        for version, deliveries in self._dispatcher.backlog.by_version.items():
+            remaining_s = (next(iter(deliveries.values())).assignment.activate_at or 0) - now
+            if remaining_s > 0:
+                estimate = self.estimate_version(version, now)
+                is_stalled = not all(_is_responsive(delivery, now) for delivery in deliveries.values())
+                if max(estimate.last_s if estimate else 0, is_stalled * _UNRESPONSIVE_NOTICE_S) > remaining_s:
+                    versions.append(version)
+        return versions
+
+    def _serve_versions(self, versions: dict[int, _QueuedVersion], now: float) -> dict[int, Estimate]:
+        gateways = self._dispatcher.gateways
+        neighbours = [
+            other
+            for other in gateways.table.estimators.values()
+            if other is not self and not gateways.keys().isdisjoint(other._dispatcher.gateways)
+        ]
+        entries: list[tuple[int | None, _QueuedVersion]] = list(versions.items())
+        entries += [
+            (None, queued) for other in neighbours for queued in other._describe_versions(now).values()
+        ]
+        queue = CellQueue(self._settings, sum_counts(each._survey.counts for each in (self, *neighbours)))
+        estimates = {
+            version: queue.add_workload(queued.workload, queued.late_count)
+            for version, queued in sorted(entries, key=lambda entry: entry[1].rank)
+        }
+        return {version: estimates[version] for version in versions}
+
+    def _describe_versions(self, now: float) -> dict[int, _QueuedVersion]:
+        backlog = self._dispatcher.backlog
+        if abs(now - self._computed_at) > _CACHE_LIFETIME_S:
+            self._versions, self._estimates, self._computed_at = {}, {}, now
+        for version in backlog.by_version.keys() - self._versions.keys():
+            group = list(backlog.by_version[version].values())
+            heard = [delivery for delivery in group if delivery.collar.receptions] or group
+            sample = heard[:: -(-len(heard) // SAMPLE_SIZE)]
+            self._versions[version] = self._describe_deliveries(
+                sample, len(group), backlog.peak_counts[version], now
+            )
+        return {
+            version: queued
+            for version, queued in self._versions.items()
+            if queued and version in backlog.by_version
+        }
+
+    def _describe_deliveries(
+        self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float
+    ) -> _QueuedVersion | None:
+        if not (responsive := [delivery for delivery in sample if _is_responsive(delivery, now)]):
+            return None
+        collar_count = pending_count * len(responsive) / len(sample)
+        workload = summarize_deliveries(self._settings, self._dispatcher, responsive, collar_count)
+        return _QueuedVersion(
+            (not sample[0].assignment.urgent, sample[0].queued_at), workload, total_count / 10
+        )
+
+
+def _is_responsive(delivery: Delivery, now: float) -> bool:
+    silence_s = now - max(delivery.collar.last_seen_at, delivery.assignment.assigned_at)
+    return delivery.condition is None and silence_s < _SILENCE_S

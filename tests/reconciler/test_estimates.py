@@ -1,0 +1,47 @@
+from dataclasses import replace
+
+import pytest
+
+from tests.reconciler.harness import START, Ranch
+from tests.reconciler.test_scheduler import NEW, OLD
+
+
+def create_herd(ranch):
+    collars = [ranch.add_collar() for _ in range(60)]
+    for collar in collars:
+        ranch.exchange_frames(collar, after_s=1)
+    return collars
+
+
+def assign_herd(ranch, collars, assignment):
+    for collar in collars:
+        ranch.update_record(collar, assignments=(assignment,))
+    return ranch.reconciler.estimator.estimate_version(assignment.version, ranch.now)
+
+
+def test_a_neighbours_earlier_edit_delays_an_estimate():
+    first = Ranch()
+    second = Ranch(first.gateways)
+    alone = assign_herd(first, create_herd(first), OLD)
+    assert alone.p90_s == pytest.approx(1200, rel=0.25)
+    assert assign_herd(second, create_herd(second), NEW).p90_s > 1.5 * alone.p90_s
+
+
+def test_a_proposal_gets_the_estimate_of_the_saved_edit_and_replaces_the_herds_pending_one():
+    ranch = Ranch()
+    collars = create_herd(ranch)
+    assign_herd(ranch, collars, OLD)
+    proposed = ranch.reconciler.estimate_proposal(NEW, [collar.dev_eui for collar in collars[:20]], 60)
+    assert proposed == pytest.approx(assign_herd(ranch, collars, NEW))
+
+
+@pytest.mark.parametrize(
+    ("lead_s", "silence_s", "is_at_risk"),
+    [(600, 0, True), (30_000, 0, False), (30_000, 7200, True), (200_000, 7200, False)],
+)
+def test_a_move_is_at_risk_if_time_is_short_or_a_collar_is_silent(lead_s, silence_s, is_at_risk):
+    ranch = Ranch()
+    assign_herd(ranch, create_herd(ranch), replace(OLD, activate_at=int(START + lead_s)))
+    assert (
+        ranch.reconciler.estimator.list_versions_at_risk(ranch.now + silence_s) == [OLD.version] * is_at_risk
+    )
