@@ -33,3 +33,18 @@ The alternatives were compared by reasoning; only the chosen ones were built.
 Besides the committed sample, 120 ranches were written by release 0.1.0 with 25 random operations each
 (`tests/plans/release_0_1/generate.py`). After the migration every collar had the same versions, fences and times, and
 saving every plan again reissued nothing.
+
+## Latency with a long plan
+
+`python -m benchmarks.long_plan`. Each row is one change or finding.
+
+| Step | Machine | Result |
+|---|---|---|
+| A reissued move keeps its handover if it follows the same move | 8 cores, busy | Removed 365 updates that took 23 of 98 ms, and their geometry. Not timed by itself. |
+| Workers build their routes and edit a temporary ranch before serving | 32 cores | A node's first edit: 188 to 205 ms before, 75 to 103 after (medians of three runs). |
+| Higher collection thresholds in workers and a narrower query, together with a frozen heap in the client | 32 cores | Listing, p99: 147 to 194 ms before, 107 to 118 after. |
+| A rollout check covers about 1,000 collars per transaction | 8 cores, busy | A check of up to 50 edits held the ranch's lock for 460 ms. Saves over 500 ms: 6 of 577 before, 0 of 230 after. |
+
+Both p99 targets are still missed. A save writes 0.54 MB of WAL, so one in 31 starts a new segment, and those took about
+65 ms more than the median on the busy machine. Fewer rows per reissue, or `wal_init_zero = off`, were not tried. A listing
+returns 365 fences and their handovers, because programs for 0.1.0 expect every move; `move_limit` avoids that.

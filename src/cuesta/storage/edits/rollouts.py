@@ -5,8 +5,10 @@ needs it. It remembers one unconfirmed collar, and looks for another only when t
 check costs one row lookup per open rollout.
 """
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import accumulate
 
 from asyncpg import Record
 
@@ -18,7 +20,9 @@ from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 
-BATCH_SIZE = 50  # Bounds how long a check holds a ranch's lock. Later checks handle the other rollouts.
+# These bound how long one transaction holds a ranch's lock to about 10 ms, unless a single edit is larger.
+BATCH_SIZE = 50
+BATCH_COLLAR_COUNT = 1000
 RECHECK_INTERVAL_S = 300  # While a collar stores a due move, in case its clock is slow.
 
 _NEEDS_CHECK = """
@@ -31,7 +35,7 @@ _NEEDS_CHECK = """
 _SELECT_ROLLOUTS = f"""
     SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, (
         SELECT revision <> awaited_revision FROM collars WHERE dev_eui = awaited_dev_eui
-    ) AS has_changed_collar
+    ) AS has_changed_collar, collar_count
     FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
     WHERE ranch_id = $1 AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
 """
@@ -53,6 +57,13 @@ async def list_ranches_to_check(database: Database, times: Mapping[str, float]) 
 
 async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
     """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
+    has_more = True
+    while has_more:
+        has_more = await _check_batch(database, ranch_id, now)
+
+
+async def _check_batch(database: Database, ranch_id: str, now: float) -> bool:
+    """Return whether rollouts remain for another batch."""
     async with database.write(BULK_TIMEOUT_S) as connection:
         # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
@@ -63,17 +74,20 @@ async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
             *(ranch_id, now),
         )
         if row is None:
-            return
+            return False
         plan_time, has_due_moves = row
         if has_due_moves:
             await lock_ranch(connection, ranch_id, now)
         ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
-        rows = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE)
+        candidates = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE)
+        totals = list(accumulate(each["collar_count"] for each in candidates))
+        rows = candidates[: max(bisect_right(totals, BATCH_COLLAR_COUNT), 1)]
         events = await _update_rollouts(ranch, rows)
         if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
         if events or any(each["has_changed_collar"] for each in rows):
             await append_events(connection, events + await _find_ready_herds(ranch))
+    return len(rows) < len(candidates)
 
 
 async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list[NewEvent]:
@@ -82,7 +96,7 @@ async def _update_rollouts(ranch: RanchSnapshot, rows: Sequence[Record]) -> list
     for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
         groups[group.edit_id].append(group)
     events, closed_ids, updates = [], [], []
-    for edit_id, due_at, is_scheduled, _ in rows:
+    for edit_id, due_at, is_scheduled, *_ in rows:
         states = {group.state for group in groups[edit_id]}
         waiting = [group for group in groups[edit_id] if group.state not in ("confirmed", "superseded")]
         if not waiting:
