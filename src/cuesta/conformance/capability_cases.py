@@ -97,7 +97,9 @@ def check_plan_edits(script: Script) -> None:
 def check_ambiguous_reference(script: Script) -> None:
     """A reference that several fences match means the most recently accepted one."""
     fences: dict[int, Fence] = {}
-    while (fence := script.draw_fence(3)).fingerprint & 0xFFFF not in fences:
+    while (
+        fence := script.draw_fence(3, radius=12)
+    ).fingerprint & 0xFFFF not in fences or fence in fences.values():
         fences[fence.fingerprint & 0xFFFF] = fence
     other = fences[fence.fingerprint & 0xFFFF]
     for older, newer in ((fence, other), (other, fence)):
@@ -105,6 +107,8 @@ def check_ambiguous_reference(script: Script) -> None:
         script.send_fence(newer)
         for item in (older, newer):
             script.send_plan(plan_move_list(MoveList((script.create_move(item),)), held_fences=(item,)))
+        moves = tuple(map(script.create_move, (older, newer, newer), (-3, -2, -1)))
+        script.send_plan(plan_move_list(MoveList(moves)))
 
 
 def check_due_moves(script: Script) -> None:
@@ -133,6 +137,7 @@ def check_short_reports(script: Script) -> None:
     for offset in ((2047, -2048), (-2048, 2047), (2048, 5), (5, 2048), (-2049, 5), (500, -2049), (0, -100)):
         script.check_reports(7, add_points(origin, offset))
     script.check_reports(6, None)
+    script.send_fence(fence)
     script.restart()
     script.check_reports(9)
     for script.has_valid_time in (False, True):

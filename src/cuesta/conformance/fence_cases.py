@@ -95,7 +95,10 @@ def check_delta_ranges(script: Script) -> None:
 def check_version_order(script: Script) -> None:
     """Fragments of different transfers are never combined, and no version replaces a higher one."""
     fences = script.draw_fence(), script.draw_fence()
-    old, new = (script.list_payloads(plan_transfer(script.create_move(fence))) for fence in fences)
+    old, new = (
+        script.list_payloads(plan_transfer(script.create_move(fence)), PollHint(interval_s))
+        for fence, interval_s in zip(fences, (60, 120), strict=True)
+    )
     script.send_payloads([old[0], new[1], old[1], old[0], new[0], *old, *new])
     move = script.create_move(fences[0])
     plans = plan_transfer(move), plan_transfer(move, max_payload_bytes=36), plan_transfer(move, is_raw=True)

@@ -77,6 +77,8 @@ def check_handover_seam(script: Script) -> None:
     for gap in (2, 5, 9):
         _start_handover(script, new=Fence((create_rectangle(200 + gap, -50, 400, 50),)))
         script.check_fixes(add_points(CENTER, (x, y)) for x in range(198, 211) for y in (0, 52, 53, 80))
+        script.send_moves(script.create_move(_THIRD, previous=_FIRST))
+        script.check_fixes([add_points(CENTER, (201, 0))])
 
 
 def check_handover_zones(script: Script) -> None:
@@ -89,6 +91,7 @@ def check_handover_zones(script: Script) -> None:
     script.restart()
     _check_walk(script, [130, 50])
     script.send_moves(script.create_move(_THIRD, previous=fence))
+    script.restart()
     _check_walk(script, [130, 50])
     script.send_moves(script.create_move(_FIRST, previous=fence))
     _check_walk(script, [130, 500])

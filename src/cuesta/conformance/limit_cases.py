@@ -5,8 +5,16 @@ from functools import partial
 
 from cuesta.conformance.script import CENTER, Script, create_rectangle
 from cuesta.protocol.bits import BitWriter
-from cuesta.protocol.encoding import TIME_BITS, write_point
-from cuesta.protocol.fence import HALF_TURN, MAX_LATITUDE, MAX_VERSION, Fence, add_points, wrap_longitude
+from cuesta.protocol.encoding import TIME_BITS, encode_fence, write_point
+from cuesta.protocol.fence import (
+    HALF_TURN,
+    MAX_LATITUDE,
+    MAX_VERSION,
+    NO_FENCE,
+    Fence,
+    add_points,
+    wrap_longitude,
+)
 from cuesta.protocol.fragment import plan_move_list, plan_transfer, split_body
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.tags import compute_checksum, compute_move_list_checksum
@@ -33,15 +41,18 @@ def check_coordinate_ranges(script: Script) -> None:
 
 
 def check_longest_fields(script: Script) -> None:
-    """A collar accepts a body of 376 bytes, a long Rice quotient, and a small version in the long form."""
-    writer = BitWriter()
-    writer.write(0b00_0001_00000, 11)
-    write_point(writer, (0, 0))
-    writer.write(0, 10)
-    for value in (1449, 0, 0, 1):
-        writer.write_rice(value, 0)
-    move = script.create_move(Fence((((0, 0), (1449, 0), (1449, 1)),)))
-    script.send_plan(split_body(move.version, writer.to_bytes(), partial(compute_checksum, assignment=move)))
+    """A collar accepts a body of 376 bytes, long Rice codes, and a small version in the long form."""
+    for parameter, turn_count in ((0, 0), (31, 100)):
+        writer = BitWriter()
+        writer.write(0b00_0001_00000, 11)
+        write_point(writer, (0, 0))
+        writer.write(parameter << 5 | parameter, 10)
+        for value in (1449 + 2 * HALF_TURN * turn_count, 0, 0, 1):
+            writer.write_rice(value, parameter)
+        move = script.create_move(Fence((((0, 0), (1449, 0), (1449, 1)),)))
+        script.send_plan(
+            split_body(move.version, writer.to_bytes(), partial(compute_checksum, assignment=move))
+        )
     [payload] = script.list_payloads(plan_transfer(script.create_move(script.draw_fence(4))))
     script.send_payloads([b"\x80" + payload])
 
@@ -63,6 +74,20 @@ def check_exact_arithmetic(script: Script) -> None:
     for ring in _RINGS_OF_EQUAL_FINGERPRINT:
         script.send_fence(Fence((ring,)))
         script.check_fixes([(0, 0), (500, 480), (0, 0)])
+
+
+def check_unusual_deltas(script: Script) -> None:
+    """A delta may be in a raw transfer, have no rings, or divide its base's corners into other rings."""
+    corners = (*create_rectangle(-90, -90, 90, 90), *create_rectangle(-50, 30, -30, 50)[:3])
+    base, regrouped = (Fence((corners[:count], corners[count:])) for count in (4, 3))
+    script.send_fence(base)
+    for fence in (regrouped, NO_FENCE, base):
+        script.check_fixes([add_points(CENTER, (50, 0))])
+        move, encoded = script.create_move(fence), encode_fence(fence, None, base=base)
+        script.send_plan(
+            split_body(move.version, encoded, partial(compute_checksum, assignment=move), is_raw=True)
+        )
+        script.check_fixes([(0, 0)])
 
 
 def check_move_list_limits(script: Script) -> None:
@@ -92,5 +117,11 @@ def check_plan_size(script: Script) -> None:
     script.send_moves(script.create_move(fence, 600), script.create_move(fence, 700), is_first_due=True)
 
 
-CASES = [check_coordinate_ranges, check_longest_fields, check_ring_counts, check_exact_arithmetic]
+CASES = [
+    check_coordinate_ranges,
+    check_longest_fields,
+    check_ring_counts,
+    check_exact_arithmetic,
+    check_unusual_deltas,
+]
 PROTOCOL_2_CASES = [check_move_list_limits, check_plan_size]
