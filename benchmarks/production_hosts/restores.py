@@ -49,7 +49,7 @@ async def lose_all_disks(operator, ranch):
     primary = await operator.find_primary()
     url = format_database_url([primary.address], "postgres", operator.read_secrets()["superuser_password"])
     age_s = float(await primary.run(f'psql {url} --tuples-only --command "{SEGMENT_AGE}"'))
-    await asyncio.sleep(SEGMENT_INTERVAL_S - age_s)
+    await asyncio.sleep(SEGMENT_INTERVAL_S - age_s - 2)
     saving.cancel()
     await run_concurrently(host.cut_power() for host in operator.hosts)
     for host in operator.hosts:
