@@ -76,7 +76,12 @@ class GpsReceiver:
         self._fix_time_s, self._containment = time_s, containment
 
     def _is_fix_within_perimeter(self) -> bool:
-        to_position = self._context.layout.projection.to_position
+        """Return whether the fix is in either paddock, or in a gap between their shared edges."""
         fences = self._back_fence, self._collar.flash.active.fence
-        area = union_all([Polygon(map(to_position, fence.rings[0])) for fence in fences])
-        return bool(contains_xy(area.buffer(_SEAM_M).buffer(-_SEAM_M - _EDGE_M), *to_position(self._fix)))
+        if any(fence.contains(self._fix) for fence in fences):
+            return True
+        to_position = self._context.layout.projection.to_position
+        polygons = [Polygon(map(to_position, fence.rings[0])) for fence in fences]
+        closed_area = union_all(polygons).buffer(_SEAM_M).buffer(-_SEAM_M - _EDGE_M)
+        areas = [closed_area, *(polygon.buffer(_SEAM_M) for polygon in polygons)]
+        return all(contains_xy(area, *to_position(self._fix)) for area in areas)
