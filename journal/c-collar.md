@@ -28,7 +28,7 @@ test failure. These points needed a guess:
 | Is the due flag sent without an activation time? | No |
 | Does a failure state expire, or block lower versions? | Neither |
 
-There were no protocol 2 vectors, and the vectors named states differently from the specification.
+The two pages now cover each point, and explain the vectors' different names for states. There are no protocol 2 vectors.
 
 ## Gaps in the conformance cases
 
@@ -46,6 +46,19 @@ a bounding box, an unchecked removal, mixed versions and a cancelled move that i
 | A plan at its size limit | `plan_size_counts_due_moves`, `rejected_plan_changes_library` |
 | Consecutive activations with handovers | `new_fence_inherits_armed_zones`, `handover_end_keeps_armed_zones`, `margin_tests_only_first_open_fence`, `equal_fence_ends_runs` |
 | Report state across a reboot or a change of size limit | `reboot_keeps_hint`, `partial_report_keeps_tag_counter` |
+
+New cases detect 26 of them. For the other two the specification changed instead: the backend never sends activation time 0, so
+`treats_time_zero_as_absent` was deleted; and protocol 1 may measure durations on its clock, so `timer_follows_clock` is tested with protocol 2.
+
+### Second set
+
+Those cases were written for known survivors, so 22 new defects were then planted, aimed at edge cases. Ten survived:
+`decodes_rice_in_32_bits`, `rejects_delta_in_raw_transfer`, `rejects_delta_without_rings`, `takes_hint_of_ignored_fragment`,
+`equality_ignores_ring_sizes`, `lookup_prefers_earliest_entry`, `bridges_gap_only_to_first_open_fence`, `reboot_keeps_one_open_fence`,
+`reboot_loses_zones_of_open_fence` and `reboot_keeps_tag_counter`.
+
+With cases for these too, all 198 defects fail with seed 0. The survival rate did not fall between the sets, so a third would
+probably find more gaps.
 
 ## Running the defects in the test suite
 

@@ -22,6 +22,7 @@ int64_t read_rice(BitReader *reader, int k) {
     while (!read_bits(reader, 1) && !reader->is_malformed) quotient++;
     if (DEFECT(limits_rice_quotient_to_31) && quotient > 31) reader->is_malformed = true;
     int64_t value = quotient << k | read_bits(reader, k);
+    if (DEFECT(decodes_rice_in_32_bits)) value = (uint32_t)value;
     return value & 1 ? -(value + 1) / 2 : value / 2;
 }
 

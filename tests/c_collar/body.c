@@ -6,7 +6,7 @@ static void reject_if(BitReader *reader, bool condition) { reader->is_malformed 
 /* Return the most recent fence whose fingerprint equals `fingerprint` under `mask`; reject the body if none does. */
 static Fence find_fence(BitReader *reader, const Body *body, uint32_t fingerprint, uint32_t mask) {
     for (int i = body->move_count - 1; i >= 0 && !DEFECT(lookup_ignores_earlier_entries); i--) {
-        const Fence *fence = &body->moves[i].fence;
+        const Fence *fence = &body->moves[DEFECT(lookup_prefers_earliest_entry) ? body->move_count - 1 - i : i].fence;
         if (fence->ring_count && (compute_fingerprint(fence) & mask) == fingerprint) return *fence;
     }
     for (int i = 0; i < flash.library_count; i++) {
@@ -22,6 +22,7 @@ static Point read_point(BitReader *reader) {
     int32_t y = (int32_t)read_bits(reader, 25) - LATITUDE_LIMIT;
     reject_if(reader, x >= LONGITUDE_LIMIT && !DEFECT(skips_point_longitude_check));
     reject_if(reader, y > LATITUDE_LIMIT && !DEFECT(skips_point_latitude_check));
+    reject_if(reader, y == LATITUDE_LIMIT && DEFECT(rejects_maximum_latitude));
     return (Point){x, y};
 }
 
@@ -57,6 +58,8 @@ static Fence read_shape(BitReader *reader, const Body *body, bool is_delta) {
     int index = 0;
     if (is_delta) {
         base = find_fence(reader, body, read_bits(reader, 32), UINT32_MAX);
+        reject_if(reader, !fence.ring_count && DEFECT(rejects_delta_without_rings));
+        reject_if(reader, ram.transfer.is_raw && DEFECT(rejects_delta_in_raw_transfer));
         if (DEFECT(base_becomes_most_recent)) add_to_library(base);
     } else if (ram.transfer.is_raw || !fence.ring_count) {
         while (index < fence.corner_count) fence.corners[index++] = read_point(reader);
@@ -127,7 +130,7 @@ static uint32_t read_move_list(BitReader *reader, Body *body) {
         reject_if(reader, time_increment > UINT32_MAX - move.time && !DEFECT(accepts_time_overflow));
         move.version += version_increment;
         move.time += time_increment;
-        move.has_time = true;
+        if (!DEFECT(further_move_inherits_absent_time)) move.has_time = true;
         read_entry(reader, body, move);
     }
 

@@ -26,6 +26,7 @@ static Hint read_hint(BitReader *reader) {
 static bool parse_fragment(const uint8_t *payload, int size, Fragment *fragment) {
     if (size > (DEFECT(accepts_oversized_fragment) ? MAX_DOWNLINK_BYTES : capabilities.max_downlink_bytes))
         return false;
+    if (DEFECT(rejects_fragment_of_maximum_size) && size == capabilities.max_downlink_bytes) return false;
     if (DEFECT(rejects_large_fragment) && size > 51) return false;
     BitReader reader = {.bytes = payload, .bit_count = 8 * size};
     fragment->transfer.version = read_version(&reader);
@@ -96,11 +97,12 @@ void receive_downlink(const uint8_t *payload, int size) {
             activate_stored_moves(DEFECT(due_notice_activates_all_moves) ? newest_version : version);
         if (DEFECT(old_version_discards_transfer)) ram.fragment_bitmap = 0;
         if (DEFECT(old_version_clears_failure)) ram.failure_state = 0;
-        take_hint(fragment.hint);
+        if (!DEFECT(old_version_hint_is_ignored)) take_hint(fragment.hint);
         if (!DEFECT(old_version_is_not_acknowledged)) start_acknowledging();
         return;
     }
 
+    if (DEFECT(takes_hint_of_ignored_fragment)) take_hint(fragment.hint);
     if (version < secure_element.highest_version + DEFECT(rejects_highest_version_after_erase)) return;
     if (ram.fragment_bitmap && version < ram.transfer.version && !DEFECT(older_transfer_replaces_newer)) return;
     if (DEFECT(failed_version_blocks_lower_versions) && ram.failure_state && version < ram.transfer.version) return;

@@ -32,6 +32,7 @@ void switch_fence(const Move *move) {
 
 static void compute_probes(Point position, int distance, Point *probes) {
     int degrees = MIN(abs(position.y) / 100000, DEFECT(probe_latitude_is_not_capped) ? 89 : 80);
+    if (DEFECT(probes_ignore_southern_latitude) && position.y < 0) degrees = 0;
     int east = distance * (32400 + degrees * degrees) / (32400 - 4 * degrees * degrees);
     if (DEFECT(probes_ignore_latitude)) east = distance;
     for (int i = -1; i <= 1; i++)
@@ -66,6 +67,7 @@ static bool is_permitted(Point position) {
         const OpenFence *candidate = i ? &flash.open[i - 1] : &active;
         if (is_inside(&candidate->fence, position)) return true;
         if (is_in_armed_zone(candidate, position)) return false;
+        if (DEFECT(bridges_gap_only_to_first_open_fence) && i > 1) continue;
         adjacent_count += find_probes_inside(&candidate->fence, position, distance) != 0;
     }
     return adjacent_count >= (DEFECT(bridges_gap_with_one_fence) ? 1 : 2) && !DEFECT(never_bridges_gap);
@@ -88,6 +90,8 @@ static void update_handover(Point position) {
     int distance = MARGIN_DISTANCE - DEFECT(margin_off_by_one);
     for (int i = 1; i < active->ring_count && !DEFECT(never_arms_zones); i++) {
         Fence zone = extract_ring(active, i);
+        if (DEFECT(arms_only_first_zone) && i > 1) break;
+        if (DEFECT(disarms_zone_when_run_ends)) flash.armed_zones &= ~(1u << i);
         bool is_near = find_probes_inside(&zone, position, distance) && !DEFECT(arms_zone_without_margin);
         if (update_run(&ram.runs[i], !is_near && !is_inside(&zone, position))) flash.armed_zones |= 1u << i;
     }
@@ -115,6 +119,7 @@ Containment process_fix(const Point *position) {
         return CONTAINED;
     }
     if (!flash.has_entered) return NOT_ENFORCED;
+    if (DEFECT(escape_ends_handover)) flash.open_count = 0;
     if (DEFECT(escape_clears_entered)) flash.has_entered = false;
     return ESCAPED;
 }

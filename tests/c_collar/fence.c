@@ -72,7 +72,7 @@ int encode_canonical(const Fence *fence, uint8_t *bytes) {
 bool are_fences_equal(const Fence *first, const Fence *second) {
     if (DEFECT(compares_fences_by_fingerprint)) return compute_fingerprint(first) == compute_fingerprint(second);
     return first->ring_count == second->ring_count &&
-           !memcmp(first->ring_sizes, second->ring_sizes, first->ring_count) &&
+           (DEFECT(equality_ignores_ring_sizes) || !memcmp(first->ring_sizes, second->ring_sizes, first->ring_count)) &&
            !memcmp(first->corners, second->corners, first->corner_count * sizeof(Point));
 }
 

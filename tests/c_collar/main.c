@@ -146,6 +146,10 @@ static void handle_slot(void) {
 static void handle_reboot(void) {
     const Ram previous = ram;
     clear_ram();
+    if (DEFECT(reboot_keeps_tag_counter)) ram.tag_counter = previous.tag_counter;
+    if (DEFECT(reboot_keeps_receipt_cursor)) ram.last_earlier_version = previous.last_earlier_version;
+    if (DEFECT(reboot_keeps_one_open_fence)) flash.open_count = MIN(flash.open_count, 1);
+    if (DEFECT(reboot_loses_zones_of_open_fence)) flash.open[0].armed_zones = 0;
     if (DEFECT(reboot_keeps_hint)) ram.hint = previous.hint;
     if (DEFECT(reboot_keeps_runs)) memcpy(ram.runs, previous.runs, sizeof ram.runs);
     if (DEFECT(reboot_loses_entered)) flash.has_entered = false;

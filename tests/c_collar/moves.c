@@ -15,7 +15,7 @@ void add_to_library(Fence fence) {
 }
 
 static bool is_due(const Move *move) {
-    if (!move->has_time || (DEFECT(treats_time_zero_as_absent) && !move->time)) return true;
+    if (!move->has_time) return true;
     if (!ram.has_valid_time && !DEFECT(uses_invalid_clock)) return DEFECT(activates_without_valid_time);
     if (DEFECT(compares_time_as_signed)) return (int32_t)ram.clock >= (int32_t)move->time;
     if (DEFECT(skips_activation_a_day_late) && ram.clock - move->time > 86400) return false;

@@ -194,7 +194,7 @@ static BitWriter send_protocol_2_report(ReportKind kind, int size_limit, const T
         ram.full_report_count++;
         ram.last_full_report_at = ram.timer;
     }
-    ram.last_status_bits = get_status_bits();
+    if (kind >= KIND_FULL || !DEFECT(only_full_report_records_status)) ram.last_status_bits = get_status_bits();
     return report;
 }
 

@@ -30,37 +30,6 @@ PROFILES = {
 PROFILE_BY_DEFECT = dict(
     re.findall(r"(?m)^DEFINE_DEFECT\((\w+), (\w+)\)", (SOURCE_DIRECTORY / "defects.def").read_text())
 )
-# Gaps in the conformance cases; see journal/c-collar.md.
-SURVIVING_DEFECTS = {
-    "rejects_overlong_version",
-    "limits_rice_quotient_to_31",
-    "skips_point_longitude_check",
-    "skips_point_latitude_check",
-    "skips_offset_latitude_check",
-    "accepts_reserved_handover_kind",
-    "accepts_reserved_fence_kind",
-    "accepts_version_overflow",
-    "accepts_time_overflow",
-    "limits_body_to_255_bytes",
-    "accepts_due_notice_with_trailing_bytes",
-    "keeps_first_duplicate_fragment",
-    "failure_state_expires",
-    "new_fence_inherits_armed_zones",
-    "margin_tests_only_first_open_fence",
-    "handover_end_keeps_armed_zones",
-    "cross_product_in_float",
-    "tests_only_eight_rings",
-    "compares_fences_by_fingerprint",
-    "timer_follows_clock",
-    "reboot_keeps_hint",
-    "treats_time_zero_as_absent",
-    "uses_invalid_clock",
-    "equal_fence_ends_runs",
-    "plan_size_counts_due_moves",
-    "rejected_plan_changes_library",
-    "partial_report_keeps_tag_counter",
-    "cmac_uses_wrong_subkey_for_full_block",
-}
 
 
 def run_collar(command, lines):
@@ -143,11 +112,7 @@ def test_collar_reproduces_the_vectors(executable):
 
 @pytest.mark.parametrize("defect", PROFILE_BY_DEFECT)
 def test_defect_changes_a_reply_in_some_case(find_mismatch, defect):
-    mismatch = find_mismatch(PROFILE_BY_DEFECT[defect], defect)
-
-    if mismatch is None and defect in SURVIVING_DEFECTS:
-        pytest.xfail(f"no conformance case detects {defect}")
-    assert mismatch is not None
+    assert find_mismatch(PROFILE_BY_DEFECT[defect], defect), f"no conformance case detects defect={defect}"
 
 
 @pytest.mark.parametrize(
