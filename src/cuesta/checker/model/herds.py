@@ -16,7 +16,8 @@ def register_collars(ranch: RanchModel, registration: RegisterCollars) -> None:
     for entry in registration.collars:
         if entry.dev_eui in ranch.retired_dev_euis and not entry.animal_id:
             raise UnspecifiedError(f"retired collar {entry.dev_eui} may or may not keep its ear tag")
-        collar = ranch.collars.get(entry.dev_eui) or Collar("", f"{entry.dev_eui}:{registration.label}", None)
+        key = ranch.former_keys.pop(entry.dev_eui, f"{entry.dev_eui}:{registration.label}")
+        collar = ranch.collars.get(entry.dev_eui) or Collar("", key, None)
         ranch.timelines.setdefault(collar.timeline_key, ())
         ranch.retired_dev_euis.discard(entry.dev_eui)
         if (herd_key := ranch.herd_keys[entry.herd_id]) != collar.herd_key:
@@ -123,5 +124,5 @@ def replace_collar(ranch: RanchModel, replacement: operations.ReplaceCollar) -> 
 
 def retire_collar(ranch: RanchModel, retirement: operations.RetireCollar) -> None:
     del ranch.timelines[ranch.get_collar(retirement.old_dev_eui).timeline_key]
-    del ranch.collars[retirement.old_dev_eui]
+    ranch.former_keys[retirement.old_dev_eui] = ranch.collars.pop(retirement.old_dev_eui).timeline_key
     ranch.retired_dev_euis.add(retirement.old_dev_eui)

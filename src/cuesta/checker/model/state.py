@@ -64,6 +64,7 @@ class RanchModel:
     herd_keys: dict[str, str] = field(default_factory=dict)  # Timeline keys by herd id.
     collars: dict[str, Collar] = field(default_factory=dict)  # The active ones.
     retired_dev_euis: set[str] = field(default_factory=set)
+    former_keys: dict[str, str] = field(default_factory=dict)  # Timeline keys of collars that have left.
     timelines: dict[str, Timeline] = field(default_factory=dict)
     changes: dict[str, Change] = field(default_factory=dict)  # By label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)
