@@ -77,12 +77,12 @@ class RanchModel:
         """Return a copy at `time_s`. Time does not step back, because what has become due stays due."""
         ranch = self.copy()
         ranch.now_s = max(self.now_s, time_s)
-        ranch.drop_ended_moves()
+        ranch.drop_ended_moves(ranch.collars.values())
         return ranch
 
-    def drop_ended_moves(self) -> None:
+    def drop_ended_moves(self, collars: Iterable[Collar]) -> None:
         """Drop each individual move that has ended, with all the earlier ones."""
-        for collar in self.collars.values():
+        for collar in collars:
             moves = self.timelines[collar.timeline_key]
             for index, move in enumerate(moves):
                 if self._get_end_time(collar, move) <= self.now_s:

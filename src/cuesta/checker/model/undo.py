@@ -83,7 +83,7 @@ def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     used_times_s = {move.time_s for move in ranch.list_pending_moves(key)}
     ranch.add_moves(key, [move for move in dropped if move.time_s not in used_times_s])
     drop_unused_transits(ranch, [key])
-    ranch.drop_ended_moves()
+    ranch.drop_ended_moves(collar for collar in ranch.collars.values() if collar.timeline_key == key)
     if ranch.list_live_moves(key) == live_moves:
         ranch.timelines[key] = moves
     return ranch.timelines[key] != moves
