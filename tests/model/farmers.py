@@ -3,6 +3,7 @@
 import asyncio
 import json
 from dataclasses import replace
+from math import inf
 
 from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import MismatchError, check_change_set, check_outcome, require_equal
@@ -155,5 +156,6 @@ class Farmers:
             later_changes = list(model.changes.values())[model.changes[label].sequence + 1 :]
             has_other_author = any(change.author != step.author for change in later_changes)
             return has_other_author and getattr(operation, "scheduled_moves", None) == "cancel"
-        may_be_pruned = self._change_times_s.get(label, 0) <= self.world.prune_cutoff_s
-        return may_be_pruned and (refusal == "history_unavailable" or (label and refusal == "not_found"))
+        if refusal == "not_found":
+            return self._change_times_s.get(label, inf) <= self.world.prune_cutoff_s
+        return refusal == "history_unavailable" and self.world.prune_cutoff_s > 0

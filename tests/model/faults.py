@@ -91,6 +91,9 @@ class Faults:
         async with Database(self._database_url) as database:
             await prune_history(database, step.retention_s, world.epoch + now_s)
         world.prune_cutoff_s = max(world.prune_cutoff_s, now_s - step.retention_s)
+        for ranch in world.ranches:
+            for name in ranch.model.retired_dev_euis:
+                world.devices[name].faults.add("unknown_version")  # Its versions may have been deleted.
 
     async def write_backup(self, _):
         async with Database(self._database_url) as database:

@@ -74,7 +74,9 @@ def _revert_change(ranch: RanchModel, change: Change) -> None:
 
 def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     """Revert `change` in one timeline, unless it is superseded there. Return whether it was reverted."""
-    added, dropped = change.deltas.get(key, ((), ()))
+    if key not in change.deltas:
+        return False
+    added, dropped = change.deltas[key]
     moves, live_moves = ranch.timelines[key], ranch.list_live_moves(key)
     if added and set(added).isdisjoint(live_moves):
         return False
