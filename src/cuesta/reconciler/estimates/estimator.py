@@ -44,7 +44,7 @@ class CompletionEstimator:
     def estimate_proposal(self, sample: Sequence[Delivery], collar_count: int, now: float) -> Estimate | None:
         """Estimate an edit that is not saved. It replaces the deliveries in progress to its collars."""
         proposal = self._describe_deliveries(sample, collar_count, collar_count, now)
-        if proposal is None:
+        if proposal is None or not collar_count:
             return None
         replaced = [self._dispatcher.backlog.by_collar.get(each.collar.record.dev_eui) for each in sample]
         replaced_versions = [delivery.assignment.version for delivery in replaced if delivery]
