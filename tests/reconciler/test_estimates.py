@@ -1,15 +1,16 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
-from tests.reconciler.harness import START, Ranch
+from tests.reconciler.harness import START, STRONG, Ranch
 from tests.reconciler.test_scheduler import NEW, OLD
 
 
-def create_herd(ranch):
+def create_herd(ranch, **options):
     collars = [ranch.add_collar() for _ in range(60)]
     for collar in collars:
-        ranch.exchange_frames(collar, after_s=1)
+        ranch.exchange_frames(collar, after_s=1, **options)
     return collars
 
 
@@ -45,3 +46,14 @@ def test_a_move_is_at_risk_if_time_is_short_or_a_collar_is_silent(lead_s, silenc
     assert (
         ranch.reconciler.estimator.list_versions_at_risk(ranch.now + silence_s) == [OLD.version] * is_at_risk
     )
+
+
+def test_a_proposal_for_a_herd_whose_collars_are_all_penned_has_no_estimate():
+    ranch = Ranch()
+    assert ranch.reconciler.estimate_proposal(NEW, [ranch.add_collar().dev_eui], 0) is None
+
+
+def test_a_gateway_with_two_antennas_counts_once():
+    single, dual = Ranch(), Ranch()
+    collars = create_herd(dual, receptions=[structs.replace(STRONG, rssi_dbm=-95.0), STRONG])
+    assert assign_herd(dual, collars, OLD) == assign_herd(single, create_herd(single), OLD)

@@ -261,7 +261,11 @@ def merge_receptions(receptions: tuple[Reception, ...], others: Iterable[Recepti
 
 
 def _sort_receptions(receptions: Iterable[Reception]) -> tuple[Reception, ...]:
-    return tuple(sorted(receptions, key=_get_preference, reverse=True))
+    """Keep each gateway's best. A gateway reports an uplink once for each of its antennas."""
+    best: dict[str, Reception] = {}
+    for reception in sorted(receptions, key=_get_preference, reverse=True):
+        best.setdefault(reception.gateway_id, reception)
+    return tuple(best.values())
 
 
 def _is_repeated(receipt: Receipt, earlier: Receipt) -> bool:

@@ -106,7 +106,8 @@ class CompletionEstimator:
     def _describe_deliveries(
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float
     ) -> _QueuedVersion | None:
-        if not (responsive := [delivery for delivery in sample if _is_responsive(delivery, now)]):
+        responsive = [delivery for delivery in sample if _is_responsive(delivery, now)]
+        if not (responsive and pending_count):
             return None
         collar_count = pending_count * len(responsive) / len(sample)
         workload = summarize_deliveries(self._settings, self._dispatcher, responsive, collar_count)
