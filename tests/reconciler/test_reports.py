@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 
 from cuesta.lorawan.events import Reception
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.records import ClaimResult, Condition, StorageLoss
 from tests.reconciler.harness import NO_COMMANDS, Ranch
 from tests.support.fences import CENTER, KEY, create_paddock
@@ -111,3 +111,13 @@ def test_uplink_without_a_report_is_only_a_contact(ranch, changes, expected_cond
     uplink = structs.replace(ranch.build_uplink(ranch.add_collar(FIRST)), **changes)
     assert ranch.handle_event(uplink) == NO_COMMANDS
     assert ranch.reconciler.drain_contacts()[0].condition is expected_condition
+
+
+@pytest.mark.parametrize("network_server", ["tts", "chirpstack"])
+@pytest.mark.parametrize("spreading_factor", [5, 6])
+def test_receipt_counts_at_a_data_rate_that_the_region_lacks(network_server, spreading_factor):
+    ranch = Ranch(network_server=network_server)
+    collar = ranch.add_collar(Assignment(1, NO_FENCE))
+    assert ranch.exchange_frames(collar)
+    commands = ranch.handle_event(ranch.build_uplink(collar, spreading_factor=spreading_factor))
+    assert [claim.version for claim in commands.claims] == [1]
