@@ -1,5 +1,7 @@
 import asyncio
 
+from msgspec import structs
+
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import list_positions
@@ -13,6 +15,7 @@ from tests.support.storage import (
     FENCE_B,
     HOUR,
     START,
+    build_claim,
     build_contact,
 )
 
@@ -87,3 +90,14 @@ async def test_reader_never_sees_a_gap_in_the_sequence(database, ranch):
     snapshots = await asyncio.gather(*map(append_and_read, (0.1, 0, 0.05, 0, 0.02, 0)))
     assert all(sequences == list(range(1, len(sequences) + 1)) for sequences in snapshots)
     assert max(map(len, snapshots)) == 12
+
+
+async def test_check_ends_while_collars_have_confirmed_moves_just_before_their_time(ranch, monkeypatch):
+    monkeypatch.setattr("cuesta.storage.edits.rollouts.BATCH_COLLAR_COUNT", 1)
+    for dev_eui in (COW_1, COW_2):
+        await ranch.save([dev_eui], FENCE_A)
+        await ranch.save([dev_eui], FENCE_B, activate_at=START + 10)
+        record = await ranch.load_record(dev_eui)
+        await ranch.record(build_claim(structs.replace(record, assignments=record.assignments[1:])))
+    await asyncio.wait_for(ranch.check_rollouts(), 20)
+    assert await ranch.list_events() == []

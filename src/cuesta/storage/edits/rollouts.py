@@ -37,7 +37,7 @@ _SELECT_ROLLOUTS = f"""
         SELECT revision <> awaited_revision FROM collars WHERE dev_eui = awaited_dev_eui
     ) AS has_changed_collar, collar_count
     FROM rollouts r JOIN edits USING (ranch_id, edit_id), CAST($2 AS float8) AS now
-    WHERE ranch_id = $1 AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
+    WHERE ranch_id = $1 AND edit_id <> ALL ($4) AND ({_NEEDS_CHECK}) ORDER BY due_at LIMIT $3
 """
 
 
@@ -57,13 +57,14 @@ async def list_ranches_to_check(database: Database, times: Mapping[str, float]) 
 
 async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
     """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
+    checked_edit_ids: set[str] = set()  # A collar that is ahead of its due version keeps needing a check.
     has_more = True
     while has_more:
-        has_more = await _check_batch(database, ranch_id, now)
+        has_more = await _check_batch(database, ranch_id, now, checked_edit_ids)
 
 
-async def _check_batch(database: Database, ranch_id: str, now: float) -> bool:
-    """Return whether rollouts remain for another batch."""
+async def _check_batch(database: Database, ranch_id: str, now: float, checked_edit_ids: set[str]) -> bool:
+    """Extend `checked_edit_ids`, and return whether rollouts remain for another batch."""
     async with database.write(BULK_TIMEOUT_S) as connection:
         # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
@@ -79,9 +80,10 @@ async def _check_batch(database: Database, ranch_id: str, now: float) -> bool:
         if has_due_moves:
             await lock_ranch(connection, ranch_id, now)
         ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
-        candidates = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE)
+        candidates = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE, checked_edit_ids)
         totals = list(accumulate(each["collar_count"] for each in candidates))
         rows = candidates[: max(bisect_right(totals, BATCH_COLLAR_COUNT), 1)]
+        checked_edit_ids.update(each["edit_id"] for each in rows)
         events = await _update_rollouts(ranch, rows)
         if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
