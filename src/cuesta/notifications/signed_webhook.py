@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import hmac
+import logging
 import secrets
 import time
 
@@ -15,6 +16,9 @@ from cuesta.notifications.model import Notification
 SERVICE_NAME = "Signed webhook"
 
 _SECRET_PREFIX = "whsec_"
+
+# Its warning about a malformed response quotes the URL.
+logging.getLogger("urllib3").propagate = False
 
 
 def is_webhook_url(url: str) -> bool:
