@@ -45,6 +45,8 @@ _UPSERT_LINKS = f"""
         last_seen_at = greatest(stored.last_seen_at, excluded.last_seen_at),
         last_preferred_at = greatest(stored.last_preferred_at, excluded.last_preferred_at)
 """
+# Restored contacts are as old as the backup. `counter_floor` is the time of the restore, in microseconds.
+_RESTORE_AGE_S = "(SELECT date_part('epoch', now()) - counter_floor / 1e6 FROM installation)"
 # SKIP LOCKED leaves a link to a concurrent contact or to a second owner.
 _UPDATE_SILENCE = f"""
     WITH due AS (
@@ -54,6 +56,7 @@ _UPDATE_SILENCE = f"""
         WHERE l.last_seen_at < now - {_LINK_LIFETIME_S} OR CASE
             WHEN is_announced_silent THEN g.last_seen_at >= now - {SILENCE_S}
             ELSE g.last_seen_at < now - {SILENCE_S} AND last_preferred_at > g.last_seen_at - {_RELIANCE_S}
+                AND {_RESTORE_AGE_S} > {SILENCE_S}
         END
         FOR UPDATE OF l SKIP LOCKED
     ), deleted AS (

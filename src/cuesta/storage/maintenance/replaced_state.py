@@ -1,4 +1,4 @@
-"""What a restore keeps of the database that it replaces: its fleet key, signing keys and revocations."""
+"""What a restore keeps of the database that it replaces: its keys, revocations and notification URLs."""
 
 from dataclasses import dataclass
 from typing import Self
@@ -10,11 +10,12 @@ from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 
 @dataclass(frozen=True)
 class ReplacedState:
-    """The rows of three tables as JSON, which is independent of the schema version."""
+    """The rows of four tables as JSON, which is independent of the schema version."""
 
     installation: str
     signing_keys: str
     tokens: str
+    destinations: str
 
     @classmethod
     async def fetch(cls, connection: Connection) -> Self:
@@ -37,6 +38,12 @@ class ReplacedState:
             self.signing_keys,
         )
         await suspend_unknown_tokens(connection, self.tokens)
+        await connection.execute(
+            """UPDATE destinations d SET (url, service, webhook_secret) = (r.url, r.service, r.webhook_secret)
+            FROM json_populate_recordset(NULL::destinations, $1::text::json) r
+            WHERE (d.ranch_id, d.destination_id) = (r.ranch_id, r.destination_id)""",
+            self.destinations,
+        )
 
 
 async def _dump_table(connection: Connection, table: str) -> str:

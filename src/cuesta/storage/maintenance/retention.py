@@ -62,7 +62,7 @@ _DELETE_CHANGES = """
 _DELETE_EVENTS = """
     DELETE FROM events WHERE ranch_id = $1
         AND sequence IN (SELECT sequence FROM events WHERE ranch_id = $1 AND occurred_at < $2 LIMIT $3)
-        AND sequence <= ALL (SELECT delivered_sequence FROM destinations WHERE ranch_id = $1)
+        AND sequence <= ALL (SELECT delivered_sequence FROM destinations WHERE ranch_id = $1 AND url NOTNULL)
 """
 
 _DELETE_APPLIED_REQUESTS = "DELETE FROM applied_requests WHERE date_part('epoch', now() - applied_at) > $1"

@@ -2,7 +2,7 @@
 CREATE TABLE destinations (
     ranch_id text COLLATE "C" REFERENCES ranches,
     destination_id text COLLATE "C",
-    url text NOT NULL,
+    url text,  -- NULL once removed. The row remains, so that a restore does not revive the destination.
     service text NOT NULL,
     webhook_secret text,
     language text NOT NULL,

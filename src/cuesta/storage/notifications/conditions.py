@@ -35,6 +35,7 @@ _UPDATE_CONDITIONS = f"""
     ), ended AS (
         DELETE FROM collar_conditions c WHERE ranch_id = $1 AND NOT EXISTS (
             SELECT FROM present p WHERE (p.ranch_id, p.dev_eui, p.type) = (c.ranch_id, c.dev_eui, c.type)
+                AND (may_start OR c.due_at IS NULL)
         )
     )
     INSERT INTO collar_conditions SELECT ranch_id, dev_eui, type, due_at FROM present WHERE may_start

@@ -52,6 +52,8 @@ async def put_destination(database: Database, destination: NewDestination) -> De
             ON CONFLICT (ranch_id, destination_id) DO UPDATE SET
                 url = $3, service = $4, language = $6, event_types = $7, failure_count = 0,
                 webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
+                delivered_sequence = CASE WHEN d.url IS NULL
+                    THEN excluded.delivered_sequence ELSE d.delivered_sequence END,
                 next_attempt_at = now()
             RETURNING {_COLUMNS}
             """,
@@ -74,7 +76,7 @@ async def update_destination(
             f"""
             UPDATE destinations SET language = coalesce($3, language),
                 event_types = coalesce($4, event_types), is_test_pending = is_test_pending OR $5
-            WHERE ranch_id = $1 AND destination_id = $2 RETURNING {_COLUMNS}
+            WHERE ranch_id = $1 AND destination_id = $2 AND url IS NOT NULL RETURNING {_COLUMNS}
             """,
             *(ranch_id, destination_id, language, event_types, is_test_requested),
         )
@@ -82,7 +84,11 @@ async def update_destination(
 
 
 async def delete_destination(database: Database, ranch_id: str, destination_id: str) -> None:
-    query = f"DELETE FROM destinations WHERE ranch_id = $1 AND destination_id = $2 RETURNING {_COLUMNS}"
+    query = f"""
+        UPDATE destinations
+        SET url = NULL, webhook_secret = NULL, is_test_pending = false, last_delivered_at = NULL
+        WHERE ranch_id = $1 AND destination_id = $2 AND url IS NOT NULL RETURNING {_COLUMNS}
+    """
     async with database.write() as connection:
         _require_record(await connection.fetch(query, ranch_id, destination_id), ranch_id, destination_id)
 
@@ -94,7 +100,8 @@ async def list_destinations(
         await fetch_ranch(connection, ranch_id)
         rows = await connection.fetch(
             f"""SELECT {_COLUMNS} FROM destinations
-            WHERE ranch_id = $1 AND destination_id > $2 ORDER BY destination_id LIMIT $3""",
+            WHERE ranch_id = $1 AND destination_id > $2 AND url IS NOT NULL
+            ORDER BY destination_id LIMIT $3""",
             *(ranch_id, after, limit),
         )
     return [DestinationRecord(*row) for row in rows]

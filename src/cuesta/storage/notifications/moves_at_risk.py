@@ -7,8 +7,8 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 
 _SELECT_UNANNOUNCED = """
     SELECT DISTINCT edit_id,
-        jsonb_build_object('herd_id', herd_id, 'paddock_name', paddock_name, 'activate_at', v.activate_at)
-    FROM versions v JOIN edits USING (ranch_id, edit_id)
+        jsonb_build_object('herd_id', h.herd_id, 'paddock_name', paddock_name, 'activate_at', v.activate_at)
+    FROM versions v JOIN edits USING (ranch_id, edit_id) LEFT JOIN herds h USING (ranch_id, herd_key)
     WHERE ranch_id = $1 AND v.version = ANY ($2)
         AND edit_id NOT IN (SELECT edit_id FROM events WHERE ranch_id = $1 AND type = 'move_at_risk')
 """

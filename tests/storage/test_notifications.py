@@ -1,0 +1,82 @@
+import pytest
+
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.errors import NotFoundError
+from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.retention import prune_history
+from cuesta.storage.notifications import destinations, outbox
+from cuesta.storage.notifications.conditions import announce_conditions
+from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
+from cuesta.storage.plans.herds import rename_herd
+from cuesta.storage.ranches.event_log import NewEvent, append_events, list_events
+from tests.support.storage import COW_1, COW_2, FENCE_A, HOUR, START, build_contact
+
+
+async def write_gateway_contact(ranch, seen_at):
+    contact = GatewayContact(ranch.id, "g1", seen_at, seen_at, None, None, None)
+    await write_gateway_contacts(ranch.database, [contact])
+
+
+async def put_destination(ranch, destination_id, url):
+    destination = destinations.NewDestination(ranch.id, destination_id, url, "", None, "en", ["battery_low"])
+    await destinations.put_destination(ranch.database, destination)
+
+
+async def append_event(ranch):
+    async with ranch.database.write() as connection:
+        await append_events(connection, [NewEvent(ranch.id, "battery_low", START, COW_1)])
+
+
+async def test_collar_heard_shortly_before_its_gateway_failed_is_not_reported_as_silent(database, ranch):
+    await write_contacts(database, [build_contact(COW_1, START), build_contact(COW_2, START + 250)])
+    await write_gateway_contact(ranch, START + 250)
+    for now in range(START, START + HOUR, 120):
+        await announce_silence(database, {ranch.id: now})
+        await announce_conditions(database, ranch.id, now)
+    assert await ranch.list_events() == [("gateway_silent", None, None)]
+
+
+async def test_gateway_has_time_to_report_after_a_restore(database, ranch, tmp_path):
+    await write_gateway_contact(ranch, START)
+    await write_backup(database, tmp_path / "backup.zip")
+    await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    await announce_silence(database, {ranch.id: START + HOUR})
+    assert await ranch.list_events() == []
+
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET counter_floor = counter_floor - $1", HOUR * 10**6)
+    await announce_silence(database, {ranch.id: START + 2 * HOUR})
+    assert await ranch.list_events() == [("gateway_silent", None, None)]
+
+
+async def test_restore_sends_nothing_to_a_removed_or_replaced_url(database, ranch, tmp_path):
+    for name in ("kept", "removed", "replaced"):
+        await put_destination(ranch, name, f"{name}-url")
+    await write_backup(database, tmp_path / "backup.zip")
+    await destinations.delete_destination(database, ranch.id, "removed")
+    await put_destination(ranch, "replaced", "new-url")
+    await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    await append_event(ranch)
+    assert {lease.url for lease in await outbox.lease_destinations(database, 9)} == {"kept-url", "new-url"}
+
+
+async def test_removed_destination_retains_no_events(database, ranch):
+    await put_destination(ranch, "ana", "url")
+    await destinations.delete_destination(database, ranch.id, "ana")
+    await append_event(ranch)
+    assert await destinations.list_destinations(database, ranch.id, "", 9) == []
+    for operation in (destinations.update_destination, destinations.delete_destination):
+        with pytest.raises(NotFoundError):
+            await operation(database, ranch.id, "ana")
+    assert (await prune_history(database, HOUR)).event_count == 1
+    await append_event(ranch)
+    await put_destination(ranch, "ana", "url")
+    assert await outbox.lease_destinations(database, 9) == []
+
+
+async def test_move_at_risk_names_a_renamed_herd_by_its_present_id(database, ranch):
+    edit = await ranch.save("cows", FENCE_A, activate_at=START + HOUR)
+    await ranch.run(rename_herd, "cows", "heifers")
+    await announce_moves_at_risk(database, ranch.id, [edit.version], START)
+    assert [event.details["herd_id"] for event in await list_events(database, ranch.id, 0, 9)] == ["heifers"]
