@@ -8,7 +8,13 @@ from cuesta.cluster.local import ClusterConfig, LocalCluster
 from tests.support.cluster import execute_statement, run_cluster_in_thread
 
 # These take minutes, much of it waiting, so a parallel run starts them first.
-SLOW_FILES = ("test_chaos.py", "test_planted_defects.py", "test_scenarios.py", "test_replication.py")
+SLOW_FILES = (
+    "test_schemathesis.py",
+    "test_chaos.py",
+    "test_planted_defects.py",
+    "test_scenarios.py",
+    "test_replication.py",
+)
 
 
 def pytest_collection_modifyitems(items):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.support.api import ADMIN_TOKEN, HERD_ID
 
-QUICK_OPTIONS = "--phases examples,fuzzing --max-examples 4 --seed 1"
+QUICK_OPTIONS = "--phases examples,fuzzing --max-examples 10 --seed 1"
 CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
 
 
