@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.api import EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
+from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, allocate_dev_euis
 
 HEADERS = {"Idempotency-Key": "first-write"}
 
@@ -57,3 +57,18 @@ async def test_delayed_paddock_change_has_no_effect(server, ranch, method, body)
     path = f"/v1/ranches/{ranch.id}/paddocks/river"
     later_write = ("PUT", path, {"name": "River", "geometry": EAST_PADDOCK})
     await check_delayed_attempt(server, (method, path, body), later_write, path)
+
+
+async def test_a_repeated_plan_succeeds_after_its_herd_was_renamed_or_merged(ranch):
+    async def put_plan():
+        body = {"moves": [{"geometry": WEST_PADDOCK, "activate_at": "2090-01-01T00:00:00Z"}]}
+        reply = await ranch.send_request("PUT", f"/herds/{HERD_ID}/plan", body, {"Idempotency-Key": "plan"})
+        assert reply.status == 200
+        return reply.json["changes"]["id"], reply.json["herd_id"], len(reply.json["moves"])
+
+    change_id, *_ = await put_plan()
+    await ranch.send_request("PATCH", f"/herds/{HERD_ID}", {"id": "renamed"})
+    assert await put_plan() == (change_id, "renamed", 1)
+    await ranch.send_request("POST", "/herds", {"id": "other"})
+    assert (await ranch.send_request("POST", "/herds/other/merge", {"herd_ids": ["renamed"]})).status < 300
+    assert await put_plan() == (change_id, HERD_ID, 0)

@@ -76,7 +76,7 @@ async def test_cluster_forecasts_the_herds_that_it_has_heard(tmp_path):
             "-m",
             "cuesta",
             "forecast",
-            f"{heard[0].ranch_id}/herd/west",
+            f"{heard[0].ranch_id}/herd/West",
             "--deadline-minutes=0",
         ]
         command += ["--url", harness.cluster.url, f"--token={harness.cluster.secrets.admin_token}"]

@@ -6,6 +6,8 @@ from datetime import UTC, datetime
 import pytest
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.protocol.collar import Flash
+from cuesta.protocol.fence import Assignment
 from cuesta.schema.edits import EditRequest
 from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
 from cuesta.storage.connection.database import Database
@@ -13,6 +15,7 @@ from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.plans.versions import VERSION_INTERVAL_S
 from tests.support.node_harness import start_harness
 from tests.support.shapes import make_polygon, make_rectangle
+from tests.support.storage import FENCE_A
 
 
 @pytest.fixture
@@ -78,3 +81,36 @@ async def test_collar_keeps_a_lost_version_until_the_next_edit(
     assert (status.status, status.flags) == ("synced", [])
     assert await get_synced_counts(collar.ranch) == (1, 1)
     assert collar.firmware.flash.stored is None
+
+
+async def test_only_a_farmers_edit_replaces_a_version_that_an_earlier_restore_issued(harness, tmp_path):
+    """Another restored database can have run ahead of the ceiling from which this one continues."""
+
+    async def deliver_over(collar, lost_version, is_reported_first):
+        collar.firmware._write_flash(Flash(Assignment(lost_version, FENCE_A)))
+        for _ in range(5 * is_reported_first):
+            await collar.send_uplink()
+            await asyncio.sleep(1)
+            assert collar.firmware.flash.active.version == lost_version
+        version = await collar.save_edit()
+        assert (version > lost_version) == is_reported_first
+
+        async def is_synced():
+            await collar.send_uplink()
+            return (await collar.get_status()).status == "synced"
+
+        await wait_until("the collar confirms the fence", is_synced)
+        assert collar.firmware.flash.active.version == lost_version + 1
+        assert collar.firmware.flash.active.fence != FENCE_A
+
+    collars = [await harness.create_collar() for _ in range(3)]
+    for collar in collars:
+        await collar.confirm_new_edit()
+    async with Database(harness.cluster.database.url) as database:
+        await write_backup(database, tmp_path / "backup.zip")
+        await restore_backup(database, tmp_path / "backup.zip", replace=True)
+        [[floor]] = await database.fetch("SELECT version_floor FROM installation")
+    async with asyncio.timeout(40):
+        await asyncio.gather(
+            *map(deliver_over, collars, [floor + 1, floor + 120, floor + 120], [False, False, True])
+        )

@@ -35,8 +35,9 @@ class EditHistory:
 class CollarHistory:
     dev_eui: str
     edits: list[EditHistory]  # Those that targeted it or that it inherited from its herd.
-    # How many versions the backend may assign without an edit: after a registration or a storage loss, once
-    # for a wrong clock, to keep a scheduled move behind a later edit, and for each operation.
+    # How many versions the backend may assign without an edit: after a registration or a storage loss, for
+    # the due fence and each move of a collar with a wrong clock, to keep a scheduled move behind a later
+    # edit, and for each operation.
     reassignment_limit: int = 0
     herd_id: str = ""  # As registered.
     is_excluded: bool = False

@@ -23,9 +23,12 @@ class Schedule(NamedTuple):
         return Schedule(self.versions[index:], self.start_times[index:], self.move_keys[index:])
 
 
-def invalidate_versions(schedule: Schedule) -> Schedule:
-    """Require new versions for the steps that have one. A collar without a due fence gets no removal."""
-    return schedule._replace(move_keys=[_UNKNOWN_MOVE_KEY if version else 0 for version in schedule.versions])
+def invalidate_versions(schedule: Schedule, floor: int) -> Schedule:
+    """Require new versions for the steps whose version is above `floor`."""
+    pairs = zip(schedule.versions, schedule.move_keys, strict=True)
+    return schedule._replace(
+        move_keys=[_UNKNOWN_MOVE_KEY if version > floor else key for version, key in pairs]
+    )
 
 
 def build_unknown_schedule(highest_version: int) -> Schedule:

@@ -42,6 +42,7 @@ class CollarFacts(NamedTuple):
     has_lost_storage: bool
     has_wrong_clock: bool
     lacks_valid_time: bool = False
+    reports_older_version: bool = False  # Than its confirmed one.
 
     @property
     def is_unreachable(self) -> bool:
@@ -91,7 +92,9 @@ def list_flags(facts: CollarFacts) -> list[CollarFlag]:
 
 
 def get_collar_readiness(facts: CollarFacts, due_version: int) -> Readiness:
-    if facts.confirmed_version == due_version and not facts.unknown_version:
+    # A collar that does not answer the storage probe cannot prove its loss.
+    may_have_lost_fence = facts.reports_older_version and facts.is_unreachable
+    if facts.confirmed_version == due_version and not (facts.unknown_version or may_have_lost_fence):
         return "ready"
     return "needs_attention" if facts.is_silent or facts.condition or facts.unknown_version else "waiting"
 

@@ -7,9 +7,9 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import print_json, print_table, print_warning
 from cuesta.cli.common.session import Session, api_command
+from cuesta.cli.ranch.features import get_feature_id
 from cuesta.schema.forecasts import ForecastMove, ForecastRequest, RanchForecast
 
-_MOVE_FIELDS = "ranch_id", "herd_id", "paddock_id"
 _HEADERS = ["Ranch", "Collars", "p50", "p99", "Late", "Plan ahead by", "Or add a gateway at", "p99 with it"]
 
 
@@ -19,7 +19,7 @@ async def forecast_dawn(
     moves: Annotated[
         list[str] | None,
         typer.Argument(
-            metavar="[RANCH[/HERD[/PADDOCK_ID]]]...",
+            metavar="[RANCH[/HERD[/PADDOCK]]]...",
             help="The default is every herd that has no move scheduled within 24 hours.",
         ),
     ] = None,
@@ -27,10 +27,7 @@ async def forecast_dawn(
     deadline_minutes: Annotated[float, typer.Option(help="A ranch is late if its p99 exceeds this.")] = 60,
 ) -> None:
     """Predict which ranches are late if the given herds move, and what helps. Requires the administrator."""
-    parsed_moves = [
-        ForecastMove.model_validate(dict(zip(_MOVE_FIELDS, move.split("/", 2), strict=False)))
-        for move in moves or filter(None, [session.ranch_id])
-    ]
+    parsed_moves = [await _parse_move(session, move) for move in moves or filter(None, [session.ranch_id])]
     request = ForecastRequest(
         moves=parsed_moves or None, spread_s=60 * spread_minutes, deadline_s=60 * deadline_minutes
     )
@@ -48,6 +45,12 @@ async def forecast_dawn(
     print(f"{late_count} of {len(ranches)} ranches need over {deadline_minutes:g} min.")
     if planned_count := sum(ranch.planned_collar_count for ranch in forecast.ranches):
         print(f"{planned_count:,} further collars have their move scheduled already.")
+
+
+async def _parse_move(session: Session, text: str) -> ForecastMove:
+    ranch_id, herd_id, paddock, *_ = [*text.split("/", 2), "", ""]
+    paddock_id = paddock and await get_feature_id(session.client.select_ranch(ranch_id), "paddock", paddock)
+    return ForecastMove(ranch_id=ranch_id, herd_id=herd_id or None, paddock_id=paddock_id or None)
 
 
 def _format_row(ranch: RanchForecast) -> list[object]:

@@ -1,5 +1,6 @@
 """Routes for herds and their plans."""
 
+from contextlib import suppress
 from typing import Annotated
 
 from fastapi import Query
@@ -26,6 +27,7 @@ from cuesta.server.api.operations import Operation
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.plans import editing, herds
+from cuesta.storage.plans.change_records import find_changed_herd_id
 from cuesta.storage.plans.submissions import Outcome
 
 router = create_router("herds")
@@ -105,8 +107,13 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
         return await operation.run(editing.save_plan, herd_id, drafts, version)
 
     outcome = await operation.recall_if_refused(prepare_and_save())
+    changes = convert_change(outcome.change)
+    # The herd can have been renamed or deleted since an earlier attempt saved the plan.
+    present_id = await find_changed_herd_id(context.database, changes.id) or herd_id
+    with suppress(HerdNotFoundError):
+        return SavedPlan(**dict(await get_plan(context, ranch_id, present_id)), changes=changes)
     return SavedPlan(
-        **dict(await get_plan(context, ranch_id, herd_id)), changes=convert_change(outcome.change)
+        herd_id=herd_id, version=0, current_edit=None, moves=[], stored_until=None, changes=changes
     )
 
 

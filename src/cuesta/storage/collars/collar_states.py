@@ -27,7 +27,8 @@ FACT_COLUMNS = f"""
     END AS unknown_version, (SELECT version_floor FROM installation), seen_at IS NOT NULL AS is_heard,
     coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
-    has_valid_time IS FALSE AS lacks_valid_time
+    has_valid_time IS FALSE AS lacks_valid_time,
+    (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 

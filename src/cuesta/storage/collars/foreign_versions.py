@@ -1,8 +1,9 @@
 """Continues a ranch's versions above those that its collars received from another database.
 
 A collar ignores any version at or below its own. Its report of a foreign version cannot be verified, so it
-counts only if the collar has no receipt here, and if some installation can have issued the version. A fence
-is reissued only after a later uplink has repeated the report (journal/versions-after-restore.md).
+counts only if the collar has no receipt here since the latest restore, and if some installation can have
+issued the version. A fence is reissued only if a farmer has chosen it since that restore, and after a later
+uplink has repeated the report (journal/versions-after-restore.md).
 """
 
 from collections.abc import Sequence
@@ -16,20 +17,21 @@ from cuesta.storage.plans.saving import save_reissue
 from cuesta.storage.plans.versions import VERSION_CEILING
 from cuesta.storage.ranches.transactions import write_ranch
 
+_HAS_OWN_RECEIPT = "greatest(confirmed_version, stored_version) > (SELECT version_floor FROM installation)"
+
 _LIST_OVERTAKEN_COLLARS = f"""
-    SELECT c.ranch_id, c.dev_eui, version
+    SELECT c.ranch_id, c.dev_eui, version, version_floor
     FROM refused_receipts r, LATERAL (SELECT * FROM collars WHERE dev_eui = r.dev_eui OFFSET 0) c
     JOIN contacts USING (dev_eui)
     JOIN ranches USING (ranch_id) JOIN cohorts USING (cohort_id),
-        greatest(reported_version, reported_stored_version) AS version,
+        least(greatest(reported_version, reported_stored_version, 0), refused_version) AS version,
         (SELECT version_floor, {VERSION_CEILING} AS version_ceiling FROM installation) AS bounds
-    WHERE c.ranch_id = ANY ($1) AND greatest(confirmed_version, stored_version) = 0
-        AND version <= version_ceiling
-        -- A version that a restore has lost is newer than the plan, so only a farmer may replace it.
-        AND (version_floor = 0 OR version > version_floor + {VERSION_BURST})
+    WHERE c.ranch_id = ANY ($1) AND NOT {_HAS_OWN_RECEIPT} AND version > version_floor
+        AND version <= greatest(version_ceiling, version_floor + {VERSION_BURST})
         AND CASE
-            WHEN desired_version = 0 THEN version > last_version
-            ELSE version >= (array_remove(versions, 0))[1] AND seen_at > received_at
+            WHEN desired_version <= version_floor THEN version > last_version
+            ELSE seen_at > received_at
+                AND version >= (SELECT min(own) FROM unnest(versions) AS own WHERE own > version_floor)
         END
 """
 
@@ -38,13 +40,15 @@ async def record_refused_receipts(database: Database, claims: Sequence[ReceiptCl
     """Keep track of the collars that have sent only refused receipts."""
     async with database.write() as connection:
         await connection.execute(
-            """
-            INSERT INTO refused_receipts SELECT claims.*
-            FROM unnest($1::text[], $2::float8[]) AS claims (dev_eui) JOIN collars USING (dev_eui)
-            WHERE greatest(confirmed_version, stored_version) = 0 ORDER BY 1 ON CONFLICT DO NOTHING
+            f"""
+            INSERT INTO refused_receipts AS r SELECT DISTINCT ON (dev_eui) claims.*
+            FROM unnest($1::text[], $2::integer[], $3::float8[]) AS claims (dev_eui)
+            JOIN collars USING (dev_eui) WHERE NOT {_HAS_OWN_RECEIPT} ORDER BY 1, 2 DESC
+            ON CONFLICT (dev_eui) DO UPDATE
+            SET refused_version = excluded.refused_version, received_at = excluded.received_at
+            WHERE excluded.refused_version > r.refused_version
             """,
-            [claim.dev_eui for claim in claims],
-            [claim.received_at for claim in claims],
+            *zip(*((claim.dev_eui, claim.version, claim.received_at) for claim in claims), strict=True),
         )
 
 
@@ -55,7 +59,7 @@ async def list_overtaken_ranches(database: Database, ranch_ids: Sequence[str]) -
             f"""
             WITH verified AS (
                 DELETE FROM refused_receipts r WHERE (
-                    SELECT ranch_id = ANY ($1) AND greatest(confirmed_version, stored_version) > 0
+                    SELECT ranch_id = ANY ($1) AND {_HAS_OWN_RECEIPT}
                     FROM collars WHERE dev_eui = r.dev_eui
                 )
             )
@@ -74,12 +78,15 @@ async def skip_foreign_versions(database: Database, ranch_id: str, now: float) -
                 "UPDATE ranches SET last_version = greatest(last_version, $2) WHERE ranch_id = $1",
                 *(ranch_id, max(versions.values())),
             )
+            floor = rows[0]["version_floor"]
             before = await load_collar_plans(ranch, list(versions))
             selected, cohorts = before.partition_cohorts(set(versions))
-            cohorts += (replace(each, schedule=invalidate_versions(each.schedule)) for each in selected)
+            cohorts += (
+                replace(each, schedule=invalidate_versions(each.schedule, floor)) for each in selected
+            )
             await save_reissue(ranch, before, replace(before, cohorts=cohorts))
             await ranch.connection.execute(
                 """DELETE FROM refused_receipts r USING collars c
-                WHERE r.dev_eui = ANY ($1) AND c.dev_eui = r.dev_eui AND desired_version > 0""",
-                list(versions),
+                WHERE r.dev_eui = ANY ($1) AND c.dev_eui = r.dev_eui AND desired_version > $2""",
+                *(list(versions), floor),
             )

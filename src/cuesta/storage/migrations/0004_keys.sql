@@ -15,5 +15,6 @@ ALTER TABLE installation ADD backed_up_at timestamptz;
 -- See storage/collars/foreign_versions.py.
 CREATE TABLE refused_receipts (
     dev_eui text COLLATE "C" PRIMARY KEY,
+    refused_version integer NOT NULL,  -- The highest.
     received_at float8 NOT NULL
 );

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
 from cuesta.domain.patches import Patch
+from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
@@ -144,3 +145,11 @@ async def build_conflict(
 def _parse_change(row: Record) -> ChangeRecord:
     *header, revision, summary = row
     return ChangeRecord(ChangeHeader(*header), revision, _decode_summary(summary))
+
+
+async def find_changed_herd_id(database: Database, change_id: str) -> str | None:
+    """Return the present id of the one herd that a change concerned, unless it has been deleted."""
+    rows = await database.fetch(
+        "SELECT herd_id FROM changes JOIN herds ON herd_key = ANY (herd_keys) WHERE change_id = $1", change_id
+    )
+    return rows[0]["herd_id"] if rows else None
