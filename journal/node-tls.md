@@ -1,0 +1,23 @@
+# TLS between load balancers and nodes
+
+## Problem
+
+The first run of `benchmarks.production_hosts` on a busy machine kept every promise, but answered only 172 of 1,100
+webhooks a second. The nodes were healthy. The network server's nginx logged timeouts while connecting and handshaking,
+for minutes. A shortage of CPU was the first guess, and was only the trigger: `proxy_connect_timeout` includes the
+handshake, one worker cannot finish 3,072 handshakes in 1 s, and each failure is retried on a new connection.
+
+## Experiment
+
+The template, three mock TLS nodes that answer in 5 ms, and 3,300 webhooks/s from a cold start. The nodes were paused
+from 3 to 9 s. One run each, on a shared 8-core machine at a load average of about 11.
+
+| Webhooks in progress | Connect timeout | Successes per second, in intervals of 3 s |
+|---|---|---|
+| 3,072 | 1 s | 257, 11, 0, 181, 7, 188, 75, 172, 617 |
+| 3,072 | 10 s | 1,101, 717, 0, 29, 457, 4,547, 3,299, 3,298, 3,299 |
+| 1,024 | 2.5 s | 3,290, 0, 0, 2,050, 3,302, 3,299, 3,299, 3,299, 3,302 |
+| 1,024 | 5 s (chosen) | 3,291, 0, 0, 2,403, 3,299, 3,300, 3,300, 3,300, 3,299 |
+
+5 s leaves more reserve on a slow host. A silent node is still detected in 2.5 s on its pooled connections. Rates above
+3,300 a second were not tried with TLS.
