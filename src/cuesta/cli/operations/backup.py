@@ -16,7 +16,7 @@ from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreU
 from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_tokens import SuspendedToken, list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import upgrade_schema
 from cuesta.storage.plans.versions import VERSION_INTERVAL_S
 
 ResultT = TypeVar("ResultT")
@@ -95,7 +95,7 @@ def prune_database(
     """Delete old events, and old edits with their receipts. A fence enforced within the period is kept."""
 
     async def prune(database: Database) -> PruneResult:
-        await migrate(database)
+        await upgrade_schema(database)
         return await prune_history(database, timedelta(days=keep_days).total_seconds())
 
     result = _run_operation(database_url, "Pruning", prune)

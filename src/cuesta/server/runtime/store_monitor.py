@@ -9,11 +9,9 @@ from cuesta.server.observability.logs import logger
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import Database
-from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.maintenance.backup_ages import fetch_backup_ages
 from cuesta.storage.maintenance.keys import FleetKeyError, register_keys
-from cuesta.storage.maintenance.schema import migrate
-from cuesta.storage.maintenance.upgrade import list_outdated_nodes
+from cuesta.storage.maintenance.upgrade import upgrade_schema
 
 STORE_CHECK_INTERVAL_S = 5.0
 
@@ -32,11 +30,7 @@ class StoreMonitor:
 
     async def open_store(self) -> None:
         """Migrate the database, and raise FleetKeyError unless it belongs to this node's fleet key."""
-        if addresses := set(await list_outdated_nodes(self._database)) - {self._address}:
-            raise StoreUnavailableError(
-                f"the migration waits until the previous release stops on {', '.join(sorted(addresses))}"
-            )
-        await migrate(self._database)
+        await upgrade_schema(self._database, self._address)
         await register_keys(self._database, *self._keys)
 
     async def check_store(self) -> None:

@@ -2,9 +2,19 @@
 
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import list_nodes
-from cuesta.storage.maintenance.schema import get_schema_version, read_migrations
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.maintenance.schema import get_schema_version, migrate, read_migrations
 
 NODE_TIMEOUT_S = 45  # Above the longest failover, during which no node can renew its registration.
+
+
+async def upgrade_schema(database: Database, own_address: str | None = None) -> None:
+    """Migrate, or raise StoreUnavailableError while that would break a node other than `own_address`."""
+    if addresses := [address for address in await list_outdated_nodes(database) if address != own_address]:
+        raise StoreUnavailableError(
+            f"the migration waits until the previous release stops on {', '.join(sorted(addresses))}"
+        )
+    await migrate(database)
 
 
 async def is_schema_current(database: Database) -> bool:
