@@ -14,6 +14,7 @@ import pytest
 from cuesta.cli.common.logins import get_logins_path
 from cuesta.cli.main import main
 from cuesta.schema.edits import SavedEdit
+from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
 from tests.support.paddock_files import make_geojson, make_kml, make_placemark
 
@@ -239,3 +240,11 @@ async def test_import_on_a_terminal_saves_only_after_a_yes(run_as_farmer, monkey
         monkeypatch.setattr(sys, "stdin", io.StringIO(answer))
         await run_as_farmer("hazards import west.json", status)
         assert [each["name"] for each in await run_as_farmer("hazards list --json")] == expected_names
+
+
+async def test_a_gateway_event_names_its_gateway(run_as_farmer, ranch):
+    async with ranch.database.write() as connection:
+        await append_events(
+            connection, [NewEvent(ranch.id, "gateway_silent", 0, details={"gateway_id": "g7"})]
+        )
+    assert "gateway_silent  g7" in await run_as_farmer("events")

@@ -15,14 +15,15 @@ async def print_events(
     after: Annotated[int, typer.Option(min=0, help="Resume after this sequence number.")] = 0,
     follow: Annotated[bool, typer.Option("--follow", help="Keep printing new events.")] = False,
 ) -> None:
-    """Print the ranch's events, one per line: edit complete, collar overdue, animal outside."""
+    """Print the ranch's events, one per line."""
     ranch = await session.select_ranch()
     time_zone = await get_time_zone(ranch)
     while True:
         async for event in ranch.list_events(after):
             after = event.sequence
             occurred_at = format_value(event.occurred_at, time_zone)
-            line = f"{event.sequence}  {occurred_at}  {event.type}  {event.dev_eui or event.edit_id}"
+            subject = event.dev_eui or event.edit_id or event.details.get("gateway_id")
+            line = f"{event.sequence}  {occurred_at}  {event.type}  {subject}"
             print(event.model_dump_json() if session.as_json else line, flush=True)
         if not follow:
             return
