@@ -12,8 +12,7 @@ class Backlog:
         self.by_version: dict[int, dict[str, Delivery]] = {}
         self.peak_counts: dict[int, int] = {}  # The most deliveries that each version has had.
         self._gateways = gateways
-        for link in gateways.values():
-            link.add_pending(-link.pending_collar_count, -link.pending_fragment_count)
+        gateways.clear_pending()
 
     def add_delivery(self, delivery: Delivery) -> None:
         dev_eui = delivery.collar.record.dev_eui

@@ -146,6 +146,10 @@ class RanchGateways(dict[str, GatewayLink]):
         link = self[gateway_id] = GatewayLink(self.table[gateway_id])
         return link
 
+    def clear_pending(self) -> None:
+        for link in self.values():
+            link.add_pending(-link.pending_collar_count, -link.pending_fragment_count)
+
     def record_receptions(self, receptions: Sequence[Reception], now: float) -> None:
         """`receptions` are in the network server's order."""
         for reception in receptions:

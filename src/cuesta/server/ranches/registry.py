@@ -178,7 +178,11 @@ class Ranches:
                 ranch.set_active(False)
                 if not self._ownership.is_held(ranch.ranch_id):
                     self.drain_contacts(ranch)
-                    del self._ranches[ranch.ranch_id]
+                    self._unload_ranch(ranch.ranch_id)
+
+    def _unload_ranch(self, ranch_id: str) -> None:
+        self._ranches.pop(ranch_id, None)
+        self.gateways[ranch_id].clear_pending()
 
     def drain_contacts(self, ranch: LoadedRanch) -> None:
         self.unwritten_contacts.update({each.dev_eui: each for each in ranch.reconciler.drain_contacts()})
@@ -203,7 +207,7 @@ class Ranches:
         except NotFoundError:  # The database was restored from a backup without this ranch.
             ranch.is_stale = False
             self._ownership.remove_ranch(ranch.ranch_id)
-            self._ranches.pop(ranch.ranch_id, None)
+            self._unload_ranch(ranch.ranch_id)
         finally:
             ranch.load_task = None
 
