@@ -25,8 +25,8 @@ def test_sliding_hour_admits_one_burst_per_sub_band():
     assert budget.get_earliest_start(40, 1.0, RX1_HZ) == 3601
     assert budget.get_earliest_start(40, 2.5, RX1_HZ) == 3603
     assert budget.get_earliest_start(40, 37.0, RX1_HZ) == inf
-    assert budget.get_remaining_airtime_s(3610, RX1_HZ) == 10
-    assert budget.get_duty_cycle_utilization(100) == 1
+    assert budget.can_transmit(3610, 10.0, RX1_HZ)
+    assert not budget.can_transmit(3610, 10.1, RX1_HZ)
     assert budget.can_transmit(40, 1.0, OTHER_SUB_BAND_HZ)
 
 

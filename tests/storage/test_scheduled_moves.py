@@ -3,7 +3,7 @@ import pytest
 from cuesta.domain.editing import ScheduledMoveError
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.storage.edits.progress import fetch_edit_status, list_collar_progress
-from cuesta.storage.plans.herd_states import fetch_herd
+from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.plans.reverting import cancel_edit, undo_edit
 from tests.support.storage import (
     COW_1,
@@ -45,7 +45,7 @@ async def test_later_move_follows_and_a_move_at_the_same_time_replaces(database,
     assert await ranch.list_pending(COW_1) == [(2, FENCE_B), (4, FENCE_D)]
 
     ranch.now = NOON
-    herd = await ranch.read(fetch_herd, "cows")
+    [herd] = await ranch.read(fetch_herds, ["cows"])
     assert [each.edit_id for each, _ in herd.moves] == [move.edit_id, redraw.edit_id]
 
 

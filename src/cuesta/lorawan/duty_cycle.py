@@ -43,10 +43,6 @@ class _SlidingHourAccount:
         self._expiry_times_s: list[float] = []
         self._cumulative_airtimes_s = [0.0]  # Element i is the airtime of all frames before frame i.
 
-    def get_used_airtime_s(self, time_s: float) -> float:
-        expired_count = bisect_right(self._expiry_times_s, time_s)
-        return self._cumulative_airtimes_s[-1] - self._cumulative_airtimes_s[expired_count]
-
     def get_earliest_start(self, airtime_s: float, ceiling: float) -> float:
         excess_s = self._cumulative_airtimes_s[-1] + airtime_s - ceiling * self._duty_cycle * HOUR_S
         blocking_count = bisect_left(self._cumulative_airtimes_s, excess_s)
@@ -110,15 +106,6 @@ class TransmitBudget:
         """
         if 0 < self._max_per_minute == len(self._minute_expiry_times_s):
             time_s = max(time_s, self._minute_expiry_times_s[0])
-        return self._get_earliest_airtime(time_s, airtime_s, frequency_hz, ceiling)
-
-    def has_airtime(self, start_s: float, airtime_s: float, frequency_hz: int) -> bool:
-        """Return whether the duty cycle admits the frame, whatever the per-minute limit."""
-        return self._get_earliest_airtime(start_s, airtime_s, frequency_hz, 1.0) == start_s
-
-    def _get_earliest_airtime(
-        self, time_s: float, airtime_s: float, frequency_hz: int, ceiling: float
-    ) -> float:
         sub_band = self._region.get_sub_band(frequency_hz)
         if sub_band.duty_cycle == 1:
             return time_s
@@ -130,27 +117,12 @@ class TransmitBudget:
             insort(self._minute_expiry_times_s, start_s + MINUTE_S)
             del self._minute_expiry_times_s[: -self._max_per_minute]
 
-    def get_remaining_airtime_s(self, time_s: float, frequency_hz: int) -> float:
-        """Return the unused part of the hourly allowance in the sub-band of `frequency_hz`."""
-        sub_band = self._region.get_sub_band(frequency_hz)
-        return max(0.0, sub_band.duty_cycle * HOUR_S - self._get_account(sub_band).get_used_airtime_s(time_s))
-
     def get_remaining_frame_count(self, time_s: float) -> float:
         """Return how many more frames the per-minute limit admits at `time_s`; inf if it is disabled."""
         if not self._max_per_minute:
             return inf
         expiry_times_s = self._minute_expiry_times_s
         return self._max_per_minute - len(expiry_times_s) + bisect_right(expiry_times_s, time_s)
-
-    def get_duty_cycle_utilization(self, time_s: float) -> float:
-        """Return the used fraction of the hourly allowance in the fullest sub-band."""
-        return max(
-            (
-                account.get_used_airtime_s(time_s) / (sub_band.duty_cycle * HOUR_S)
-                for sub_band, account in self._accounts.items()
-            ),
-            default=0.0,
-        )
 
     def _get_account(self, sub_band: SubBand) -> _SlidingHourAccount:
         account = self._accounts.get(sub_band)

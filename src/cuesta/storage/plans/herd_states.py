@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
 
-from cuesta.domain.state import Cohort, Herd, HerdNotFoundError, PlanState
+from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.status import Readiness, get_collar_readiness, get_delivery_state, get_herd_readiness
 from cuesta.domain.timelines import Move, list_live_moves
 from cuesta.storage.collars.groups import CollarGroup, fetch_collar_groups
@@ -36,12 +36,6 @@ class HerdStatus:
     def stored_until(self) -> float | None:
         stored = takewhile(lambda entry: entry[1].counts.keys() == {"stored"}, self.moves[1:])
         return max((move.starts_at for move, _ in stored), default=None)
-
-
-async def fetch_herd(ranch: RanchSnapshot, herd_id: str) -> HerdStatus:
-    if not (statuses := await fetch_herds(ranch, [herd_id])):
-        raise HerdNotFoundError(herd_id)
-    return statuses[0]
 
 
 async def list_herds(ranch: RanchSnapshot, *, after: str | None = None, limit: int) -> list[HerdStatus]:
