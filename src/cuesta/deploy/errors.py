@@ -1,4 +1,4 @@
-"""The error type of the cluster package."""
+"""The error type of deployments and local clusters."""
 
 
 class ClusterError(Exception):

@@ -73,6 +73,5 @@ def _project_fence(fence: Fence, origin: Point) -> shapely.Polygon | shapely.Mul
     east_scale = _METRES_PER_UNIT * math.cos(math.radians(convert_to_degrees(origin)[1]))
     offsets = ([subtract_points(corner, origin) for corner in ring] for ring in fence.rings)
     shell, *holes = ([(x * east_scale, y * _METRES_PER_UNIT) for x, y in ring] for ring in offsets)
-    return shapely.Polygon(shell, holes).buffer(
-        0
-    )  # Scaling can push a corner across an edge that it touches.
+    # Scaling can push a corner across an edge that it touches.
+    return shapely.Polygon(shell, holes).buffer(0)

@@ -42,7 +42,7 @@ class Ranch(ResponseModel):
 
 
 class RanchDetail(Ranch):
-    time: datetime = Field(description="The ranch clock, which follows the network server's timestamps.")
+    time: datetime = Field(description="The backend's clock, which decides what is due.")
     owner: str | None = Field(description="The node that delivers the ranch's fences, if it answered.")
 
 
