@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from benchmarks.generated_scenarios import generate_overrides
 from benchmarks.in_process import run_cell
 from cuesta.simulator.report.estimates import summarize_estimates
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 

@@ -27,7 +27,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.in_process import EPOCH, CellRun
 from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.run.deployment import describe_network
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import GatewayLayout, build_layout
 

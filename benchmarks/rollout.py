@@ -18,7 +18,7 @@ from benchmarks.generated_scenarios import generate_overrides
 from benchmarks.in_process import run_scenario
 from benchmarks.system_runs import TENTH_SIZE, execute_run, format_overrides
 from cuesta.simulator.run.options import list_default_overrides
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 
 POLICIES = {
     "baseline": {"scheduler": "greedy", "encoding": "raw"},

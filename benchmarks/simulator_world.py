@@ -7,7 +7,7 @@ one of the tests, so the digests do not depend on the scheduler. Run: python -m 
 from hashlib import sha256
 from time import perf_counter
 
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 from cuesta.simulator.world.messages import Webhook

@@ -17,7 +17,7 @@ from benchmarks.generated_scenarios import generate_overrides
 from benchmarks.in_process import run_cell
 from benchmarks.rollout import SUITES
 from cuesta.simulator.report.summary import build_report
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 

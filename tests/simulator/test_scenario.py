@@ -2,14 +2,8 @@ import re
 
 import pytest
 
-from cuesta.simulator.scenario import (
-    EditWave,
-    Fault,
-    Scenario,
-    ScenarioError,
-    list_packaged_scenarios,
-    load_scenario,
-)
+from cuesta.simulator.scenario import EditWave, Fault, Scenario, ScenarioError
+from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scenario
 
 
 @pytest.mark.parametrize("name", list_packaged_scenarios())

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.run.simulation import run_simulation
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "system" / "scenarios"
 CUESTA_COMMAND = [sys.executable, "-m", "cuesta"]

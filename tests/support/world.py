@@ -10,7 +10,7 @@ from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.fragment import PORT, plan_transfer
 from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout

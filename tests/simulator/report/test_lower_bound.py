@@ -2,7 +2,7 @@ import pytest
 
 from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.summary import build_report
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit, plan_edits
 from cuesta.simulator.world.layout import build_layout
 from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult, LinkResult, TrafficCounts

@@ -14,7 +14,7 @@ from cuesta.simulator.report.model import FaultResult
 from cuesta.simulator.report.percentiles import Percentiles, compute_percentiles
 from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.report.writer import write_report
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.results import (
     AssignmentResult,

@@ -11,7 +11,7 @@ from pyreqwest.client import ClientBuilder
 from cuesta.integrations.errors import NetworkServerUnavailableError
 from cuesta.integrations.tts.webhook import parse_webhook
 from cuesta.simulator.run.http_server import serve_application
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.udp import forwarder
 from cuesta.simulator.udp.cell import UdpCell
 from cuesta.simulator.udp.inventory import generate_inventory

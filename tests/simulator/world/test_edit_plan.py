@@ -6,7 +6,8 @@ import pytest
 from pyproj import Geod
 from shapely import Point, Polygon
 
-from cuesta.simulator.scenario import ScenarioError, load_scenario
+from cuesta.simulator.scenario import ScenarioError
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
 from tests.support.world import load_small_scenario

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cuesta.protocol.fence import snap_point
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.custom_layout import build_custom_cell
 from cuesta.simulator.world.layout import apportion_count, build_layout
 

@@ -12,7 +12,8 @@ from cuesta.cli.common.output import stderr, stdout
 from cuesta.cli.simulation.simulate import run_and_print, translate_simulator_errors
 from cuesta.simulator.run.interactive import start_interactive_fleet
 from cuesta.simulator.run.options import RunOptions
-from cuesta.simulator.scenario import Scenario, load_scenario
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.scenario_loading import load_scenario
 
 
 def run_demo(

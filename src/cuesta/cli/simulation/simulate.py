@@ -22,7 +22,8 @@ from cuesta.simulator.report.writer import format_duration
 from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.run.options import RunObserver, RunOptions, list_default_overrides
 from cuesta.simulator.run.simulation import run_simulation
-from cuesta.simulator.scenario import Scenario, ScenarioError, list_packaged_scenarios, load_scenario
+from cuesta.simulator.scenario import Scenario, ScenarioError
+from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scenario
 
 _POLICY = "Delivery policy"
 _LOG_INTERVAL_S = 30  # Between progress lines where there is no terminal to animate a bar.

@@ -25,7 +25,7 @@ from cuesta.cli.simulation.simulate import (
 )
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.options import RunOptions
-from cuesta.simulator.scenario import load_scenario
+from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.udp.simulation import ServerSettings, run_behind_server
 
 

@@ -9,7 +9,8 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 
 from cuesta.simulator.report.model import Report
 from cuesta.simulator.report.plots import render_plots
-from cuesta.simulator.scenario import Scenario, list_packaged_scenarios, load_scenario
+from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scenario
 
 MAX_LISTED_VIOLATIONS = 50  # report.json has all of them.
 
