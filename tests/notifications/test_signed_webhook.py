@@ -3,6 +3,9 @@ import contextlib
 import logging
 from logging.handlers import BufferingHandler
 
+import pytest
+
+from cuesta.notifications.errors import DeliveryError
 from cuesta.notifications.model import Notification
 from cuesta.notifications.signed_webhook import create_secret, post_notification
 
@@ -21,3 +24,9 @@ async def test_a_malformed_response_header_does_not_put_the_url_into_the_log(mon
             post_notification, url, create_secret(), Notification("a", "A", "UTC", []), 30
         )
     assert not any("hunter2" in record.getMessage() for record in handler.buffer)
+
+
+def test_a_host_with_an_empty_label_is_a_failed_delivery(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    with pytest.raises(DeliveryError):
+        post_notification("http://127.0.0..1/", create_secret(), Notification("a", "A", "UTC", []), 1)

@@ -45,7 +45,7 @@ def post_notification(url: str, secret: str, notification: Notification, timeout
         ) as response:
             if not 200 <= response.status_code < 300:
                 raise DeliveryError(f"the webhook answered with status {response.status_code}")
-    except requests.RequestException as error:
+    except (requests.RequestException, ValueError) as error:  # urllib3's for a host that it cannot encode.
         raise DeliveryError(f"the webhook's request failed with {type(error).__name__}") from None
 
 
