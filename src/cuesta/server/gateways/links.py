@@ -1,6 +1,7 @@
 """Stores which gateways hear this node's ranches, and loads what other nodes have stored."""
 
 import asyncio
+import time
 from math import inf
 
 from cuesta.domain.clock import Clock
@@ -15,6 +16,7 @@ POLL_INTERVAL_S = 2.0
 _CONTACT_RESOLUTION_S = 60.0
 # After an outage of the backend, every gateway looks silent until its collars have reported again.
 _MIN_OBSERVATION_S = 330.0
+_MAX_POLL_GAP_S = 60.0  # During a longer one, a pause or clock skew may have kept uplinks from this node.
 
 
 class GatewayLinks:
@@ -24,6 +26,7 @@ class GatewayLinks:
         self._clock = clock
         self._writes: dict[str, tuple[float, int]] = {}  # The time and link count of each ranch's latest.
         self._owned_since: dict[str, float] = {}
+        self._polled_at = 0.0  # On the monotonic clock.
 
     async def write_contacts(self, min_interval_s: float = _CONTACT_RESOLUTION_S) -> None:
         """Write a ranch's contacts at once if it has a new gateway, and otherwise after `min_interval_s`."""
@@ -56,6 +59,9 @@ class GatewayLinks:
         times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
         await self.write_contacts()
         await asyncio.gather(self.load_cells(), self._load_gateways(list(times.keys() - self._owned_since)))
+        previous_poll_at, self._polled_at = self._polled_at, time.monotonic()
+        if self._polled_at > previous_poll_at + _MAX_POLL_GAP_S:
+            self._owned_since.clear()
         self._owned_since = {key: self._owned_since.get(key, now) for key, now in times.items()}
         if observed := {
             key: now for key, now in times.items() if now > self._owned_since[key] + _MIN_OBSERVATION_S
