@@ -20,7 +20,6 @@ from datetime import timedelta
 from pyreqwest.client import ClientBuilder
 from pyreqwest.exceptions import PyreqwestError
 
-from cuesta.bench.tts_bodies import encode_uplink_copies
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import RetryPolicy, UnavailableError
 from cuesta.protocol.fence import Assignment, Fence, snap_point
@@ -29,6 +28,7 @@ from cuesta.protocol.tags import KEY_BYTES, ReceiptKind, compute_receipt_tag
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
+from tests.support.uplinks import encode_uplink_copies
 
 PROBE_COUNT = 4
 REQUEST_INTERVAL_S = 0.2

@@ -9,6 +9,7 @@ import socket
 import time
 import timeit
 from datetime import datetime
+from random import Random
 
 import psutil
 import uvicorn
@@ -16,13 +17,16 @@ import uvloop
 from fastapi import FastAPI, Response
 from pydantic import create_model
 
+from cuesta.bench.fleet import Fleet
 from cuesta.bench.http_pool import HttpPool
-from cuesta.bench.tts_bodies import encode_uplink_copies
+from cuesta.bench.network_server import NetworkServer
+from cuesta.bench.plan import Traffic, plan_ranches
 from cuesta.integrations.tts.webhook import parse_webhook
 
 CONNECTION_COUNT = 64
 DURATION_S = 3
-[BODY] = encode_uplink_copies("ranch", "0200000000000001", 1.8e9, 1, bytes(16), 7, [("gateway", -98)])
+[DEVICE] = Fleet(plan_ranches(1, seed=1), Traffic(), Random(1)).devices.values()
+_, [BODY] = NetworkServer(Traffic(), Random(1)).receive_uplink(DEVICE, bytes(16), 1.8e9)
 
 # Only the fields that the node reads.
 UplinkBody = create_model(

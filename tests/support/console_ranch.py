@@ -8,13 +8,13 @@ from zoneinfo import ZoneInfo
 
 from anyio.from_thread import start_blocking_portal
 
-from cuesta.bench.tts_bodies import encode_uplink_copies
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
 from tests.support.fences import KEY
 from tests.support.node_harness import start_harness
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
+from tests.support.uplinks import encode_uplink_copies
 
 TIME_ZONE = "Pacific/Fiji"
 ORIGIN = (179.998, -16.8)  # The ranch spans the antimeridian.

@@ -8,7 +8,6 @@ import time
 from prometheus_client.parser import text_string_to_metric_families
 from pyreqwest.client import ClientBuilder
 
-from cuesta.bench.tts_bodies import encode_uplink_copies
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import wait_until
@@ -20,6 +19,7 @@ from cuesta.server.membership.ring import HashRing
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.fences import CENTER, KEY
+from tests.support.uplinks import encode_uplink_copies
 
 QUEUE_KEY = "queue-key"
 UPLINK_INTERVAL_S = 60
