@@ -26,7 +26,8 @@ from cuesta.integrations.tts.webhook import parse_webhook
 CONNECTION_COUNT = 64
 DURATION_S = 3
 [DEVICE] = Fleet(plan_ranches(1, seed=1), Traffic(), Random(1)).devices.values()
-_, [BODY] = NetworkServer(Traffic(), Random(1)).receive_uplink(DEVICE, bytes(16), 1.8e9)
+PAYLOAD, _ = DEVICE.build_report(1.8e9, Random(1))
+_, [BODY] = NetworkServer(Traffic(), Random(1)).receive_uplink(DEVICE, PAYLOAD, 1.8e9)
 
 # Only the fields that the node reads.
 UplinkBody = create_model(
@@ -39,7 +40,7 @@ UplinkBody = create_model(
         f_port=int,
         f_cnt=int,
         frm_payload=str,
-        rx_metadata=list[create_model("Metadata", gateway_ids=dict[str, str], rssi=float, snr=float)],
+        rx_metadata=list[create_model("Metadata", gateway_ids=dict[str, str], rssi=float, snr=(float, 0))],
         settings=create_model("Settings", frequency=int, data_rate=dict),
     ),
 )

@@ -1,8 +1,10 @@
-"""Lets the event streams that wait at the same position share one poll of the database."""
+"""Lets the event streams at the same position share their reads of the database."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
-from typing import Any, NamedTuple
+from collections.abc import Callable, Coroutine, Hashable
+from typing import Any, NamedTuple, TypeVar
+
+Result = TypeVar("Result")
 
 
 class EncodedEvents(NamedTuple):
@@ -12,14 +14,14 @@ class EncodedEvents(NamedTuple):
 
 class EventPolls:
     def __init__(self) -> None:
-        self._tasks: dict[tuple[str, int], asyncio.Task[EncodedEvents | None]] = {}
+        self._tasks: dict[Hashable, asyncio.Task[Any]] = {}
 
-    def join_poll(
-        self, ranch_id: str, after: int, poll: Callable[[str, int], Coroutine[Any, Any, EncodedEvents | None]]
-    ) -> asyncio.Task[EncodedEvents | None]:
-        """Return the running task of `poll(ranch_id, after)`, or start it. Callers must not cancel it."""
-        key = ranch_id, after
+    def join_call(
+        self, function: Callable[..., Coroutine[Any, Any, Result]], *arguments: Hashable
+    ) -> asyncio.Task[Result]:
+        """Return the running task of `function(*arguments)`, or start it. Callers must not cancel it."""
+        key = function, *arguments
         if key not in self._tasks:
-            self._tasks[key] = asyncio.create_task(poll(*key))
+            self._tasks[key] = asyncio.create_task(function(*arguments))
             self._tasks[key].add_done_callback(lambda _: self._tasks.pop(key))
         return self._tasks[key]

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator
-from functools import partial
 from typing import Annotated
 
 from fastapi import Header, Query
@@ -54,7 +53,9 @@ async def stream_events(
     """Stream events for 30 s. Reconnect to any node with `Last-Event-ID` to continue without a gap."""
     after = max(after, last_event_id)
     # Read once before the response starts, so that a failure still has its status code.
-    events = await _read_events(context.database, ranch_id, after, _BATCH_SIZE)
+    events = await asyncio.shield(
+        context.event_polls.join_call(_read_events, context.database, ranch_id, after, _BATCH_SIZE)
+    )
     messages = _generate_messages(context, ranch_id, _encode_events(events, after))
     return EventSourceResponse(messages, headers={"Cache-Control": "no-store", "X-Accel-Buffering": "no"})
 
@@ -66,7 +67,7 @@ async def _generate_messages(
     yield format_sse_event(retry=round(1000 * _POLL_INTERVAL_S)) + first.data
     after = first.last_sequence
     while (remaining_s := deadline - time.monotonic()) > 0:
-        poll = context.event_polls.join_poll(ranch_id, after, partial(_poll_events, context.database))
+        poll = context.event_polls.join_call(_poll_events, context.database, ranch_id, after)
         await asyncio.wait([poll], timeout=remaining_s)
         if not poll.done() or not (batch := poll.result()):
             return
