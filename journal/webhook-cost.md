@@ -154,3 +154,26 @@ collection every 50 ms, and receptions in tuples, no young collection under load
 In a profile at a million collars, reading requests and writing responses are 30% of a node, the reconciler 26%, JSON
 12%, contact writes 4%, enqueues and commits 4%, and heartbeats and the API 3%. Removing the system calls needs several
 webhooks per read, and nginx does not pipeline requests to an upstream. `docs/performance.md` has the current figures.
+
+## Deduplicated uplinks and enqueues
+
+The target was half of release 0.1.0's CPU per uplink in the enqueue-heavy mix. **It is missed.** Meanwhile the reconciler
+gained shared airtime accounts, learned limits and expected uplinks, which took back most of what the I/O path saved.
+
+| Change | Gain by itself |
+|---|---|
+| Own HTTP and gRPC clients | About 70 and 340 µs per enqueue (`http-clients.md`) |
+| One task per enqueue instead of two, and no timer; each stage takes the whole batch | Not measured alone |
+| The process sleeps for up to 8 ms after a batch | 690 to 617 µs at 370 uplinks/s per node, for an enqueue p99 of 12 ms instead of 5. With 6 ms at 1,100 per node, 703 to 674. One concurrent pair each. |
+| Cached windows and airtimes, early exits, a checksum only for the fragment that carries it | Reconciling fell from 277 to 248 µs, and from 357 to 304 for ChirpStack, with identical commands. Both ran at once on one busy core. |
+| Cached plans for the receipt transaction | Its planning was 1,016 ms of about 2,900 in `pg_stat_statements`. The saving was not measured. |
+| Cached refusal bodies | Encoding them was 10% of an overloaded node's profile. |
+
+The blocking sleep was rejected earlier, because it delayed each round trip of an edit. Edits now run in other processes, and
+the node does not sleep during a transaction of its own. The wrong guess was that it would save a third.
+
+The parts still do not add up. Parsing and reconciling an uplink take 148 µs in a replay, and the main process spends about 610
+on it at 370 uplinks a second. That is not system calls: `perf` puts 79% of the samples in the interpreter and 8% in the
+kernel, and an idle node uses 0.02 cores. The reconciler makes 200 to 375 Python calls per uplink, and no function has over 4%
+of its own. We again take it to be cold caches, without counters to confirm it. Halving the cost needs far fewer Python calls
+for an uncontested gateway, or compiled code.
