@@ -63,3 +63,12 @@ byte. A forger can still raise one ranch to the ceiling while it has a collar wi
 and leaves the ranch as after a restore. A saved fence is reissued only when a later uplink reports such a version too,
 so a single forged acknowledgement still changes no status. A collar with only scheduled moves keeps its foreign fence
 until the first of them: the usual reissue would have sent it a removal.
+
+## A second restore within the burst
+
+The burst of 20,000 versions was first left as a documented limit: wait before restoring into yet another database. The promise
+check showed the cost. After one 120-move plan and a second restore a minute later, an edit and the emergency release got versions
+below the collar's, and were ignored for good. No stateless rule can prevent that, because the second database cannot know what the
+first issued. The rule for a new database now applies after every restore: a collar with no receipt since then raises its ranch's
+counter to the version that it reports, and only what a farmer has chosen since is issued again. A version number can therefore
+have meant another fence in a lost database. Tags cover the fence, so that never confirms anything.

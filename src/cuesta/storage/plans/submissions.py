@@ -37,6 +37,8 @@ async def begin_submission(
         database.write(timeout_s, lock_key=ranch_id) as connection,
         roll_back_if(connection, submission.is_dry_run),
     ):
+        if timeout_s > TIMEOUT_S:  # An emergency release must outwait a large import.
+            await connection.execute("SET LOCAL lock_timeout = 0")
         yield await lock_ranch(connection, ranch_id, now)
 
 
