@@ -87,6 +87,31 @@ def test_plan_after_a_restore_replaces_an_earlier_move_that_the_backup_lacks(ran
     assert [move.version for move in collar.flash.stored_moves] == [move.version for move in plan]
 
 
+def test_delayed_report_with_a_stored_plan_is_no_storage_loss(ranch, collar):
+    ranch.update_record(collar, assignments=(plan := create_plan(3)))
+    ranch.run_transfer(collar)
+    delayed_uplink = ranch.build_uplink(collar)
+    ranch.now = plan[0].activate_at
+    ranch.run_transfer(collar)
+    assert ranch.handle_event(delayed_uplink).storage_loss is None
+
+
+def test_move_that_arrives_after_a_storage_loss_proves_it(ranch, collar):
+    ranch.update_record(collar, assignments=create_plan(3))
+    collar.erase_storage()
+    for payload in build_payloads(create_plan(1)[0], dev_eui=collar.dev_eui):
+        collar.receive_downlink(payload, ranch.now)
+    assert ranch.handle_event(ranch.build_uplink(collar)).storage_loss
+
+
+def test_handover_from_a_fence_that_the_collar_missed_is_not_sent(ranch, collar):
+    move = Assignment(
+        100, create_paddock(99, radius=800), previous_fingerprint=create_paddock(98).fingerprint
+    )
+    ranch.update_record(collar, assignments=(move,))
+    assert (ranch.run_transfer(collar), collar.flash.active) == (2, move.remove_handover())
+
+
 def test_short_report_gives_the_position_and_confirms_nothing(ranch, collar):
     ranch.update_record(collar, assignments=(Assignment(100, PADDOCKS[0]),))
     ranch.exchange_frames(collar)

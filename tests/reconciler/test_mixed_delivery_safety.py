@@ -29,6 +29,7 @@ class Rollout:
         self.collar = self.ranch.add_collar(capabilities=capabilities)
         self.random = random
         self.timeline, self.assigned, self.sent = [], {}, []
+        self.missed_handovers = set()  # Versions whose previous fence the collar lacked at some uplink.
         self.confirmed_version = self.highest_version = 0
 
     def edit_plan(self):
@@ -54,10 +55,18 @@ class Rollout:
         )
 
     def exchange_frames(self, loss_probability):
+        flash = self.collar.flash
+        self.missed_handovers.update(
+            move.version
+            for move in self.timeline
+            if not flash.stored
+            and move.version > flash.active.version
+            and move.previous_fingerprint != flash.active.fence.fingerprint
+        )
         commands = self.ranch.handle_event(self.ranch.build_uplink(self.collar, after_s=60))
         for claim in commands.claims:
-            move = self.get_expected_move(claim.version)
-            assert verify_receipt_tag(claim.kind, KEY, claim.dev_eui, move, claim.tag)
+            moves = self.list_valid_forms(claim.version)
+            assert any(verify_receipt_tag(claim.kind, KEY, claim.dev_eui, move, claim.tag) for move in moves)
             self.ranch.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
             if claim.kind is ReceiptKind.CONFIRMED:
                 self.confirmed_version = claim.version
@@ -78,14 +87,16 @@ class Rollout:
         if self.collar.is_protocol_2:
             self.collar.clock_offset_s = 0 if self.collar.clock_offset_s is None else None
 
-    def get_expected_move(self, version):
+    def list_valid_forms(self, version):
         move = self.assigned[version]
-        return move if self.collar.capabilities.handover else move.remove_handover()
+        if not self.collar.capabilities.handover:
+            return [move.remove_handover()]
+        return [move, move.remove_handover()] if version in self.missed_handovers else [move]
 
     def check_safety(self):
         flash = self.collar.flash
         for move in (flash.active, *flash.stored_moves):
-            assert not move.version or move == self.get_expected_move(move.version)
+            assert not move.version or move in self.list_valid_forms(move.version)
         assert (flash.active.activate_at or 0) <= self.ranch.now
         assert flash.active.version >= self.highest_version
         self.highest_version = flash.active.version

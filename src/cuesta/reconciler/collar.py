@@ -219,10 +219,23 @@ class CollarState(Struct, gc=False):
         is_proved = transfer is not None and transfer == build_probe_transfer(version)
         if report.active and report.active.receipt.version < version:
             stored = report.stored or (self.stored if self.order.is_latest(uplink) else None)
-            is_proved |= stored is not None and stored.version > version
+            if stored is not None and stored.version > version:
+                is_proved |= self._was_stored_after_confirmation(report, stored.version)
         if is_proved and version != self.settled_loss_version:
             return StorageLoss(self.record.dev_eui, version, received_at)
         return None
+
+    def _was_stored_after_confirmation(self, report: Report, stored_version: int) -> bool:
+        """A collar with a stored plan holds later moves in its reports from before the confirmation too."""
+        record = self.record
+        if not (report.status or self.status or self.announced_capabilities):
+            return True
+        if report.active and not report.active.receipt.version and stored_version > record.stored_version:
+            return True
+        return any(
+            item.version == stored_version and item.assigned_at > record.confirmed_at
+            for item in record.assignments
+        )
 
     def build_contact(self, condition: Condition | None) -> Contact:
         active, progress = self.active, self.progress

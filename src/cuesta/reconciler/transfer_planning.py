@@ -25,6 +25,8 @@ def plan_delivery(
         moves += [item for item in collar.record.assignments if item.version > target.version][:free_count]
     if not capabilities.handover:
         moves = [move.remove_handover() for move in moves]
+    elif target.previous_fingerprint is not None and _lacks_fence(collar, target.previous_fingerprint):
+        moves[0] = target.remove_handover()  # Naming the fence would only risk a further fragment.
     is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
     is_marked_due &= (target.activate_at or 0) <= collar.last_seen_at
     library, preceding_fence = collar.record.held_fences, collar.find_fence(collar.active_version)
@@ -48,6 +50,14 @@ def plan_delivery(
         preceding_fingerprint=preceding_fence.fingerprint if preceding_fence else None,
         max_payload_bytes=max_payload_bytes,
     )
+
+
+def _lacks_fence(collar: CollarState, fingerprint: int) -> bool:
+    """Return whether the collar certainly will not be enforcing that fence, as after a redraw."""
+    if not collar.status or collar.status.handover or collar.newest_version > collar.active_version:
+        return False
+    fence = collar.find_fence(collar.active_version)
+    return not collar.active_version or (fence is not None and fence.fingerprint != fingerprint)
 
 
 def _may_hold_lost_move(collar: CollarState) -> bool:
