@@ -9,3 +9,5 @@ At SF7 and SF8 a downlink can carry 242 bytes, so any fence fits in one. One run
 
 This is the largest gain left. It is off by default because Cuesta's collars are specified for 51-byte fragments. It
 gains nothing from SF10 up, where 51 bytes is the limit, and a transfer restarts when its data rate drops.
+
+A protocol 2 collar announces its size instead ([measurements](collar-protocol-2.md)). The switch now concerns only protocol 1.

@@ -91,3 +91,16 @@ Not modelled: after a rejoin, ChirpStack uses an RX1 delay of 1 s until its RXTi
 
 Starting a join every 0.3 s per gateway made 154 join accepts unschedulable for 200 collars. Starting all gateways of five
 ranches at once overloaded ChirpStack, and a collar failed 16 attempts. At 5 collars a second over all gateways, 1,000 joined.
+
+## Mixed herds
+
+Scenario `mixed`, one run each: 100 collars, half of them on protocol 1, get a fence, a move and a plan of two moves. The servers
+were built again as above, ChirpStack with SQLite and no added line. The machine's load average reached 40.
+
+| Server | Confirmed | Violations | Downlinks per confirmation | Scheduled moves within 5 s | Handovers completed |
+|---|---|---|---|---|---|
+| The Things Stack | 400 of 400 | 0 | 1.88 | 94% | 19 |
+| ChirpStack | 400 of 400 | 0 | 1.86 | 92.5% | 19 |
+
+A tenth of the protocol 2 collars have no valid time, and a protocol 1 collar has only 500 s to receive the second move, so not
+every move can be punctual. The moves also follow each other faster than the animals walk, so most handovers merge into the next.
