@@ -56,7 +56,9 @@ async def test_cluster_forecasts_the_herds_that_it_has_heard(tmp_path):
             await collar.confirm_new_edit()
         activate_at = datetime.now(UTC) + timedelta(hours=9)
         await planned.ranch.save_edit(
-            EditRequest(herd_id="herd", geometry=WEST_PADDOCK, activate_at=activate_at)
+            EditRequest(
+                herd_id="herd", geometry=WEST_PADDOCK, activate_at=activate_at, confirm_far_fence=True
+            )
         )
         started = await harness.client.start_forecast(ForecastRequest())
         with expect_refusal(409, "forecast_running"):

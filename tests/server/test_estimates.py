@@ -14,7 +14,9 @@ async def test_a_dry_run_has_the_estimate_of_its_edit_and_a_risk_is_announced_on
         collar = await harness.create_collar()
         await collar.send_uplink()
         activate_at = datetime.now(UTC) + timedelta(hours=1)
-        request = EditRequest(herd_id="herd", geometry=WEST_PADDOCK, activate_at=activate_at)
+        request = EditRequest(
+            herd_id="herd", geometry=WEST_PADDOCK, activate_at=activate_at, confirm_far_fence=True
+        )
         proposed = (await collar.ranch.select_dry_run().save_edit(request)).estimate
         assert 0 < proposed.p90_s < proposed.last_max_s <= 3 * proposed.last_min_s
         edit = await collar.ranch.save_edit(request)
