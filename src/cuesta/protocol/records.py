@@ -88,3 +88,4 @@ class Contact(Struct, frozen=True, gc=False):
     capabilities: int | None = None  # The protocol's field. None replaces an earlier value.
     has_valid_time: bool | None = None
     handover: HandoverState | None = None
+    ranch_id: str = ""  # The ranch that handled the uplink. The server sets it before a write.

@@ -38,6 +38,10 @@ class StoreUnavailableError(Exception):
     """No primary server completed the operation in time. A write had no effect, unless a subclass says so."""
 
 
+class LockTimeoutError(StoreUnavailableError):
+    """Another transaction held a lock for longer than the lock timeout."""
+
+
 class OutcomeUnknownError(StoreUnavailableError):
     """COMMIT was sent but not acknowledged as replicated. The write may or may not take effect."""
 

@@ -4,19 +4,21 @@ A write that fails is repeated by the next call. A reconciler keeps only each co
 backlog during an outage or an overload is bounded by the number of collars.
 """
 
-import asyncio
 import time
+from itertools import islice
 
 from cuesta.domain.clock import Clock
+from cuesta.protocol.records import Contact
 from cuesta.server import overload
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
+from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
 from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
-from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.errors import LockTimeoutError, StoreUnavailableError
 from cuesta.storage.notifications.conditions import announce_conditions
 from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 
@@ -50,10 +52,12 @@ class PeriodicWrites:
             await self.write_contacts()
 
     async def write_contacts(self) -> None:
+        """The contacts of a ranch with locked rows remain for the next call."""
+        locked_ranch_ids: set[str] = set()
         for ranch in self._ranches.list_all():
             self._ranches.drain_contacts(ranch)
-            await self._write_contact_batches(CONTACT_BATCH_SIZE)
-        await self._write_contact_batches(1)
+            await self._write_contact_batches(CONTACT_BATCH_SIZE, locked_ranch_ids)
+        await self._write_contact_batches(1, locked_ranch_ids)
         self._contacts_written_at = time.monotonic()
 
     async def write_rollout_events(self) -> None:
@@ -83,13 +87,26 @@ class PeriodicWrites:
             except Exception as error:
                 self._tasks.record_failure("announce_conditions", error, ranch_id=ranch.ranch_id)
 
-    async def _write_contact_batches(self, min_batch_size: int) -> None:
+    async def _write_contact_batches(self, min_batch_size: int, locked_ranch_ids: set[str]) -> None:
+        """Skip the ranches in `locked_ranch_ids`, and add those that have a lock timeout."""
         contacts = self._ranches.unwritten_contacts
         while len(contacts) >= min_batch_size:
-            batch = [contacts.popitem()[1] for _ in range(min(len(contacts), CONTACT_BATCH_SIZE))]
-            try:
-                await write_contacts(self._database, batch)
-            except (StoreUnavailableError, asyncio.CancelledError):
-                for contact in batch:
-                    contacts.setdefault(contact.dev_eui, contact)
-                raise
+            writable = (each for each in contacts.values() if each.ranch_id not in locked_ranch_ids)
+            if len(batch := list(islice(writable, CONTACT_BATCH_SIZE))) < min_batch_size:
+                return
+            if not await self._write_unless_locked(batch):
+                for ranch_id in {each.ranch_id for each in batch}:
+                    ranch_batch = [each for each in batch if each.ranch_id == ranch_id]
+                    if not await self._write_unless_locked(ranch_batch):
+                        locked_ranch_ids.add(ranch_id)
+
+    async def _write_unless_locked(self, batch: list[Contact]) -> bool:
+        try:
+            await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
+        except LockTimeoutError:
+            return False
+        contacts = self._ranches.unwritten_contacts
+        for contact in batch:
+            if contacts.get(contact.dev_eui) is contact:
+                del contacts[contact.dev_eui]
+        return True

@@ -14,6 +14,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.gateways import GatewayTable, RanchGateways
@@ -185,7 +187,8 @@ class Ranches:
         self.gateways[ranch_id].clear_pending()
 
     def drain_contacts(self, ranch: LoadedRanch) -> None:
-        self.unwritten_contacts.update({each.dev_eui: each for each in ranch.reconciler.drain_contacts()})
+        for contact in ranch.reconciler.drain_contacts():
+            self.unwritten_contacts[contact.dev_eui] = structs.replace(contact, ranch_id=ranch.ranch_id)
 
     def _handle_notification(self, ranch_id: str) -> None:
         self._ownership.add_ranch(ranch_id)

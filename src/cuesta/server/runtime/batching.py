@@ -8,7 +8,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from itertools import islice, zip_longest
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from cuesta.server.runtime.tasks import BackgroundTasks
 
@@ -20,11 +20,16 @@ Result = TypeVar("Result")
 
 
 class Batcher(Generic[Item, Result]):
-    """`process_batch` returns one result per item, or an empty sequence if it failed."""
+    """`process_batch` returns one result per item, or an empty sequence if it failed.
+
+    A result may be a future, for which the item's callers wait and the next batch does not.
+    """
 
     def __init__(
         self,
-        process_batch: Callable[[list[Item]], Awaitable[Sequence[Result | None]]],
+        process_batch: Callable[
+            [list[Item]], Awaitable[Sequence[Result | asyncio.Future[Result | None] | None]]
+        ],
         tasks: BackgroundTasks,
         min_interval_s: float,
     ) -> None:
@@ -54,11 +59,18 @@ class Batcher(Generic[Item, Result]):
         await asyncio.sleep(self._next_start_time - time.monotonic())
         self._next_start_time = time.monotonic() + self._min_interval_s
         keys = list(islice(self._queue, MAX_BATCH_SIZE))
-        results: Sequence[Result | None] = ()
+        results: Sequence[Result | asyncio.Future[Result | None] | None] = ()
         try:
             results = await self._process_batch([self._queue[key][0] for key in keys])
         finally:
             for key, result in zip_longest(keys, results):
-                self._queue.pop(key)[1].set_result(result)
+                _resolve_future(self._queue.pop(key)[1], result)
             if self._queue:
                 self._tasks.start(self._run_batch())
+
+
+def _resolve_future(future: asyncio.Future[Any], result: object) -> None:
+    if isinstance(result, asyncio.Future):
+        result.add_done_callback(lambda source: future.set_result(source.result()))
+    else:
+        future.set_result(result)

@@ -1,6 +1,7 @@
 """Commits receipts, storage losses and escapes. A reconciler learns of each only after it is durable."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
@@ -10,6 +11,7 @@ from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.batching import Batcher
+from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
@@ -32,42 +34,46 @@ class Receipts:
         self._result_counters = {
             result: metrics.receipt_claims.labels(result.value) for result in ClaimResult
         }
-        self._claims = Batcher(self._commit_claims, tasks, MIN_COMMIT_INTERVAL_S)
-        self._losses = Batcher(self._commit_losses, tasks, MIN_COMMIT_INTERVAL_S)
-        self._escapes = Batcher(self._commit_escapes, tasks, MIN_COMMIT_INTERVAL_S)
+        self._claims = RanchBatcher(
+            self._commit_claims, tasks, MIN_COMMIT_INTERVAL_S, metrics.receipt_claims.labels("failed").inc
+        )
+        self._losses_by_ranch: dict[str, Batcher[tuple[LoadedRanch, StorageLoss], bool]] = defaultdict(
+            lambda: Batcher(self._commit_losses, tasks, MIN_COMMIT_INTERVAL_S)
+        )
+        self._escapes = RanchBatcher(self._commit_escapes, tasks, MIN_COMMIT_INTERVAL_S)
         self._refusal_warning = ThrottledWarning("receipt_refused")
 
     def start_commits(self, ranch: LoadedRanch, commands: Commands) -> list[asyncio.Future[Any]]:
         """Return a shared future for each write in `commands`. Its result is None unless it is durable."""
         commits: list[asyncio.Future[Any]] = [
-            self._claims.submit((claim.dev_eui, claim.kind, claim.version, claim.tag), (ranch, claim))
+            self._claims.submit(
+                ranch.ranch_id, (claim.dev_eui, claim.kind, claim.version, claim.tag), (ranch, claim)
+            )
             for claim in commands.claims
         ]
         if loss := commands.storage_loss:
-            commits.append(self._losses.submit((loss.dev_eui, loss.confirmed_version), (ranch, loss)))
+            losses = self._losses_by_ranch[ranch.ranch_id]
+            commits.append(losses.submit((loss.dev_eui, loss.confirmed_version), (ranch, loss)))
         if contact := commands.escape_contact:
-            commits.append(self._escapes.submit((contact.dev_eui, contact.seen_at), (ranch, contact)))
+            commits.append(
+                self._escapes.submit(ranch.ranch_id, (contact.dev_eui, contact.seen_at), (ranch, contact))
+            )
         return commits
 
     async def _commit_escapes(self, batch: list[tuple[LoadedRanch, Contact]]) -> Sequence[bool]:
-        try:
-            await write_contacts(self._database, [contact for _, contact in batch])
-        except StoreUnavailableError:
-            return ()
+        contacts = [contact for _, contact in batch]
+        await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)
         for ranch, contact in batch:
             ranch.reconciler.resolve_escape(contact)
         return [True] * len(batch)
 
     async def _commit_claims(self, batch: list[tuple[LoadedRanch, ReceiptClaim]]) -> Sequence[ClaimResult]:
-        try:
-            with self._metrics.commit_duration.time():
-                results = await record_claims(self._database, [claim for _, claim in batch], self._fleet_key)
-            outcomes = zip(batch, results, strict=True)
-            if refused := [claim for (_, claim), result in outcomes if result is not ClaimResult.RECORDED]:
-                await record_refused_receipts(self._database, refused)
-        except StoreUnavailableError:
-            self._metrics.receipt_claims.labels("failed").inc(len(batch))
-            return ()
+        claims = [claim for _, claim in batch]
+        with self._metrics.commit_duration.time():
+            results = await record_claims(self._database, claims, self._fleet_key, BATCH_LOCK_TIMEOUT_S)
+        outcomes = zip(claims, results, strict=True)
+        if refused := [claim for claim, result in outcomes if result is not ClaimResult.RECORDED]:
+            await record_refused_receipts(self._database, refused, BATCH_LOCK_TIMEOUT_S)
         for (ranch, claim), result in zip(batch, results, strict=True):
             ranch.reconciler.resolve_claim(claim, result)
             self._result_counters[result].inc()

@@ -68,10 +68,10 @@ class _ValidClaim(ReceiptClaim, frozen=True):
 
 
 async def record_claims(
-    database: Database, claims: Sequence[ReceiptClaim], fleet_key: bytes
+    database: Database, claims: Sequence[ReceiptClaim], fleet_key: bytes, lock_timeout_s: float | None = None
 ) -> list[ClaimResult]:
     """Verify the claims of any number of ranches, and store the valid ones in one transaction."""
-    async with database.write(reuses_plans=True) as connection:
+    async with database.write(reuses_plans=True, lock_timeout_s=lock_timeout_s) as connection:
         results, valid, early_claims = await _verify_claims(connection, claims, fleet_key)
         ranches = [
             await lock_ranch(connection, ranch_id, max(claim.received_at for claim in ranch_claims))

@@ -68,13 +68,15 @@ _UPSERT_CONTACTS = f"""
 """
 
 
-async def write_contacts(database: Database, contacts: Iterable[Contact]) -> None:
+async def write_contacts(
+    database: Database, contacts: Iterable[Contact], lock_timeout_s: float | None = None
+) -> None:
     """Store the contacts of any number of ranches, with an event for each new escape or straggler."""
     latest = {each.dev_eui: each for each in sorted(contacts, key=attrgetter("dev_eui", "seen_at"))}
     if not latest:
         return
     columns = list(zip(*map(_build_row, latest.values()), strict=True))
-    async with database.write() as connection:
+    async with database.write(lock_timeout_s=lock_timeout_s) as connection:
         rows = await connection.fetch(_UPSERT_CONTACTS, *columns)
         await append_events(connection, [_build_event(*row) for row in rows])
 

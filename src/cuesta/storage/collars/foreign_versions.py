@@ -36,9 +36,11 @@ _LIST_OVERTAKEN_COLLARS = f"""
 """
 
 
-async def record_refused_receipts(database: Database, claims: Sequence[ReceiptClaim]) -> None:
+async def record_refused_receipts(
+    database: Database, claims: Sequence[ReceiptClaim], lock_timeout_s: float | None = None
+) -> None:
     """Keep track of the collars that have sent only refused receipts."""
-    async with database.write() as connection:
+    async with database.write(lock_timeout_s=lock_timeout_s) as connection:
         await connection.execute(
             f"""
             INSERT INTO refused_receipts AS r SELECT DISTINCT ON (dev_eui) claims.*

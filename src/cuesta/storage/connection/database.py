@@ -27,7 +27,13 @@ from cuesta.storage.connection.primary import (
     find_primary,
     split_hosts,
 )
-from cuesta.storage.errors import InvalidInputError, OutcomeUnknownError, RequestError, StoreUnavailableError
+from cuesta.storage.errors import (
+    InvalidInputError,
+    LockTimeoutError,
+    OutcomeUnknownError,
+    RequestError,
+    StoreUnavailableError,
+)
 
 __all__ = ["BULK_TIMEOUT_S", "Connection", "Database"]
 
@@ -106,26 +112,33 @@ class Database:
 
     @asynccontextmanager
     async def write(
-        self, timeout_s: float | None = TIMEOUT_S, lock_key: str | None = None, reuses_plans: bool = False
+        self,
+        timeout_s: float | None = TIMEOUT_S,
+        lock_key: str | None = None,
+        reuses_plans: bool = False,
+        lock_timeout_s: float | None = None,
     ) -> AsyncIterator[Connection]:
         """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent.
 
         Transactions with the same `lock_key` wait for each other without a connection, so that contention
         for one row cannot exhaust the pool. `reuses_plans` is for frequent transactions that find every row
-        by its key: planning them took three times as long as running them.
+        by its key: planning them took three times as long as running them. A wait of `lock_timeout_s` for
+        one lock raises `LockTimeoutError`.
         """
         lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else None
         is_commit_sent = False
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
-                _begin(primary, "READ COMMITTED", timeout_s, lock, reuses_plans) as connection,
+                _begin(
+                    primary, "READ COMMITTED", timeout_s, lock, reuses_plans, lock_timeout_s
+                ) as connection,
             ):
                 yield connection
                 is_commit_sent = True
                 await execute_commit(connection, f"{WRITE_WAL}; COMMIT")
         except StoreUnavailableError as error:
-            if is_commit_sent:
+            if is_commit_sent and not isinstance(error, LockTimeoutError):  # NOTIFY locks before the commit.
                 raise OutcomeUnknownError(f"the outcome of the write is unknown: {error}") from error
             raise
 
@@ -137,6 +150,8 @@ class Database:
                 yield await self._get_primary()
         except asyncpg.DataError as error:
             raise InvalidInputError(f"the database cannot store a value: {error}") from error
+        except asyncpg.LockNotAvailableError as error:
+            raise LockTimeoutError(f"the database is unavailable: {describe_error(error)}") from error
         except SERVER_ERRORS as error:
             if isinstance(error, asyncpg.DiskFullError):
                 self.disk_full_at = time.monotonic()
@@ -178,6 +193,7 @@ async def _begin(
     timeout_s: float | None,
     lock: asyncio.Lock | None,
     reuses_plans: bool = False,
+    lock_timeout_s: float | None = None,
 ) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
     deadline = _compute_queue_deadline(timeout_s)
@@ -189,6 +205,8 @@ async def _begin(
         if timeout_s and connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
             # No other timeout ends the session of a node that is suspended between Parse and Bind.
             settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'"
+        if lock_timeout_s:
+            settings = f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'; {settings}"
         await connection.execute(
             f"BEGIN ISOLATION LEVEL {isolation}; {_REUSE_PLANS * reuses_plans}{settings}"
         )

@@ -1,0 +1,69 @@
+"""A transaction that locks one ranch's rows delays no write of another ranch in the same batch."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from unittest.mock import MagicMock
+
+import pytest
+
+from cuesta.protocol.records import StorageLoss
+from cuesta.protocol.report import Containment
+from cuesta.server.ranches.periodic_writes import PeriodicWrites
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.webhooks.receipts import Receipts
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.ranches.transactions import lock_ranch
+from tests.support.storage import COW_1, FENCE_A, FLEET_KEY, SPARE, START, RanchDriver, build_contact
+
+
+@pytest.fixture
+async def south(database):
+    return await RanchDriver(database, "south").create(cows=[SPARE])
+
+
+@asynccontextmanager
+async def lock_collar(ranch, dev_eui):
+    await write_contacts(ranch.database, [build_contact(dev_eui, START)])
+    async with ranch.database.write(timeout_s=None) as connection:
+        await lock_ranch(connection, ranch.id, START)
+        for table in ("collars", "contacts"):
+            await connection.execute(f"SELECT FROM {table} WHERE dev_eui = $1 FOR NO KEY UPDATE", dev_eui)
+        yield
+
+
+async def build_commands(ranch, dev_eui):
+    await ranch.save("cows", FENCE_A)
+    return MagicMock(
+        claims=[await ranch.build_claim(dev_eui)],
+        storage_loss=StorageLoss(dev_eui, 9, START),
+        escape_contact=build_contact(dev_eui, START + 1, containment=Containment.ESCAPED),
+    )
+
+
+async def test_locked_ranch_delays_only_its_own_receipts_losses_and_escapes(database, ranch, south):
+    north_commands, south_commands = await build_commands(ranch, COW_1), await build_commands(south, SPARE)
+    receipts = Receipts(database, FLEET_KEY, BackgroundTasks(), MagicMock())
+    async with lock_collar(ranch, COW_1):
+        delayed = receipts.start_commits(MagicMock(ranch_id=ranch.id), north_commands)
+        for _ in range(2):
+            commits = receipts.start_commits(MagicMock(ranch_id=south.id), south_commands)
+            assert None not in await asyncio.gather(*commits)
+        assert not any(commit.done() for commit in delayed)
+    assert None not in await asyncio.gather(*delayed)
+    for driver, dev_eui in [(ranch, COW_1), (south, SPARE)]:
+        assert (await driver.get_collar(dev_eui)).confirmed_version == 1
+        assert (await driver.list_events()).count(("animal_outside", dev_eui, None)) == 1
+
+
+async def test_locked_ranch_delays_only_its_own_contacts(database, ranch, south):
+    contacts = {
+        dev_eui: build_contact(dev_eui, START + 1, battery_percent=50, ranch_id=driver.id)
+        for driver, dev_eui in [(ranch, COW_1), (south, SPARE)]
+    }
+    writes = PeriodicWrites(database, MagicMock(unwritten_contacts=contacts), BackgroundTasks(), None, ranch)
+    async with lock_collar(ranch, COW_1):
+        await writes.write_contacts()
+        assert list(contacts) == [COW_1]
+        assert (await south.get_collar(SPARE)).battery_percent == 50
+    await writes.write_contacts()
+    assert (await ranch.get_collar(COW_1)).battery_percent == 50
