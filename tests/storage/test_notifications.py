@@ -1,9 +1,13 @@
+import asyncio
+
 import pytest
 
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.operations import backup as backup_commands
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.notifications import destinations, outbox
 from cuesta.storage.notifications.conditions import announce_conditions
@@ -59,6 +63,37 @@ async def test_restore_sends_nothing_to_a_removed_or_replaced_url(database, ranc
     await restore_backup(database, tmp_path / "backup.zip", replace=True)
     await append_event(ranch)
     assert {lease.url for lease in await outbox.lease_destinations(database, 9)} == {"kept-url", "new-url"}
+
+
+@pytest.mark.parametrize("is_archive", [True, False])
+async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
+    database, database_url, ranch, tmp_path, capsys, is_archive
+):
+    for name in ("kept", "removed"):
+        await put_destination(ranch, name, f"{name}-url")
+    if is_archive:
+        await finish_archive_restore(database)
+    else:
+        await write_backup(database, tmp_path / "backup.zip")
+        async with database.write() as connection:
+            await connection.execute("DELETE FROM destinations")
+        for _ in range(2):
+            await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    await append_event(ranch)
+    assert await outbox.lease_destinations(database, 9) == []
+    records = await destinations.list_destinations(database, ranch.id, "", 9)
+    assert [record.is_suspended for record in records] == [True, True]
+    assert (await prune_history(database, HOUR)).event_count == 0
+
+    with pytest.raises(CommandError, match="no suspended destination is named north/typo"):
+        await asyncio.to_thread(
+            backup_commands.restore_destinations, database_url, ["north/removed", "north/typo"]
+        )
+    await asyncio.to_thread(backup_commands.restore_destinations, database_url, ["north/kept"])
+    assert "north/removed" in capsys.readouterr().out
+    [lease] = await outbox.lease_destinations(database, 9)
+    events, _ = await outbox.read_undelivered_events(database, lease)
+    assert (lease.url, len(events)) == ("kept-url", 1)
 
 
 async def test_removed_destination_retains_no_events(database, ranch):

@@ -57,6 +57,12 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("deploy", "operations.deploy:app", OPERATE, "Install and check three production hosts."),
     CommandEntry("backup", "operations.backup:back_up_database", OPERATE, "Write a backup of the database."),
     CommandEntry("restore", "operations.backup:restore_database", OPERATE, "Restore a backup."),
+    CommandEntry(
+        "restore-destinations",
+        "operations.backup:restore_destinations",
+        OPERATE,
+        "Reinstate restored destinations.",
+    ),
     CommandEntry("restore-tokens", "operations.backup:restore_tokens", OPERATE, "Reinstate restored tokens."),
     CommandEntry("prune", "operations.backup:prune_database", OPERATE, "Delete old history."),
     # Commands that generate load.

@@ -38,6 +38,9 @@ class Destination(ResponseModel):
     is_test_pending: bool
     last_delivered_at: datetime | None
     failure_count: int = Field(description="Consecutive failed attempts. No event is dropped meanwhile.")
+    is_suspended: bool = Field(
+        description="After a restore, events are held until the operator reinstates it."
+    )
 
 
 class SavedDestination(Destination):

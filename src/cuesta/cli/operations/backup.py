@@ -14,6 +14,11 @@ from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
+from cuesta.storage.maintenance.restored_destinations import (
+    SuspendedDestination,
+    list_suspended_destinations,
+    reinstate_destinations,
+)
 from cuesta.storage.maintenance.restored_tokens import SuspendedToken, list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
 from cuesta.storage.maintenance.upgrade import upgrade_schema
@@ -53,12 +58,14 @@ def restore_database(
     except ValueError as error:
         raise CommandError(str(error)) from None
 
-    async def restore(database: Database) -> tuple[Manifest, list[SuspendedToken]]:
+    async def restore(
+        database: Database,
+    ) -> tuple[Manifest, list[SuspendedToken], list[SuspendedDestination]]:
         manifest = await restore_backup(database, file, replace=replace, fleet_key=key)
         await asyncio.sleep(VERSION_INTERVAL_S)  # The next restore then gets a higher ceiling.
-        return manifest, await list_suspended_tokens(database)
+        return manifest, await list_suspended_tokens(database), await list_suspended_destinations(database)
 
-    manifest, suspended_tokens = _run_operation(database_url, "Restoring", restore)
+    manifest, suspended_tokens, suspended_destinations = _run_operation(database_url, "Restoring", restore)
     print(f"Restored {_describe_contents(manifest)} from {manifest.taken_at:%Y-%m-%d %H:%M:%S %Z}.")
     print(
         "Collars that received a later fence keep it, and are flagged unknown_version until their next edit."
@@ -68,6 +75,31 @@ def restore_database(
             f"Suspended {len(suspended_tokens):,} tokens, which may have been revoked after the backup. "
             "Select the valid ones with `cuesta restore-tokens`."
         )
+    if suspended_destinations:
+        print(
+            f"Suspended {len(suspended_destinations):,} notification destinations, which may have been "
+            "removed after the backup. Select the valid ones with `cuesta restore-destinations`."
+        )
+
+
+def restore_destinations(
+    database_url: DatabaseUrlOption,
+    names: Annotated[
+        list[str] | None, typer.Argument(help="The destinations to reinstate, as RANCH/NAME.")
+    ] = None,
+    reinstate_all: Annotated[bool, typer.Option("--all", help="Reinstate every suspended one.")] = False,
+) -> None:
+    """Reinstate notification destinations that a restore has suspended, and list the remaining ones."""
+
+    async def reinstate(database: Database) -> list[SuspendedDestination]:
+        all_ids = [each.qualified_id for each in await list_suspended_destinations(database)]
+        await reinstate_destinations(database, all_ids if reinstate_all else names or [])
+        return await list_suspended_destinations(database)
+
+    if destinations := _run_operation(database_url, "Reading destinations", reinstate):
+        print_table(["Suspended destination", "Service"], destinations)
+    else:
+        print("No destination is suspended.")
 
 
 def restore_tokens(

@@ -28,6 +28,7 @@ _COLUMNS: Columns[Destination] = {
     "Language": lambda destination: destination.language,
     "Last delivery": lambda destination: destination.last_delivered_at,
     "Failures": lambda destination: destination.failure_count,
+    "State": lambda destination: "suspended" if destination.is_suspended else "active",
     "Events": lambda destination: ", ".join(destination.event_types),
 }
 
@@ -84,6 +85,8 @@ async def send_test_message(session: Session, destination_id: _IdArgument) -> No
     """Send a test message, and wait for the outcome of the next attempt."""
     notifications = (await session.select_ranch()).notifications
     requested = await notifications.request_test_message(destination_id)
+    if requested.is_suspended:
+        raise CommandError(f"{destination_id} is suspended; see `cuesta restore-destinations`", EXIT_FAILURE)
     latest: Destination | None = requested
     while latest and latest.is_test_pending and latest.failure_count <= requested.failure_count:
         await asyncio.sleep(_POLL_INTERVAL_S)

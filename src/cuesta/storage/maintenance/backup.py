@@ -17,6 +17,7 @@ from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance.replaced_state import ReplacedState
+from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
 from cuesta.storage.plans.versions import VERSION_CEILING
@@ -84,6 +85,7 @@ async def finish_archive_restore(database: Database) -> None:
         )
         await _advance_counters(connection, written_at, 0)
         await suspend_unknown_tokens(connection)
+        await suspend_unknown_destinations(connection)
         await connection.execute("UPDATE installation SET backed_up_at = NULL")
 
 

@@ -5,6 +5,7 @@ from typing import Self
 
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.maintenance.keys import FleetKeyError, verify_fleet_key
+from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 
 
@@ -38,12 +39,7 @@ class ReplacedState:
             self.signing_keys,
         )
         await suspend_unknown_tokens(connection, self.tokens)
-        await connection.execute(
-            """UPDATE destinations d SET (url, service, webhook_secret) = (r.url, r.service, r.webhook_secret)
-            FROM json_populate_recordset(NULL::destinations, $1::text::json) r
-            WHERE (d.ranch_id, d.destination_id) = (r.ranch_id, r.destination_id)""",
-            self.destinations,
-        )
+        await suspend_unknown_destinations(connection, self.destinations)
 
 
 async def _dump_table(connection: Connection, table: str) -> str:

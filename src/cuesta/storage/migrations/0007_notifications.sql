@@ -12,6 +12,7 @@ CREATE TABLE destinations (
     next_attempt_at timestamptz NOT NULL DEFAULT now(),
     last_delivered_at timestamptz,
     failure_count integer NOT NULL DEFAULT 0,
+    is_suspended boolean NOT NULL DEFAULT false,  -- See storage/maintenance/restored_destinations.py.
     PRIMARY KEY (ranch_id, destination_id)
 );
 

@@ -12,7 +12,7 @@ from cuesta.storage.errors import NotFoundError
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 _COLUMNS = """destination_id, service, webhook_secret, language, event_types, is_test_pending,
-    last_delivered_at, failure_count"""
+    last_delivered_at, failure_count, is_suspended"""
 
 
 class NewDestination(NamedTuple):
@@ -35,6 +35,7 @@ class DestinationRecord:
     is_test_pending: bool
     last_delivered_at: datetime | None
     failure_count: int
+    is_suspended: bool
 
 
 async def put_destination(database: Database, destination: NewDestination) -> DestinationRecord:
@@ -54,7 +55,7 @@ async def put_destination(database: Database, destination: NewDestination) -> De
                 webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
                 delivered_sequence = CASE WHEN d.url IS NULL
                     THEN excluded.delivered_sequence ELSE d.delivered_sequence END,
-                next_attempt_at = now()
+                next_attempt_at = now(), is_suspended = false
             RETURNING {_COLUMNS}
             """,
             *destination,
@@ -86,7 +87,8 @@ async def update_destination(
 async def delete_destination(database: Database, ranch_id: str, destination_id: str) -> None:
     query = f"""
         UPDATE destinations
-        SET url = NULL, webhook_secret = NULL, is_test_pending = false, last_delivered_at = NULL
+        SET url = NULL, webhook_secret = NULL, is_test_pending = false, last_delivered_at = NULL,
+            is_suspended = false
         WHERE ranch_id = $1 AND destination_id = $2 AND url IS NOT NULL RETURNING {_COLUMNS}
     """
     async with database.write() as connection:

@@ -42,7 +42,7 @@ async def lease_destinations(database: Database, limit: int) -> list[Lease]:
                 SELECT ranch_id, destination_id, coalesce(last_sequence, 0) AS last_sequence
                 FROM destinations d LEFT JOIN event_counters USING (ranch_id)
                 WHERE next_attempt_at <= now() AND (is_test_pending OR last_sequence > delivered_sequence)
-                    AND url IS NOT NULL
+                    AND url IS NOT NULL AND NOT is_suspended
                 ORDER BY failure_count, next_attempt_at LIMIT $1 FOR UPDATE OF d SKIP LOCKED
             )
             UPDATE destinations d SET next_attempt_at = now() + $2
