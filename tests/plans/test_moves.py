@@ -3,7 +3,8 @@
 import pytest
 from shapely.geometry import shape
 
-from tests.support.api import HERD_ID, allocate_dev_euis
+from cuesta.storage.collars.changes import load_ranch
+from tests.support.api import FLEET_KEY, HERD_ID, allocate_dev_euis
 from tests.support.plans import PADDOCKS, list_names
 from tests.support.shapes import convert_offset
 
@@ -34,6 +35,21 @@ async def test_a_plan_is_read_edited_and_saved_whole(farmer):
         assert await farmer.deliver() == [expected] * 3
     await farmer.post(f"/changes/{changes['id']}/undo")
     assert await farmer.get_herd_plan() == ["B", "C", "D"]
+
+
+@pytest.mark.parametrize("change", [{"urgent": True}, {"paddock_name": "Renamed"}, {"paddock_name": None}])
+async def test_a_plan_changes_only_the_urgency_or_name_of_a_move(farmer, change):
+    original = await farmer.move("B", day=1)
+    move = {"id": original["id"], "activate_at": original["activate_at"]}
+    [saved] = (await farmer.send("PUT", PLAN_PATH, {"moves": [move | change]}))["moves"]
+    expected = {name: original[name] for name in ("urgent", "paddock_name", "geometry")} | change
+    assert {name: saved[name] for name in expected} == expected
+    assert saved["version"] > original["version"]
+    changes = await load_ranch(farmer.ranch.database, farmer.ranch.id, FLEET_KEY, 0)
+    assignments = {(each.assignments[-1].version, each.assignments[-1].urgent) for each in changes.collars}
+    assert assignments == {(saved["version"], expected["urgent"])}
+    [kept] = (await farmer.send("PUT", PLAN_PATH, {"moves": [move | {"id": saved["id"]}]}))["moves"]
+    assert kept["id"] == saved["id"]
 
 
 @pytest.mark.parametrize(("days", "code"), [((1, 1), "duplicate_move_time"), ((0, 1), "activation_in_past")])

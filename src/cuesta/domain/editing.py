@@ -1,6 +1,6 @@
 """Operations that add moves: edits, transit moves, whole plans and the emergency release."""
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import replace
 from typing import Literal
 
@@ -86,23 +86,25 @@ def add_transit_move(
     return set_moves(state, herd, [*moves, destination])
 
 
-def replace_plan(state: PlanState, herd: Herd, drafts: Sequence[EditDraft]) -> PlanState:
-    """Make `drafts` the herd's pending moves."""
+def replace_plan(
+    state: PlanState, herd: Herd, drafts: Sequence[EditDraft], pending_edits: Mapping[str, EditDraft]
+) -> PlanState:
+    """Make `drafts` the herd's pending moves. `pending_edits` has the edits of the present ones, by id."""
     times = {draft.activate_at or 0 for draft in drafts}
     if len(times) < len(drafts):
         raise InvalidInputError("two moves of the plan have the same time", "duplicate_move_time")
     if times and min(times) <= state.now:
         raise InvalidInputError("every move of a plan must be in the future", "activation_in_past")
     pending = {
-        (move.starts_at, move.fence_digest, move.handover): move
+        _build_match_key(move, pending_edits[move.edit_id]): move
         for move in list_pending_moves(herd.moves, state.now)
     }
     transits = {move.fence_digest: move.transit for move in pending.values() if move.transit}
     state, drafted_moves = _create_moves(state, drafts, herd.key)
     moves = [
-        pending.get((move.starts_at, move.fence_digest, move.handover))
+        pending.get(_build_match_key(move, draft))
         or structs.replace(move, transit=transits.get(move.fence_digest))
-        for move in drafted_moves
+        for move, draft in zip(drafted_moves, drafts, strict=True)
     ]
     state = set_moves(state, herd, [*list_due_moves(herd.moves, state.now), *moves])
     used_moves = {move.edit_id: move for move in state.herds[herd.key].moves}
@@ -124,6 +126,10 @@ def release_ranch(state: PlanState) -> PlanState:
 
 def set_moves(state: PlanState, herd: Herd, moves: Iterable[Move]) -> PlanState:
     return state.put_herds([replace(herd, moves=drop_stale_transits(sort_moves(moves), state.now))])
+
+
+def _build_match_key(move: Move, edit: EditDraft) -> tuple[object, ...]:
+    return move.starts_at, move.fence_digest, move.handover, edit.urgent, edit.paddock_name
 
 
 def _create_moves(

@@ -114,11 +114,16 @@ def replace_plan(ranch: RanchModel, plan: operations.ReplacePlan) -> None:
     key = ranch.get_herd_key(plan.herd_id)
     if len({time_s for time_s, _ in plan.moves if time_s > ranch.now_s}) < len(plan.moves):
         raise RefusalError("invalid_request")
-    pending = {(move.time_s, move.fence): move for move in ranch.list_pending_moves(key)}
+    pending = {_get_plan_fields(move): move for move in ranch.list_pending_moves(key)}
     ranch.drop_moves(key, pending.values())
     for index, (time_s, shape) in enumerate(plan.moves):
         move = ranch.create_move(f"{plan.label}.{index}", shape, time_s)
-        ranch.add_moves(key, [pending.get((time_s, move.fence), move)])
+        ranch.add_moves(key, [pending.get(_get_plan_fields(move), move)])
+
+
+def _get_plan_fields(move: Move) -> tuple[object, ...]:
+    """In this model, `allows_handover` is false exactly for an urgent move."""
+    return move.time_s, move.fence, move.allows_handover, move.paddock_name
 
 
 def cancel_edit(ranch: RanchModel, cancellation: operations.CancelEdit) -> None:

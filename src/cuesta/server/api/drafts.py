@@ -64,7 +64,9 @@ class _Drafter:
             geometry, paddock_name = paddock.geometry, paddock.name
         fence = NO_FENCE if geometry is None else parse_fence(geometry)
         if source and request.paddock_id is None and "geometry" not in request.model_fields_set:
-            fence, paddock_name = source.fence, paddock_name or source.paddock_name
+            fence = source.fence
+        if source and source.fence == fence and "paddock_name" not in request.model_fields_set:
+            paddock_name = paddock_name or source.paddock_name
         draft = EditDraft(
             kind="fence" if fence.rings else "removal",
             fence=fence,

@@ -6,8 +6,10 @@ from dataclasses import dataclass
 from cuesta.domain import editing
 from cuesta.domain.editing import ScheduledMovePolicy
 from cuesta.domain.state import EditDraft, Herd, PlanState
+from cuesta.domain.timelines import list_pending_moves
 from cuesta.domain.transits import TransitBasis
 from cuesta.storage.collars.ear_tags import resolve_collars
+from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.plans.change_records import build_conflict
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
@@ -62,7 +64,9 @@ async def save_plan(
     before = await load_plans(ranch, [herd_id])
     herd = before.get_herd(herd_id)
     await check_herd_version(ranch, herd, expected_version)
-    return await save_change(ranch, submission, "plan", before, editing.replace_plan(before, herd, drafts))
+    edits = await fetch_edits(ranch, [move.edit_id for move in list_pending_moves(herd.moves, before.now)])
+    after = editing.replace_plan(before, herd, drafts, edits)
+    return await save_change(ranch, submission, "plan", before, after)
 
 
 async def release_ranch(ranch: LockedRanch, submission: Submission) -> Outcome:
