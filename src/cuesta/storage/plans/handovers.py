@@ -1,10 +1,10 @@
 """Saves and reads the fence that each version keeps open. Tags cover it, so it never changes."""
 
-import asyncio
 from collections.abc import Collection, Mapping
 
 from cuesta.domain.handovers import VersionFence, choose_previous_fences
 from cuesta.protocol.fence import Fence
+from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import decode_fence
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
@@ -14,7 +14,9 @@ async def write_handovers(ranch: LockedRanch, preceding_versions: Mapping[int, i
     if not preceding_versions:
         return {}
     versions = await fetch_version_fences(ranch, {*preceding_versions, *preceding_versions.values()})
-    fences = await asyncio.to_thread(choose_previous_fences, versions, preceding_versions)
+    fences = await compute_in_transaction(
+        ranch.connection, choose_previous_fences, versions, preceding_versions
+    )
     await ranch.connection.executemany(
         "UPDATE versions SET previous_fence = $3 WHERE ranch_id = $1 AND version = $2",
         [(ranch.ranch_id, version, fence.to_bytes()) for version, fence in fences.items()],

@@ -39,6 +39,7 @@ from cuesta.server.api.route_class import FILE_BODY, RANCH_PATH, RequestId, Uplo
 from cuesta.storage.collars import imports
 from cuesta.storage.collars.registration import TIMEOUT_PER_COLLAR_S
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
+from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches.applied_requests import claim_request
 from cuesta.storage.ranches.ranch_records import DEFAULT_TIME_ZONE, RanchNotFoundError, insert_ranch
 from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
@@ -109,14 +110,14 @@ async def _import_file(
             ranches.append(await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id)))
         await _match_file(connection, file, ranch_ids, options)
         if not options.dry_run and not await claim_request(connection, request_id):
-            return await asyncio.to_thread(_build_result, file, [])
+            return await compute_in_transaction(connection, _build_result, file, [])
         change_digests = [
             await register_rows(
                 ranch, rows_by_ranch[ranch.ranch_id], caller.name, options.copy_plan_from, file.notes
             )
             for ranch in ranches
         ]
-        result = await asyncio.to_thread(_build_result, file, change_digests)
+        result = await compute_in_transaction(connection, _build_result, file, change_digests)
         if not options.dry_run:
             approval.check_digest(options, result.digest)
             _check_approval(file, options)
@@ -163,7 +164,8 @@ async def _match_file(
     dev_euis = [row.dev_eui for row in file.rows if row.dev_eui]
     records = await imports.fetch_registered_collars(connection, ranch_ids, dev_euis)
     herds = await imports.fetch_herd_ids(connection, ranch_ids)
-    await asyncio.to_thread(
+    await compute_in_transaction(
+        connection,
         match_rows,
         file.rows,
         list(map(RegisteredCollar._make, records)),

@@ -18,6 +18,7 @@ from cuesta.server.api.hazards import find_hazard_conflicts
 from cuesta.server.api.imports import approval
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import FILE_BODY, RequestId, UploadRoute, create_router
+from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.applied_requests import claim_request
 from cuesta.storage.ranches.event_log import NewEvent, append_events
@@ -45,7 +46,7 @@ async def import_paddocks(
         return await asyncio.to_thread(_build_result, file, saved)
     async with features.write_features(context.database, ranch_id, _SAVE_TIMEOUT_S) as connection:
         saved = await features.fetch_features(connection, ranch_id, list(COLLECTION_PATHS))
-        result = await asyncio.to_thread(_build_result, file, saved)
+        result = await compute_in_transaction(connection, _build_result, file, saved)
         if await claim_request(connection, request_id):
             approval.check_digest(options, result.digest)
             if options.expected_changes is None:
