@@ -1,3 +1,5 @@
+import asyncio
+
 import pytest
 
 from cuesta.protocol.fence import NO_FENCE
@@ -125,6 +127,27 @@ async def test_transfer_assigns_a_version_above_all_earlier_ones(database, ranch
     await south.record(late_claim)
     [row] = await ranch.read(list_collar_progress, edit.edit_id, limit=1)
     assert (row.state, row.collar) == ("confirmed", None)
+
+
+@pytest.mark.parametrize("has_contact", [True, False])
+async def test_transfer_discards_contacts_of_the_former_ranch(database, ranch, has_contact):
+    async def write_position(driver, seen_at):
+        await write_contacts(database, [build_contact(COW_1, seen_at, position=(1, 2), ranch_id=driver.id)])
+
+    south = await RanchDriver(database, "south").create(cows=[SPARE])
+    if has_contact:
+        await write_position(ranch, START)
+    for source, target, now in [(ranch, south, START + 10), (south, ranch, START + 20)]:
+        async with database.write() as connection:
+            ranches = [await lock_ranch(connection, each.id, START) for each in (source, target)]
+            await transfer_collar(*ranches, Submission("administrator"), COW_1, "cows", CONSENT)
+            concurrent_write = asyncio.create_task(write_position(source, now))
+            await asyncio.wait([concurrent_write], timeout=0.2)
+        await concurrent_write
+        await write_position(source, now + 1)
+        assert (await target.get_collar(COW_1)).position is None
+        await write_position(target, now + 2)
+        assert (await target.get_collar(COW_1)).position is not None
 
 
 async def test_retired_collar_leaves_the_queue_and_can_return(database, ranch):

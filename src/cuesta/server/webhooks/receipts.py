@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
+from msgspec import structs
+
 from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim, StorageLoss
 from cuesta.reconciler.ranch import Commands
 from cuesta.server.observability.logs import ThrottledWarning, logger
@@ -61,7 +63,7 @@ class Receipts:
         return commits
 
     async def _commit_escapes(self, batch: list[tuple[LoadedRanch, Contact]]) -> Sequence[bool]:
-        contacts = [contact for _, contact in batch]
+        contacts = [structs.replace(contact, ranch_id=ranch.ranch_id) for ranch, contact in batch]
         await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)
         for ranch, contact in batch:
             ranch.reconciler.resolve_escape(contact)

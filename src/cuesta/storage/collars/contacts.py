@@ -7,7 +7,7 @@ from cuesta.event_types import EventType
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import Contact
 from cuesta.protocol.report import Containment, HandoverState
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
 _COLUMNS = """
@@ -25,6 +25,11 @@ _UPSERT_CONTACTS = f"""
             $9::float8[], $10::int2[], $11::int2[], $12::text[], $13::int4[], $14::float8[], $15::bytea[],
             $16::int4[], $17::bool[], $18::int2[]
         ) AS batch ({_COLUMNS})
+        WHERE dev_eui NOT IN (
+            SELECT dev_eui FROM unnest($1::text[], $19::text[]) AS source (dev_eui, ranch_id)
+            JOIN departures d USING (dev_eui, ranch_id)
+            WHERE d.ranch_id <> (SELECT ranch_id FROM collars WHERE dev_eui = source.dev_eui)
+        )
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
             containment = coalesce(excluded.containment, stored.containment),
@@ -71,14 +76,34 @@ _UPSERT_CONTACTS = f"""
 async def write_contacts(
     database: Database, contacts: Iterable[Contact], lock_timeout_s: float | None = None
 ) -> None:
-    """Store the contacts of any number of ranches, with an event for each new escape or straggler."""
+    """Store the contacts of any number of ranches, with an event for each new escape or straggler.
+
+    A contact is discarded if its collar has been transferred out of `contact.ranch_id`.
+    """
     latest = {each.dev_eui: each for each in sorted(contacts, key=attrgetter("dev_eui", "seen_at"))}
     if not latest:
         return
     columns = list(zip(*map(_build_row, latest.values()), strict=True))
+    ranch_ids = [contact.ranch_id for contact in latest.values()]
     async with database.write(lock_timeout_s=lock_timeout_s) as connection:
-        rows = await connection.fetch(_UPSERT_CONTACTS, *columns)
+        # A separate statement, so that the snapshot of the upsert includes a transfer that held the lock.
+        await connection.execute(
+            """SELECT pg_advisory_xact_lock_shared(hashtext('contacts'), hashtext(ranch_id))
+            FROM unnest($1::text[]) AS ranch_id""",
+            sorted(set(ranch_ids)),
+        )
+        rows = await connection.fetch(_UPSERT_CONTACTS, *columns, ranch_ids)
         await append_events(connection, [_build_event(*row) for row in rows])
+
+
+async def erase_position(connection: Connection, ranch_id: str, dev_eui: str) -> None:
+    """Wait for the contact writes of `ranch_id` in progress, and block later ones until the commit."""
+    await connection.execute("SELECT pg_advisory_xact_lock(hashtext('contacts'), hashtext($1))", ranch_id)
+    await connection.execute(
+        """UPDATE contacts SET (longitude, latitude, position_at, gateway_id) = (NULL, NULL, NULL, NULL)
+        WHERE dev_eui = $1""",
+        dev_eui,
+    )
 
 
 def _build_event(

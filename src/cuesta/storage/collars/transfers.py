@@ -2,6 +2,7 @@
 
 from cuesta.domain import regrouping
 from cuesta.domain.regrouping import FenceRemovalError, Regrouping
+from cuesta.storage.collars.contacts import erase_position
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.collars.rows import Registration, lock_rows, retire_row, upsert_rows
 from cuesta.storage.errors import ConflictError
@@ -67,14 +68,12 @@ async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, he
         await check_ear_tags(new_ranch, {dev_eui: animal_id})
     except ConflictError:
         animal_id = ""  # In the new ranch, it names another animal.
+    await erase_position(ranch.connection, ranch.ranch_id, dev_eui)
     await ranch.connection.execute(
         """
         WITH departure AS (
             INSERT INTO departures VALUES ($2, $1, $3)
             ON CONFLICT (ranch_id, dev_eui) DO UPDATE SET revision = $3
-        ), contact AS (
-            UPDATE contacts SET (longitude, latitude, position_at, gateway_id) = (NULL, NULL, NULL, NULL)
-            WHERE dev_eui = $1
         ), collar AS (
             UPDATE collars SET ranch_id = $4, held_versions = '{}', held_fingerprints = '{}'
             WHERE dev_eui = $1
