@@ -72,10 +72,6 @@ SUITES = {
     "field": [Case("field", "field", {})],
     "rotation": [Case("rotation", "rotation", {})],
     "storm": [Case("storm", "storm", {}, ("baseline", "raw", "default"))],
-    "storm-scale": [
-        Case(f"storm-{count}", "storm", {"fleet.collar_count": count, "max_duration_s": 10_800})
-        for count in (24_000, 12_000, 6000, 3000)
-    ],
     "urgent": [
         Case("urgent-busy", "dawn", {**URGENT, "edits.1.start_s": 0}, ("default",)),
         Case("urgent-idle", "dawn", URGENT, ("default",)),

@@ -64,3 +64,10 @@ Yielding costs the median: `dawn`'s p50 is 10.4 min with it and 9.2 without. Twe
   and a few polling collars already leave a slot idle for only a second or two.
 - **That slots called for earlier congestion hints.** They had instead switched on the slot holds, which were off above 1.5 frames per
   uplink, and cost `storm` 3.6 min.
+
+## After the measurement
+
+Of 30 unseen scenarios, three had a p99 over 1.1 times the release's. Three repeats of each with 0.01 to 0.03 dB more path loss were run for
+the two worst. Seed 1030 gave 37 to 42 min against 37 to 44, which is noise. Seed 1028 gave 128 to 135 against 117 to 120. We suspected
+yielding, but without it p99 was still 125. With protocol 1 collars it was 117: one redrawn fence takes three fragments in protocol 2. Seed 1012
+was repeated only in the surrogate, where both policies gave 29.

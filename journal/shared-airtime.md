@@ -3,7 +3,8 @@
 ## Problem
 
 Release 0.1.0 kept a duty-cycle budget for each ranch and gateway, in memory. Behind a ChirpStack that enforces nothing, three
-ranches each spent a whole allowance, and every reload or takeover began with a new one.
+ranches each spent a whole allowance, and every reload or takeover began with a new one. On seed 1 of
+`benchmarks/duty_cycle.py faults`, it sent 357 downlinks beyond the limit at SF9, and 84 at SF12.
 
 ## Options
 
@@ -30,7 +31,8 @@ covered then, except by the reserve.
 
 ## Results
 
-`python -m benchmarks.duty_cycle`; the figures are in `docs/performance.md`.
+`python -m benchmarks.duty_cycle`; the figures are in `docs/performance.md`. Legality has a price: on seed 1 at SF9, p99 rose from
+20 min to 87. Delivery paused for 2.0 to 3.9 s when the primary's machine failed, while writes stopped for 11 to 20 s.
 
 ## What went wrong
 
