@@ -33,9 +33,11 @@ def test_verdict_names_the_fence_and_follows_the_confirmations(ranch, page):
     click_button(page, "Review move")
     expect(page.get_by_text("Home → River")).to_be_visible()
     expect(page.get_by_text("2 animals are outside this fence")).to_be_visible()
+    expect(page.get_by_text("Delivery: 9 in 10 collars in about")).to_be_visible()
     check_screen(page, "move-review")
     click_button(page, "Send to")
-    expect(page.locator(".gate")).to_contain_text("Keep the gate closedRiver: 0 of 2 confirmed")
+    expect(page.locator(".gate")).to_contain_text("Keep the gate closedRiver: 0 of 2 confirmed · 9 in 10")
+    check_screen(page, "waiting")
     ranch.deliver_fences()
     expect(page.locator(".gate")).to_contain_text("You may open the gate to River")
 

@@ -111,6 +111,17 @@ export function describeAuthor(record, ranch) {
   return translate("{time} by {author}", { ...record, time: formatDateTime(record.created_at, ranch) });
 }
 
+export function describeEstimate(estimate) {
+  const [p90, minimum, maximum] = [estimate.p90_s, estimate.last_min_s, estimate.last_max_s].map(
+    formatDuration,
+  );
+  return translate("9 in 10 collars in about {p90}, the last in {minimum} to {maximum}", {
+    p90,
+    minimum,
+    maximum,
+  });
+}
+
 /** Return { tone, title, detail, counts? } for a herd's readiness. `isCurrent` is that of its poller. */
 export function describeReadiness(herd, isCurrent) {
   if (!isCurrent) return UNKNOWN_STATUS;
@@ -122,14 +133,12 @@ export function describeReadiness(herd, isCurrent) {
     };
   }
   const edit = herd.current_edit;
-  const duration =
-    herd.waiting_count && edit?.estimated_remaining_s && formatDuration(edit.estimated_remaining_s);
   const parameters = { fence: getFenceName(edit), count: herd.ready_count, total: herd.collar_count };
   return {
     ...describeVerdict(herd),
     detail: joinDetails(
       translate("{fence}: {count} of {total} confirmed", parameters),
-      duration && translate("about {duration} left", { duration }),
+      herd.waiting_count && edit?.estimate && describeEstimate(edit.estimate),
     ),
     counts: { good: herd.ready_count, empty: herd.waiting_count, bad: herd.attention_count },
   };

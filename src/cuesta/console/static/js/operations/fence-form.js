@@ -1,8 +1,9 @@
 // A view that gives a herd or some of its animals a fence: first the destination, then the review.
 
-import { createNotice, createStack, createViewHeader } from "../components.js";
+import { createHint, createNotice, createStack, createViewHeader } from "../components.js";
 import { createForm, showStep } from "../forms.js";
 import { translate } from "../i18n.js";
+import { describeEstimate } from "../status.js";
 import { createDestinationField } from "./destination-field.js";
 import { showFenceWarnings } from "./fence-warnings.js";
 import { showReview } from "./review.js";
@@ -45,6 +46,8 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
     return [
       edit.previous_geometry && createHandoverNotice(herd),
       showFenceWarnings(map, [transit, edit].filter(Boolean)),
+      edit.estimate &&
+        createHint(translate("Delivery: {estimate}.", { estimate: describeEstimate(edit.estimate) })),
     ];
   }
 

@@ -1,0 +1,32 @@
+# The console's load time
+
+## The first console, with 5,000 collars
+
+`python -m benchmarks.console_load` opens the page with an empty cache. On 8 cores with a load average of 10 to 18:
+
+| Change | Effect | Desktop | Throttled phone |
+|---|---|---|---|
+| First version | 2,298 kB transferred | 2.1 s | 6.6 s |
+| gzip at the load balancer | 302 kB | 2.3 s | 6.1 s |
+| Labels as icons, one canvas pass per update | 108 layouts became 8; main-thread CPU 0.55 to 0.64 s became 0.51 to 0.53 s | 2.1 s (profiled) | not run |
+
+CPU contention dominated these times, so only the byte and layout counts show the changes reliably.
+With 60,000 collars and a year of daily edits stored, at a load average above 30, the medians were 3.1 s and 4.1 s.
+
+## Twice as many modules
+
+With the plan, animals and cooperative pages, a first visit made 81 requests for static files. Over HTTP/1.1 that is 14
+round trips on six connections, and the 2.8 MB of collars (170 kB compressed) were requested only afterwards. Times on
+the shared 8-core machine varied from 2.2 to 3.4 s for one page, so these are from 32 quiet cores: medians of three, with
+an empty cache, on the throttled phone.
+
+| Change | History | Herds | Plan | Animals | Dawn |
+|---|---|---|---|---|---|
+| All modules preloaded | 3 days | 2.86 s | 3.00 s | 2.83 s | 2.95 s |
+| Collars requested beside the modules; overlapping labels and symbols omitted; gateways inside the dawn response | 3 days | 2.23 s | 2.37 s | 2.13 s | 2.31 s |
+
+The changes within a row were not timed separately.
+
+A bundler would remove most requests, but needs a build step or a compiled dependency, and was not tried. Loading views on
+demand has a cost: a browser does not retry a failed import, so a view that fails in the first seconds needs a reload,
+which the page offers. The other views are therefore fetched 0.5 s after the first has opened.
