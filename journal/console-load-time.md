@@ -24,8 +24,14 @@ an empty cache, on the throttled phone.
 |---|---|---|---|---|---|
 | All modules preloaded | 3 days | 2.86 s | 3.00 s | 2.83 s | 2.95 s |
 | Collars requested beside the modules; overlapping labels and symbols omitted; gateways inside the dawn response | 3 days | 2.23 s | 2.37 s | 2.13 s | 2.31 s |
+| Views on demand (45 requests); the dawn also requested early | 365 days | 1.97 s | 2.12 s | 1.99 s | 2.08 s |
+| The same on a later visit, with immutable files cached | 365 days | 1.76 s | 1.81 s | 1.76 s | 1.91 s |
 
-The changes within a row were not timed separately.
+The changes within a row were not timed separately. The last two rows are from another sandbox than the first two.
+
+A filled cache was expected to save most of a second, and saved 0.2 to 0.3 s: the modules had been loading while the
+slowest API request ran anyway. That request, and parsing and drawing its result, are what is left. Showing the herds before
+the collars arrive is untried.
 
 A bundler would remove most requests, but needs a build step or a compiled dependency, and was not tried. Loading views on
 demand has a cost: a browser does not retry a failed import, so a view that fails in the first seconds needs a reload,
