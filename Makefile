@@ -1,6 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints constraints.txt
+# The cluster tests mostly wait, so a small machine also runs four at a time.
+TEST_PROCESS_COUNT ?= $(shell $(PYTHON) -c "import os; print(min(max(os.cpu_count(), 4), 8))")
 
 .PHONY: install demo lint test lock
 
@@ -26,7 +28,7 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest --numprocesses 4 --dist loadfile --no-loadscope-reorder
+	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --no-loadscope-reorder
 
 # Run after changing the dependencies in pyproject.toml. LOCK_FLAGS=--upgrade also raises the pinned versions.
 lock:
