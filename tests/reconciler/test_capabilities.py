@@ -140,3 +140,29 @@ def test_collar_that_is_rolled_back_to_protocol_1_gets_fence_bodies(ranch):
     ranch.update_record(collar, assignments=(plan := create_plan(3)))
     collar = Collar(collar.dev_eui, KEY)
     assert (ranch.run_transfer(collar), collar.flash.stored_moves) == (2, (plan[0].remove_handover(),))
+
+
+def test_due_notice_never_activates_another_databases_move_of_the_same_version(ranch, collar):
+    [lost] = create_plan(1)
+    for payload in build_payloads(lost, dev_eui=collar.dev_eui):
+        collar.receive_downlink(payload, ranch.now)
+    ranch.update_record(collar, assignments=(Assignment(lost.version, PADDOCKS[9]),))
+    assert ranch.handle_event(ranch.build_uplink(collar)).queue_update is None
+
+
+def test_activation_does_not_interrupt_the_transfer_of_the_next_move(ranch):
+    collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
+    for version in range(1, 5):
+        ranch.update_record(collar, assignments=(Assignment(version, PADDOCKS[version]),))
+        ranch.run_transfer(collar)
+    first, second = (
+        Assignment(100 + index, PADDOCKS[10 + index], int(ranch.now) + 300 + 600 * index) for index in (0, 1)
+    )
+    ranch.update_record(collar, assignments=(first,))
+    ranch.run_transfer(collar)
+    ranch.update_record(collar, assignments=(first, second))
+    ranch.exchange_frames(collar)
+    assert collar.flash.stored == first
+    ranch.now = first.activate_at
+    ranch.exchange_frames(collar)
+    assert (collar.flash.active, collar.flash.stored) == (first, second)

@@ -15,10 +15,10 @@ from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, HOUR, START, build_contact
 
 
-async def report_version(ranch, version, uplink_count=2):
-    claim = ReceiptClaim(COW_1, ReceiptKind.CONFIRMED, version, b"tag!", START, ())
+async def report_version(ranch, version, uplink_count=2, dev_eui=COW_1):
+    claim = ReceiptClaim(dev_eui, ReceiptKind.CONFIRMED, version, b"tag!", START, ())
     await record_refused_receipts(ranch.database, [claim])
-    contact = build_contact(COW_1, START + 30 * (uplink_count - 1), reported_version=version)
+    contact = build_contact(dev_eui, START + 30 * (uplink_count - 1), reported_version=version)
     await write_contacts(ranch.database, [contact])
     for ranch_id in await list_overtaken_ranches(ranch.database, [ranch.id]):
         await skip_foreign_versions(ranch.database, ranch_id, START)
@@ -55,3 +55,10 @@ async def test_fence_of_a_backup_does_not_replace_a_version_that_the_restore_los
     await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True)
     await report_version(ranch, 2)
     assert (await ranch.get_collar(COW_1)).desired_version == 1
+
+
+async def test_reissue_does_not_share_a_version_of_the_herd_that_the_collar_would_ignore(ranch):
+    await ranch.save("cows", FENCE_A)
+    await report_version(ranch, 40, dev_eui=COW_2)
+    await report_version(ranch, 41)
+    assert await ranch.list_pending(COW_1) == [(42, FENCE_A)]

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple
 
-from cuesta.domain.schedules import Schedule
+from cuesta.domain.schedules import OVERTAKEN_MOVE_KEY, Schedule
 from cuesta.domain.state import Cohort, EditDraft, Herd, NewEdit, PlanState
 from cuesta.domain.timelines import Step, Timeline, list_live_keys
 
@@ -161,6 +161,7 @@ def _adopt_versions(parts: Sequence[_Part], version_floor: int) -> None:
         if (
             count < len(versions)
             and not cohort.restated_edit_id
+            and OVERTAKEN_MOVE_KEY not in cohort.schedule.move_keys
             and versions[:count] == part.versions
             and versions[count] > max(cohort.schedule.versions[-1], version_floor)
         ):

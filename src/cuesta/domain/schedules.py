@@ -8,6 +8,7 @@ from typing import NamedTuple
 VERSION_BURST = 20_000
 
 _UNKNOWN_MOVE_KEY = -1
+OVERTAKEN_MOVE_KEY = -2  # The collar holds a higher version of another database, so it can share no version.
 
 
 class Schedule(NamedTuple):
@@ -27,7 +28,7 @@ def invalidate_versions(schedule: Schedule, floor: int) -> Schedule:
     """Require new versions for the steps whose version is above `floor`."""
     pairs = zip(schedule.versions, schedule.move_keys, strict=True)
     return schedule._replace(
-        move_keys=[_UNKNOWN_MOVE_KEY if version > floor else key for version, key in pairs]
+        move_keys=[OVERTAKEN_MOVE_KEY if version > floor else key for version, key in pairs]
     )
 
 

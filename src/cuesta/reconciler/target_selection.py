@@ -44,7 +44,13 @@ def _needs_due_notice(collar: CollarState, due: Assignment, now: float) -> bool:
         return False
     receipt = collar.active.receipt
     if receipt.version >= due.version:
-        return receipt.version == due.version and not receipt.tag  # Only short reports were heard.
+        # Only short reports were heard. They continue until a partial transfer is complete.
+        is_receiving = (
+            collar.progress.state is TransferState.RECEIVING and collar.record.assignments[-1] != due
+        )
+        return receipt.version == due.version and not (receipt.tag or is_receiving)
+    if due.version > collar.record.stored_version:
+        return False  # A notice names only a version, which another database can have given to another move.
     return not collar.has_reliable_clock or now > (due.activate_at or 0) + _ACTIVATION_TOLERANCE_S
 
 
