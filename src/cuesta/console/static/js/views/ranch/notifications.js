@@ -74,6 +74,13 @@ function createDestinationCard(context, destination, isAdministrator) {
 }
 
 function createDeliveryNotice(destination, ranch) {
+  if (destination.is_suspended) {
+    return createNotice(
+      "bad",
+      translate("Suspended after a restore"),
+      translate("Messages are kept until the administrator reinstates it."),
+    );
+  }
   if (destination.failure_count) {
     return createNotice(
       "bad",
