@@ -73,7 +73,8 @@ receipt would be shorter too, but a proof would then show tags that no collar ha
 
 - The backend took "below the confirmed version, with a later move stored" as proof of a storage loss. With a stored plan, every delayed
   report looks like that. In `week`, 6% of collars were flagged and had their plans reissued. The checker saw no violation; a ratio of punctual
-  moves of 0.97 gave it away. The proof now needs a move that the collar cannot have held before.
+  moves of 0.97 gave it away. The proof now needs a move that the collar cannot have held before. A run with 110 collars
+  then had a ratio of 1; the full-size runs were not repeated.
 - A handover that names its fence adds 6 bytes, and gave a redrawn 32-corner fence a third fragment. It is now omitted for a collar
   that missed that fence. Otherwise it adds 12 bits, which still costs the few fences within 2 bytes of a fragment boundary one more.
 - The checker first required a handover to keep all earlier fences open. A history does not record their closing, so every second move failed.
