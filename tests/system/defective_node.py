@@ -71,7 +71,7 @@ def cancel_kept_moves():
 
 
 def ignore_spent_airtime():
-    AirtimeAccount.get_used_s = lambda *_: 0.0
+    AirtimeAccount.get_free_s = lambda account, _: account.allowance_s
     AirtimeClaim.pay_airtime = lambda *_: True
 
 
