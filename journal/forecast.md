@@ -1,0 +1,32 @@
+# Forecasting a dawn from the real fleet
+
+**Problem.** The simulator took only synthetic fleets, so nobody could ask about their own ranch. The forecast has to run the real
+reconciler, must not delay delivery, and must not add much to the cost of an uplink or the memory of a collar.
+
+## What to observe
+
+| Option | Outcome |
+|---|---|
+| A stored mean for each collar and gateway | Not built. It adds a write and several floats per reception, and tomorrow's paddock changes those links anyway. |
+| Each collar's latest receptions, which the owner already has, as a sample of its herd | Chosen. A gateway that hears part of a herd hears its strongest part, so its mean is corrected as that of a truncated normal distribution. |
+| Fading and loss bursts from all collars | Not built. 32 collars per ranch give 9,000 frames a day, and cost the others one dictionary lookup. |
+
+Observed loss includes collisions, which the simulation adds again. A short run without link loss, measured by the same survey,
+gives the share to subtract.
+
+## Where it runs
+
+A program of its own, with the scheduler class `SCHED_IDLE`, started by the bulk API worker. The in-process driver that tuned the
+scheduler moved from `benchmarks/` into the simulator, so both use one copy. A node imports only the input types, and an import
+rule keeps the simulator out of it.
+
+## Results
+
+`docs/performance.md` has the figures. The first run, on 10 ranches after 30 minutes of observation, had 8 of 9 within 20%, and
+nothing was tuned afterwards.
+
+Knowing only which herds move costs about 20 points: two herds that share a gateway take much longer if their farmers save at the
+same minute, and that is unknown the day before. The median ratio stays at 1.01, so the forecast is not biased by it.
+
+The check is partly circular: the next dawn comes from the same radio model as the forecast. It shows that the links, loss and
+limits are recovered from webhooks, not that the model describes a real ranch.
