@@ -96,6 +96,21 @@ def test_delayed_report_with_a_stored_plan_is_no_storage_loss(ranch, collar):
     assert ranch.handle_event(delayed_uplink).storage_loss is None
 
 
+def test_delayed_report_from_before_the_first_fence_is_no_storage_loss(ranch):
+    collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
+    first, second = plan = create_plan(2)
+    ranch.update_record(collar, assignments=plan)
+    while len(collar.flash.stored_moves) < len(plan):
+        ranch.exchange_frames(collar)
+    ranch.now = first.activate_at - 1
+    delayed_uplink = ranch.build_uplink(collar)  # The only report of the second move.
+    ranch.now = first.activate_at + 1
+    ranch.update_record(
+        collar, confirmed_version=first.version, confirmed_at=ranch.now, assignments=(second,)
+    )
+    assert ranch.handle_event(delayed_uplink).storage_loss is None
+
+
 def test_move_that_arrives_after_a_storage_loss_proves_it(ranch, collar):
     ranch.update_record(collar, assignments=create_plan(3))
     collar.erase_storage()

@@ -218,19 +218,22 @@ class CollarState(Struct, gc=False):
         transfer = report.progress and report.progress.transfer
         is_proved = transfer is not None and transfer == build_probe_transfer(version)
         if report.active and report.active.receipt.version < version:
-            stored = report.stored or (self.stored if self.order.is_latest(uplink) else None)
+            is_latest = self.order.is_latest(uplink)
+            stored = report.stored or (self.stored if is_latest else None)
             if stored is not None and stored.version > version:
-                is_proved |= self._was_stored_after_confirmation(report, stored.version)
+                is_recent = is_latest and received_at > self.record.confirmed_at
+                is_proved |= self._was_stored_after_confirmation(report, stored.version, is_recent)
         if is_proved and version != self.settled_loss_version:
             return StorageLoss(self.record.dev_eui, version, received_at)
         return None
 
-    def _was_stored_after_confirmation(self, report: Report, stored_version: int) -> bool:
+    def _was_stored_after_confirmation(self, report: Report, stored_version: int, is_recent: bool) -> bool:
         """A collar with a stored plan holds later moves in its reports from before the confirmation too."""
         record = self.record
         if not (report.status or self.status or self.announced_capabilities):
             return True
-        if report.active and not report.active.receipt.version and stored_version > record.stored_version:
+        has_no_fence = report.active is not None and not report.active.receipt.version
+        if is_recent and has_no_fence and stored_version > record.stored_version:
             return True
         return any(
             item.version == stored_version and item.assigned_at > record.confirmed_at
