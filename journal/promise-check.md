@@ -41,6 +41,7 @@ power loss or systemd. The console, `cuesta deploy` and the pages about real net
 | A move activated while the next was half received. Due notices then displaced the missing fragment for 19 uplinks. | Reading that run's downlinks | Fixed |
 | A repeated `PUT` of a plan got 404 once its herd had been renamed or merged. | The fault runs: 25 of 538 repetitions | Fixed |
 | `cuesta forecast` needed a paddock's id, which no table prints. | The manual | Fixed |
+| After a machine's pause, a collar whose first fence was a scheduled move was falsely flagged `storage_lost`, and its plan was reissued (P3). A delayed report from before that activation reproduces it. | The run on c6ab567 | Narrowed: the report must now be the latest that the node knows. It still occurs if another node took the confirmation. |
 | A release waits for an import into the same ranch. With 100,000 collars on an overloaded machine it took 18 s, and attempts got 503 meanwhile. All collars were released. | A targeted run | Open; the clients retry. |
 | A 0.1.0 node that is paused through the migration then fails every ranch read and write, and loses no edit. It still reports ready, and delivers its cached fence if webhooks reach it. | A targeted run | Open; the upgrade stops those nodes. |
 
@@ -78,3 +79,12 @@ The 8-core machine had a load average of 12 to 42, so no timing here is a benchm
 | d26ae2a | The Things Stack | 12 | 152,896 | 13, the same |
 | a847c0f | The Things Stack | 4, all old disks | 85,691 | 0 |
 | 1bf4e4f | ChirpStack | 9 | 111,563 | 1, an error of the harness: it expected another code for a pen whose end had passed during an outage |
+| c6ab567 | The Things Stack | 9 | 142,480 | 0 |
+| c6ab567 | ChirpStack | The other 10 | 150,687 | 8 reads of the one false `storage_lost` |
+| 8e86d65 | The Things Stack | 3 | 72,547 | 0 |
+| 8e86d65 | ChirpStack | 4 | 69,951 | 0 |
+
+The last two runs are short, and the false flag appeared in one of eight runs, so they do not show that it is gone.
+
+`cuesta simulate` found no violation in `operations` (as packaged on d26ae2a; half its size behind ChirpStack on c6ab567)
+or in `chaos` with mixed protocols (1,700 collars behind ChirpStack with `--replay`; 1,200 on c6ab567).
