@@ -49,3 +49,7 @@ which nothing would change, and `stored_until` ignores penned collars.
 Most failures were the model's. It kept a pen whose ending move was restored by an undo, required a receipt in the proof
 of a period before that receipt, allowed fewer refusals after a prune than the manual does, and three times omitted
 "no fence" from the fences that a collar may enforce. Its first comparison of transit fences failed across the antimeridian.
+
+Seeds from 10,000 showed two more. In 11857 it applied a release's default of keeping other moves to herds only, and not to
+individual moves. In 10063 every backend clock was 600 s slow across the time of a suspended move. The backend then follows its
+clock, as `docs/time.md` says, and the model the true time. The sequence passes without that step; the model still lacks the case.

@@ -26,11 +26,12 @@ def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
         }
         change = change._replace(deltas=deltas)
     _revert_change(ranch, change)
+    added_moves = (move for delta in change.deltas.values() for move in delta.added)
+    is_release = any(move.release_label == undo.edit_name for move in added_moves)
     for key, delta in change.deltas.items():
         if key not in ranch.timelines or ranch.get_current_move(key) == before.get_current_move(key):
             continue
         other_moves = [move for move in before.list_pending_moves(key) if move not in delta.added]
-        is_release = any(move.release_label == undo.edit_name for move in delta.added)
         apply_policy(ranch, key, other_moves, undo.scheduled_moves or ("keep" if is_release else None))
     if undo.scheduled_moves == "cancel" and any(
         move.author != ranch.author and move.sequence > change.sequence
