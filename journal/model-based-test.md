@@ -50,6 +50,8 @@ Most failures were the model's. It kept a pen whose ending move was restored by 
 of a period before that receipt, allowed fewer refusals after a prune than the manual does, and three times omitted
 "no fence" from the fences that a collar may enforce. Its first comparison of transit fences failed across the antimeridian.
 
-Seeds from 10,000 showed two more. In 11857 it applied a release's default of keeping other moves to herds only, and not to
+Seeds from 10,000 showed three more. In 11857 it applied a release's default of keeping other moves to herds only, and not to
 individual moves. In 10063 every backend clock was 600 s slow across the time of a suspended move. The backend then follows its
 clock, as `docs/time.md` says, and the model the true time. The sequence passes without that step; the model still lacks the case.
+In 20407 a collar was `stored` and `never_heard` after a restore, and lacked its due fence. The backend counted it as silent, and its
+herd as `needs_attention`. The model reads silence from the flags and the status, which do not show it there; it lacks this case too.

@@ -221,7 +221,7 @@ class CollarState(Struct, gc=False):
             is_latest = self.order.is_latest(uplink)
             stored = report.stored or (self.stored if is_latest else None)
             if stored is not None and stored.version > version:
-                is_recent = is_latest and received_at > self.record.confirmed_at
+                is_recent = is_latest and uplink.received_at > self.record.confirmed_at
                 is_proved |= self._was_stored_after_confirmation(report, stored.version, is_recent)
         if is_proved and version != self.settled_loss_version:
             return StorageLoss(self.record.dev_eui, version, received_at)
