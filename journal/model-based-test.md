@@ -55,3 +55,7 @@ individual moves. In 10063 every backend clock was 600 s slow across the time of
 clock, as `docs/time.md` says, and the model the true time. The sequence passes without that step; the model still lacks the case.
 In 20407 a collar was `stored` and `never_heard` after a restore, and lacked its due fence. The backend counted it as silent, and its
 herd as `needs_attention`. The model reads silence from the flags and the status, which do not show it there; it lacks this case too.
+
+Those seeds had 356,552 operations in 5,000 sequences, and 8 failures: four like 11857, the other two above, one database timeout
+at the start of a run, and seed 11052. There an undo was saved after two concurrent plan replacements, and the model expected
+`superseded`. It is unexplained: its replays pass, also with the two in either order.

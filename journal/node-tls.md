@@ -21,3 +21,15 @@ from 3 to 9 s. One run each, on a shared 8-core machine at a load average of abo
 
 5 s leaves more reserve on a slow host. A silent node is still detected in 2.5 s on its pooled connections. Rates above
 3,300 a second were not tried with TLS.
+
+## API requests
+
+They kept the connect timeout of 1 s, and share the webhooks' list of failed nodes. A rolling restart on overloaded hosts then
+logged handshake timeouts for a minute. One run of `benchmarks.production_hosts` each; the loads differ, so this is not a
+controlled comparison.
+
+| Connect timeout | Load average on 8 cores | Write gap of a token rotation | Of the primary's silent power loss |
+|---|---|---|---|
+| 1 s | About 31 | 63.2 s | 18.7 s |
+| 5 s | About 13 | 3.9 s | 37.1 s, of which the database took 19 |
+| 2.5 s (chosen) | No other work | 0.5 s | 18.7 s |
