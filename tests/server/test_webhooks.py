@@ -250,6 +250,10 @@ async def test_split_pipelined_and_chunked_requests_share_a_connection_and_keep_
 
 async def test_alert_rules_use_only_exported_metrics(harness, collar):
     await collar.confirm_new_edit()
-    exported_names = {key[0] for key in await harness.get_metrics(collar.list_nodes()[0])}
     used_names = set(re.findall(r"cuesta_\w+", (files("cuesta.server") / "alerts.yml").read_text()))
-    assert used_names and used_names <= exported_names
+    assert used_names
+
+    async def are_all_exported():  # The backup's age appears after its first query.
+        return used_names <= {key[0] for key in await harness.get_metrics(collar.list_nodes()[0])}
+
+    await wait_until("every metric of the alert rules is exported", are_all_exported)
