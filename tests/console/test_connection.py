@@ -97,3 +97,32 @@ def test_view_that_failed_to_load_offers_a_reload_which_uses_cached_modules(ranc
         phone.evaluate("performance.getEntries().find(({ name }) => name.endsWith('/main.js')).transferSize")
         == 0
     )
+
+
+def test_view_that_loads_after_its_page_has_closed_is_not_opened(ranch, desktop):
+    held_routes = []
+    desktop.route("**/views/ranch/people.js", lambda route: held_routes.append(route))
+    ranch.sign_in(desktop, role="owner")
+    follow_link(desktop, "More", "People")
+    expect(desktop.locator(".loading")).to_be_visible()
+    panel = desktop.locator(".panel").element_handle()
+    desktop.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    expect(desktop.get_by_role("heading", name="Cooperative")).to_be_visible()
+
+    [route] = held_routes
+    route.continue_()
+    desktop.evaluate(
+        "url => import(url).then(() => new Promise((done) => setTimeout(done)))", route.request.url
+    )
+    assert panel.query_selector(":scope > .loading")
+
+
+def test_location_that_arrives_after_its_page_has_closed_raises_no_error(ranch, desktop):
+    ranch.sign_in(desktop)
+    desktop.evaluate(
+        "() => { navigator.geolocation.getCurrentPosition = (each) => window.onPosition = each }"
+    )
+    click_button(desktop, "Show my location")
+    desktop.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    expect(desktop.get_by_role("heading", name="Cooperative")).to_be_visible()
+    assert desktop.evaluate("onPosition({ coords: { latitude: 40.2, longitude: -4.5 } })") is None

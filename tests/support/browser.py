@@ -35,7 +35,7 @@ def open_page(browser, device, locale="en-GB"):
         page.on("pageerror", lambda error: errors.append(error.stack))
         page.on("console", lambda message: "Content Security" in message.text and errors.append(message.text))
         yield page
-    assert errors == []
+    assert not errors, "\n".join(errors)
 
 
 def check_screen(page, name):

@@ -11,7 +11,13 @@ const MAX_ZOOM = 20;
 const MAX_TILE_ZOOM = 18;
 const FIT_PADDING_PX = 36;
 const FIT_OPTIONS = { padding: [FIT_PADDING_PX, FIT_PADDING_PX], maxZoom: 17, animate: false };
-const MAP_OPTIONS = { maxZoom: MAX_ZOOM, zoomSnap: 0.25, attributionControl: false, zoomControl: false };
+const MAP_OPTIONS = {
+  maxZoom: MAX_ZOOM,
+  zoomSnap: 0.25,
+  attributionControl: false,
+  zoomControl: false,
+  trackResize: false,
+};
 
 export class ShapeMap {
   element = createElement("div.map", { role: "region", "aria-label": translate("Map") });
@@ -32,9 +38,11 @@ export class ShapeMap {
     this.element.append(prompt);
     const resizeObserver = new ResizeObserver(() => this.leaflet.invalidateSize());
     resizeObserver.observe(this.element);
+    // Without these global listeners the map is garbage collected. After Leaflet's remove(), a late response,
+    // device location or animation frame would throw.
     signal.addEventListener("abort", () => {
       resizeObserver.disconnect();
-      this.leaflet.remove();
+      this.leaflet.keyboard.disable();
     });
   }
 

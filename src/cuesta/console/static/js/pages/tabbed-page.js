@@ -60,6 +60,7 @@ export class TabbedPage {
   }
 
   #update() {
+    if (this.#pageController.signal.aborted) return; // A view's module can arrive after the page has closed.
     const { store, map } = this.#context;
     patchChildren(this.#header, this.#options.renderHeader(this.#context));
     if (!store.state) return;
