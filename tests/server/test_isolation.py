@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import resource
 from urllib.parse import urlsplit
 
@@ -12,6 +13,7 @@ import pytest_asyncio
 from cuesta.cluster.tasks import wait_until
 from cuesta.schema.base import MAX_UPLOAD_BYTES
 from cuesta.schema.collars import CollarRegistration
+from cuesta.server.overload import MAX_REQUESTS_PER_RANCH
 from tests.support.cluster import connect_database
 from tests.support.node_harness import start_harness
 
@@ -60,7 +62,7 @@ async def read_response_head(reader):
 async def list_workers(node):
     async def find_all_workers():
         workers = [worker for server in psutil.Process(node.pid).children() for worker in server.children()]
-        return workers if len(workers) == 3 else None
+        return workers if len(workers) == 4 else None
 
     return await wait_until("the node has its workers", find_all_workers)
 
@@ -135,6 +137,22 @@ async def test_a_ranch_that_blocks_its_worker_does_not_block_another_ranch(harne
         finally:
             worker.resume()
         await request
+
+
+async def test_urgent_changes_are_saved_while_the_ranch_is_at_its_request_limit(
+    harness, node, collar, start_request
+):
+    root, token = f"/v1/ranches/{collar.ranch_id}", harness.cluster.secrets.admin_token
+
+    async def is_refused():
+        return (await harness.post(f"{node.url}{root}/edits", b"{}", token)).status == 429
+
+    for _ in range(MAX_REQUESTS_PER_RANCH + 1):
+        await start_request(node.url, f"{root}/herds", 100, token)
+    await wait_until("an ordinary edit is refused", is_refused)
+    body = json.dumps({"dev_euis": [collar.dev_eui], "geometry": None, "urgent": True}).encode()
+    assert (await harness.post(f"{node.url}{root}/edits", body, token)).status == 201
+    assert (await harness.post(f"{node.url}{root}/release", b"{}", token)).status == 201
 
 
 async def test_killed_workers_are_replaced(node, collar):

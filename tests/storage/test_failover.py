@@ -22,7 +22,7 @@ from tests.support.storage import (
 
 CANCEL_COMMIT = """
     SELECT bool_or(pg_cancel_backend(pid)) FROM pg_stat_activity
-    WHERE wait_event = 'SyncRep' AND application_name = 'cuesta'
+    WHERE wait_event = 'SyncRep' AND application_name LIKE 'cuesta%'
 """
 
 

@@ -19,7 +19,7 @@ SYNCHRONOUS_NODE_COUNT = 2
 
 POSTGRESQL_PARAMETERS = {
     "unix_socket_directories": "",  # Socket paths are limited to 107 bytes; every client uses TCP.
-    "max_connections": "400",
+    "max_connections": "500",
     "shared_buffers": "256MB",
     "jit": "off",  # Compilation takes longer than the backend's queries do.
     "random_page_cost": "1.1",  # Solid-state storage.

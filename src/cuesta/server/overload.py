@@ -44,6 +44,7 @@ MAX_REQUESTS_PER_RANCH = 4096
 MAX_WORKER_MESSAGES_PER_ITERATION = 16
 MAX_RELAYED_CHUNK_BYTES = 128 * 1024
 MAX_INTERACTIVE_BODY_BYTES = 256 * 1024
+API_BODY_TIMEOUT_S = 30.0  # Between two parts of a body, so that a stalled upload releases its slot.
 MAX_CONCURRENT_UPLOADS = 2  # Each may start a parser process that uses a core and 1 GiB.
 MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # Of running and waiting uploads.
 UPLOAD_QUEUE_TIMEOUT_S = 15.0  # Below the load balancer's read timeout.

@@ -42,6 +42,10 @@ class LockTimeoutError(StoreUnavailableError):
     """Another transaction held a lock for longer than the lock timeout."""
 
 
+class PreemptedError(StoreUnavailableError):
+    """A working server aborted a preemptible transaction, as it does for an urgent one."""
+
+
 class OutcomeUnknownError(StoreUnavailableError):
     """COMMIT was sent but not acknowledged as replicated. The write may or may not take effect."""
 

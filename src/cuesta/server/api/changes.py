@@ -14,7 +14,7 @@ from cuesta.schema.herds import Release, ReleaseRequest
 from cuesta.server.api.change_views import convert_change
 from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_edit, convert_reversal, convert_saved_edit, fetch_estimates
-from cuesta.server.api.operations import Operation
+from cuesta.server.api.operations import Operation, PlanOperation
 from cuesta.server.api.paging import Limit
 from cuesta.server.api.route_class import IdempotencyKey, create_router
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
@@ -86,14 +86,14 @@ async def undo_change(operation: Operation, change_id: ResourceId) -> Reversal:
 @router.post("/release", status_code=201, responses={200: {"model": SavedEdit}})
 async def release_ranch(operation: Operation, request: ReleaseRequest | None = None) -> SavedEdit:
     """Remove every fence of the ranch urgently, and suspend every plan."""
-    outcome = await replace(operation, timeout_s=BULK_TIMEOUT_S).run(editing.release_ranch)
+    outcome = await _prioritize_release(operation).run(editing.release_ranch)
     return convert_saved_edit(outcome.edits[0], outcome.change)
 
 
 @router.post("/release/undo", **_REVERSAL)
 async def undo_release(operation: Operation) -> Reversal:
     """Resume the plans of the herds that are still released."""
-    return convert_reversal(await replace(operation, timeout_s=BULK_TIMEOUT_S).run(reverting.undo_release))
+    return convert_reversal(await _prioritize_release(operation).run(reverting.undo_release))
 
 
 @router.get("/release")
@@ -110,3 +110,7 @@ async def get_release(context: Context, ranch_id: RanchId) -> Release:
         status = await fetch_edit_status(ranch, max(moves.values(), key=lambda move: move.key).edit_id)
     view = await fetch_estimates(context.live_view, ranch_id, [status])
     return Release(herd_ids=list(moves), edit=convert_edit(status, view))
+
+
+def _prioritize_release(operation: PlanOperation) -> PlanOperation:
+    return replace(operation.set_urgency(True), timeout_s=BULK_TIMEOUT_S)

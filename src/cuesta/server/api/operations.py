@@ -43,6 +43,9 @@ class PlanOperation:
             self, submission=replace(self.submission, idempotency_key=key, request_hash=request_hash)
         )
 
+    def set_urgency(self, is_urgent: bool) -> "PlanOperation":
+        return replace(self, submission=replace(self.submission, is_urgent=is_urgent))
+
     def begin(self) -> AbstractAsyncContextManager[LockedRanch]:
         now = self.context.clock.get_time(self.ranch_id)
         return begin_submission(self.context.database, self.ranch_id, now, self.submission, self.timeout_s)

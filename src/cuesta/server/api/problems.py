@@ -132,4 +132,7 @@ def _convert_outage(error: errors.StoreUnavailableError) -> ProblemError:
     if isinstance(error, errors.OutcomeUnknownError):
         detail = "the outcome is unknown: the change may be saved; repeat it with the same Idempotency-Key"
         return ProblemError(503, "outcome_unknown", detail, headers)
+    if isinstance(error, errors.PreemptedError):
+        detail = "an urgent change to the ranch interrupted this attempt, which saved nothing; repeat it"
+        return ProblemError(503, "preempted", detail, headers)
     return ProblemError(503, "store_unavailable", "the database is unavailable", headers)

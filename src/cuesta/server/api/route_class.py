@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import time
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Annotated, Any
@@ -17,11 +18,13 @@ from cuesta.server.api.access import authorize_request
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.problems import ProblemError, convert_http_error
 from cuesta.server.http.asgi import HttpError, receive_within
+from cuesta.storage.errors import PreemptedError
 
 RANCH_PATH = "/ranches/{ranch_id}"
 
-_BODY_TIMEOUT_S = 30.0  # Between two parts of a body, so that a stalled upload releases its slot.
+_RESTART_WINDOW_S = 10.0  # A later restart of an import could exceed the load balancer's read timeout.
 
+Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 IdempotencyKey = Annotated[str | None, Header(alias="Idempotency-Key", max_length=255, pattern=r"^[ -~]+$")]
 
 FILE_BODY = {
@@ -55,10 +58,20 @@ class _StrictJsonRequest(Request):
             raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
 
 
+async def _restart_if_preempted(handle_request: Handler, request: Request) -> Response:
+    deadline = time.monotonic() + _RESTART_WINDOW_S
+    while True:
+        try:
+            return await handle_request(request)
+        except PreemptedError:
+            if time.monotonic() >= deadline:
+                raise
+
+
 class GuardedRoute(APIRoute):
     max_body_bytes = MAX_JSON_BYTES
 
-    def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
+    def get_route_handler(self) -> Handler:
         handle_request = super().get_route_handler()
 
         async def guard_request(request: Request) -> Response:
@@ -67,9 +80,8 @@ class GuardedRoute(APIRoute):
             if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
             async with self._acquire_slot(request):
-                return await handle_request(
-                    _StrictJsonRequest(request.scope, self._limit_body(request.receive))
-                )
+                request = _StrictJsonRequest(request.scope, self._limit_body(request.receive))
+                return await _restart_if_preempted(handle_request, request)
 
         return guard_request
 
@@ -82,7 +94,7 @@ class GuardedRoute(APIRoute):
         async def receive_within_limit() -> Message:
             nonlocal byte_count
             try:
-                message = await receive_within(receive, _BODY_TIMEOUT_S)
+                message = await receive_within(receive, overload.API_BODY_TIMEOUT_S)
             except HttpError as error:  # FastAPI passes only an HTTPException through its body parser.
                 raise convert_http_error(error) from None
             byte_count += len(message.get("body", b""))

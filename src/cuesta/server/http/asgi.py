@@ -41,10 +41,10 @@ async def receive_within(receive: Receive, timeout_s: float) -> Message:
         raise HttpError(HTTPStatus.REQUEST_TIMEOUT, "request_timeout", detail) from None
 
 
-async def read_body(receive: Receive, max_bytes: int) -> bytes:
+async def read_body(receive: Receive, max_bytes: int, timeout_s: float = BODY_TIMEOUT_S) -> bytes:
     body = b""
     while True:
-        message = await receive_within(receive, BODY_TIMEOUT_S)
+        message = await receive_within(receive, timeout_s)
         chunk: bytes = message.get("body", b"")
         body += chunk
         if len(body) > max_bytes:

@@ -1,7 +1,8 @@
 """The node's end of the channels: selects a worker for each API request, and relays its ASGI messages.
 
-Bulk requests have their own worker. For the others, a ranch keeps one worker while it has a request in
-progress, so no ranch can occupy both. A worker asks for a body, so it can refuse one unread.
+Urgent requests have their own worker, and so do bulk requests. For the others, a ranch keeps one worker while
+it has a request in progress, so no ranch can occupy both. A worker asks for a large body, so it can refuse
+one unread.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from cuesta.server.observability.logs import logger
 from cuesta.server.workers import notifier
 from cuesta.server.workers.channel import Channel, ChannelError
 from cuesta.server.workers.fork_server import ForkServer
+from cuesta.server.workers.urgency import detect_urgency
 
 HEALTH_CHECK_INTERVAL_S = 1.0
 HEALTH_CHECK_TIMEOUT_S = 60.0  # A worker whose event loop is blocked for this long is killed.
@@ -132,22 +134,27 @@ class WorkerPool:
     def __init__(self, fork_server: ForkServer, node: Node) -> None:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
+        self._urgent_worker = _Worker(fork_server, node, 0)
         self._interactive_workers = [
             _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
         ]
 
     async def warm_up(self) -> None:
-        await asyncio.gather(*(worker.warm_up() for worker in self._interactive_workers))
+        await asyncio.gather(
+            *(worker.warm_up() for worker in (self._urgent_worker, *self._interactive_workers))
+        )
 
     def start_periodic_calls(self) -> None:
         self._node.tasks.start_periodic(self._bulk_worker.send_notifications, notifier.POLL_INTERVAL_S)
-        for worker in (self._bulk_worker, *self._interactive_workers):
+        for worker in (self._bulk_worker, self._urgent_worker, *self._interactive_workers):
             self._node.tasks.start_periodic(worker.check_api_worker, HEALTH_CHECK_INTERVAL_S)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
         try:
-            await self._select_worker(ranch_id, scope).relay_request(ranch_id, scope, receive, send)
+            is_urgent, receive = await detect_urgency(scope, receive)
+            worker = self._urgent_worker if is_urgent else self._select_worker(ranch_id, scope)
+            await worker.relay_request(ranch_id, scope, receive, send)
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)

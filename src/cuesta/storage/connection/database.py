@@ -8,7 +8,7 @@ Callers must not act on a row before its `read` or `write` block has ended.
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, nullcontext
 from math import inf
 from typing import Self
@@ -16,6 +16,12 @@ from weakref import WeakValueDictionary
 
 import asyncpg
 
+from cuesta.storage.connection.preemption import (
+    MARK_PREEMPTIBLE,
+    SESSION_LOSS_ERRORS,
+    Priority,
+    preempt_blockers,
+)
 from cuesta.storage.connection.primary import (
     SERVER_ERRORS,
     WRITE_WAL,
@@ -31,6 +37,7 @@ from cuesta.storage.errors import (
     InvalidInputError,
     LockTimeoutError,
     OutcomeUnknownError,
+    PreemptedError,
     RequestError,
     StoreUnavailableError,
 )
@@ -47,7 +54,7 @@ DISK_FULL_DURATION_S = 120.0
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
 # A plan outlives the growth of a table until the next ANALYZE, so it must not scan a small one.
-_REUSE_PLANS = "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL enable_seqscan = off; "
+_REUSE_PLANS = "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL enable_seqscan = off"
 _DISABLE_TIMEOUTS = "SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0"
 
 
@@ -117,24 +124,35 @@ class Database:
         lock_key: str | None = None,
         reuses_plans: bool = False,
         lock_timeout_s: float | None = None,
+        priority: Priority = "normal",
     ) -> AsyncIterator[Connection]:
         """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent.
 
-        Transactions with the same `lock_key` wait for each other without a connection, so that contention
-        for one row cannot exhaust the pool. `reuses_plans` is for frequent transactions that find every row
-        by its key: planning them took three times as long as running them. A wait of `lock_timeout_s` for
-        one lock raises `LockTimeoutError`.
+        Transactions with the same `lock_key` and `priority` wait for each other without a connection, so
+        that contention for one row cannot exhaust the pool. `reuses_plans` is for frequent transactions that
+        find every row by its key: planning them took three times as long as running them. A wait of
+        `lock_timeout_s` for one lock raises `LockTimeoutError`.
         """
-        lock = self._write_locks.setdefault(lock_key, asyncio.Lock()) if lock_key else None
+        lock = self._write_locks.setdefault(f"{lock_key}/{priority}", asyncio.Lock()) if lock_key else None
+        settings = [_REUSE_PLANS] * reuses_plans + [MARK_PREEMPTIBLE] * (priority == "preemptible")
+        if lock_timeout_s:
+            settings.append(f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'")
         is_commit_sent = False
         try:
             async with (
                 self._use_primary(timeout_s) as primary,
-                _begin(
-                    primary, "READ COMMITTED", timeout_s, lock, reuses_plans, lock_timeout_s
-                ) as connection,
+                _begin(primary, "READ COMMITTED", timeout_s, lock, settings) as connection,
             ):
-                yield connection
+                try:
+                    async with (
+                        preempt_blockers(primary, connection) if priority == "urgent" else nullcontext()
+                    ):
+                        yield connection
+                except SESSION_LOSS_ERRORS as error:
+                    if priority != "preemptible":
+                        raise
+                    await primary.wait_for_replication()  # Raises if the whole server has failed.
+                    raise PreemptedError(f"the transaction was aborted: {error}") from error
                 is_commit_sent = True
                 await execute_commit(connection, f"{WRITE_WAL}; COMMIT")
         except StoreUnavailableError as error:
@@ -192,8 +210,7 @@ async def _begin(
     isolation: str,
     timeout_s: float | None,
     lock: asyncio.Lock | None,
-    reuses_plans: bool = False,
-    lock_timeout_s: float | None = None,
+    settings: Sequence[str] = (),
 ) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
     deadline = _compute_queue_deadline(timeout_s)
@@ -201,15 +218,13 @@ async def _begin(
         acquire_before(lock, deadline) if lock else nullcontext(),
         primary.acquire(deadline) as connection,
     ):
-        settings = "" if timeout_s else _DISABLE_TIMEOUTS
-        if timeout_s and connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
+        statements = [f"BEGIN ISOLATION LEVEL {isolation}", *settings]
+        if not timeout_s:
+            statements.append(_DISABLE_TIMEOUTS)
+        elif connection.get_server_version().major >= _TRANSACTION_TIMEOUT_MAJOR_VERSION:
             # No other timeout ends the session of a node that is suspended between Parse and Bind.
-            settings = f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'"
-        if lock_timeout_s:
-            settings = f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'; {settings}"
-        await connection.execute(
-            f"BEGIN ISOLATION LEVEL {isolation}; {_REUSE_PLANS * reuses_plans}{settings}"
-        )
+            statements.append(f"SET LOCAL transaction_timeout = '{timeout_s:.3f}s'")
+        await connection.execute("; ".join(statements))
         try:
             yield connection
         except RequestError as error:

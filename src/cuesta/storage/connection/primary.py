@@ -119,7 +119,7 @@ class Primary:
     """A connection pool that is closed, as a whole, by the first failed barrier."""
 
     def __init__(self, url: str, control: Connection, pool_size: int) -> None:
-        self._url = url
+        self.url = url
         self._control = control
         self._slots = asyncio.Semaphore(pool_size)
         self._connections: set[Connection] = set()
@@ -180,7 +180,7 @@ class Primary:
             if not (connection := self._idle.pop()).is_closed():
                 return connection
             self._connections.remove(connection)
-        connection = await _open_connection(self._url)
+        connection = await open_connection(self.url)
         self._connections.add(connection)
         return connection
 
@@ -244,7 +244,7 @@ async def find_primary(
 
 
 async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], None] | None) -> Primary:
-    control = await _open_connection(url)
+    control = await open_connection(url)
     primary = Primary(url, control, pool_size)
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
@@ -259,7 +259,7 @@ async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], Non
     return primary
 
 
-async def _open_connection(url: str) -> Connection:
+async def open_connection(url: str) -> Connection:
     connection: Connection = await asyncpg.connect(
         url, timeout=CONNECT_TIMEOUT_S, server_settings=_SERVER_SETTINGS
     )

@@ -8,6 +8,7 @@ check costs one row lookup per open rollout.
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from itertools import accumulate
 
 from asyncpg import Record
@@ -16,6 +17,7 @@ from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
+from cuesta.storage.errors import PreemptedError
 from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
@@ -59,13 +61,14 @@ async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
     """Activate the ranch's due moves, and append its events. Its owner calls this every few seconds."""
     checked_edit_ids: set[str] = set()  # A collar that is ahead of its due version keeps needing a check.
     has_more = True
-    while has_more:
-        has_more = await _check_batch(database, ranch_id, now, checked_edit_ids)
+    with suppress(PreemptedError):
+        while has_more:
+            has_more = await _check_batch(database, ranch_id, now, checked_edit_ids)
 
 
 async def _check_batch(database: Database, ranch_id: str, now: float, checked_edit_ids: set[str]) -> bool:
     """Extend `checked_edit_ids`, and return whether rollouts remain for another batch."""
-    async with database.write(BULK_TIMEOUT_S) as connection:
+    async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
         # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
             """

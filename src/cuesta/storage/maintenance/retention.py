@@ -5,11 +5,13 @@ cutoff. Every fence that a collar can have enforced since then therefore keeps i
 An edit expires with its last version, unless a plan or the undo of its due move needs it.
 """
 
+from contextlib import suppress
 from dataclasses import dataclass
 
 from cuesta.domain.timelines import Move, list_due_moves
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.connection.nodes import read_database_time
+from cuesta.storage.errors import PreemptedError
 from cuesta.storage.plans.change_records import fetch_last_changes, fetch_patches
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.transactions import LockedRanch, write_ranch
@@ -79,13 +81,20 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
     result = PruneResult()
     cutoff = (now or await read_database_time(database)) - retention_s
     for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches"):
-        await _prune_versions(database, ranch_id, cutoff)
-        async with write_ranch(database, ranch_id, cutoff, BULK_TIMEOUT_S) as ranch:
-            result.edit_count += await _prune_edits(ranch, cutoff)
+        result.edit_count += await _prune_plans(database, ranch_id, cutoff)
         result.event_count += await _prune_events(database, ranch_id, cutoff)
     async with database.write(BULK_TIMEOUT_S) as connection:
         await connection.execute(_DELETE_APPLIED_REQUESTS, retention_s)
     return result
+
+
+async def _prune_plans(database: Database, ranch_id: str, cutoff: float) -> int:
+    """Return the number of deleted edits."""
+    while True:
+        with suppress(PreemptedError):
+            await _prune_versions(database, ranch_id, cutoff)
+            async with write_ranch(database, ranch_id, cutoff, BULK_TIMEOUT_S, "preemptible") as ranch:
+                return await _prune_edits(ranch, cutoff)
 
 
 async def _prune_versions(database: Database, ranch_id: str, cutoff: float) -> None:
@@ -97,7 +106,7 @@ async def _prune_versions(database: Database, ranch_id: str, cutoff: float) -> N
     for cohort_id, threshold in thresholds:
         count = VERSION_BATCH_SIZE
         while count == VERSION_BATCH_SIZE:
-            async with database.write(BULK_TIMEOUT_S) as connection:
+            async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
                 rows = await connection.fetch(_DELETE_VERSIONS, cohort_id, threshold, VERSION_BATCH_SIZE)
                 await connection.execute(_DELETE_RECEIPTS, ranch_id, [row["version"] for row in rows])
             count = len(rows)

@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from cuesta.storage.connection.database import TIMEOUT_S, Database
+from cuesta.storage.connection.preemption import Priority
 from cuesta.storage.edits.edit_records import Edit, fetch_edits
 from cuesta.storage.errors import IdempotencyKeyReusedError
 from cuesta.storage.plans.change_records import ChangeHeader, ChangeRecord, ChangeSummary, fetch_change
@@ -21,6 +22,7 @@ class Submission:
     request_hash: bytes = b""
     is_dry_run: bool = False
     expected_digest: str | None = None  # Of the change set.
+    is_urgent: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,12 +35,11 @@ class Outcome:
 async def begin_submission(
     database: Database, ranch_id: str, now: float, submission: Submission, timeout_s: float = TIMEOUT_S
 ) -> AsyncIterator[LockedRanch]:
+    priority: Priority = "urgent" if submission.is_urgent else "preemptible"
     async with (
-        database.write(timeout_s, lock_key=ranch_id) as connection,
+        database.write(timeout_s, ranch_id, lock_timeout_s=timeout_s, priority=priority) as connection,
         roll_back_if(connection, submission.is_dry_run),
     ):
-        if timeout_s > TIMEOUT_S:  # An emergency release must outwait a large import.
-            await connection.execute("SET LOCAL lock_timeout = 0")
         yield await lock_ranch(connection, ranch_id, now)
 
 

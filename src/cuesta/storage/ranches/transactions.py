@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
+from cuesta.storage.connection.preemption import Priority
 from cuesta.storage.connection.primary import CHANGE_CHANNEL
 from cuesta.storage.plans.activation import activate_due_moves
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
@@ -39,15 +40,15 @@ async def read_ranch(
             if not has_due_moves:
                 yield RanchSnapshot(connection, ranch_id, now, plan_time)
                 return
-        async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S):
+        async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S, "urgent"):
             pass
 
 
 @asynccontextmanager
 async def write_ranch(
-    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S
+    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S, priority: Priority = "normal"
 ) -> AsyncIterator[LockedRanch]:
-    async with database.write(timeout_s, lock_key=ranch_id) as connection:
+    async with database.write(timeout_s, lock_key=ranch_id, priority=priority) as connection:
         yield await lock_ranch(connection, ranch_id, now)
 
 

@@ -14,6 +14,7 @@ const PROBLEMS = {
   network_error: () => translate("The server cannot be reached. Check your connection."),
   server_unavailable: describeOutage,
   store_unavailable: describeOutage,
+  preempted: describeOutage,
   not_sent: () => translate("Not sent: there was no connection. Nothing has changed."),
   outcome_unknown: () =>
     translate("No answer arrived, so this may or may not have been saved. Check when you have a connection."),

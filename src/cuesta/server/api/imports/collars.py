@@ -99,7 +99,7 @@ async def _import_file(
     ranch_ids = sorted(rows_by_ranch)
     timeout_s = TIMEOUT_S + len(file.rows) * TIMEOUT_PER_COLLAR_S + len(ranch_ids) * _TIMEOUT_PER_RANCH_S
     async with (
-        context.database.write(timeout_s, lock_key=default_ranch_id) as connection,
+        context.database.write(timeout_s, lock_key=default_ranch_id, priority="preemptible") as connection,
         roll_back_if(connection, options.dry_run),
     ):
         ranches = []

@@ -1,0 +1,59 @@
+"""Transaction priorities: an urgent transaction aborts the preemptible ones whose locks it waits for.
+
+The database ends their sessions, so this also works if their node is busy or paused (journal/preemption.md).
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from typing import Literal
+
+import asyncpg
+
+from cuesta.storage.connection.primary import SERVER_ERRORS, Connection, Primary, open_connection
+
+Priority = Literal["urgent", "normal", "preemptible"]
+
+GRACE_PERIOD_S = 0.2  # An ordinary edit commits within this time, so it is not aborted.
+SESSION_LOSS_ERRORS = (
+    ConnectionError,
+    asyncpg.AdminShutdownError,
+    asyncpg.ConnectionDoesNotExistError,
+    asyncpg.InterfaceError,
+    asyncpg.InternalClientError,
+)
+
+_APPLICATION_NAME = "cuesta preemptible"
+MARK_PREEMPTIBLE = f"SET LOCAL application_name = '{_APPLICATION_NAME}'"
+
+# A session that waits for the standby has already committed.
+_TERMINATE_BLOCKERS = f"""
+    WITH RECURSIVE blockers (pid) AS (
+        SELECT $1::integer UNION SELECT unnest(pg_blocking_pids(pid)) FROM blockers
+    )
+    SELECT pg_terminate_backend(pid) FROM blockers JOIN pg_stat_activity USING (pid)
+    WHERE application_name = '{_APPLICATION_NAME}' AND usename = current_user
+        AND xact_start < now() - interval '{GRACE_PERIOD_S} s' AND wait_event IS DISTINCT FROM 'SyncRep'
+"""
+
+
+@asynccontextmanager
+async def preempt_blockers(primary: Primary, connection: Connection) -> AsyncIterator[None]:
+    """Abort the preemptible transactions that block `connection`, directly or not, during the block."""
+    task = asyncio.create_task(_terminate_periodically(primary.url, connection.get_server_pid()))
+    try:
+        yield
+    finally:
+        task.cancel()
+
+
+async def _terminate_periodically(url: str, blocked_pid: int) -> None:
+    await asyncio.sleep(GRACE_PERIOD_S)
+    with suppress(*SERVER_ERRORS):  # The urgent transaction reports an outage.
+        connection = await open_connection(url)  # Blocked transactions can occupy the whole pool.
+        try:
+            while True:
+                await connection.execute(_TERMINATE_BLOCKERS, blocked_pid)
+                await asyncio.sleep(GRACE_PERIOD_S / 2)
+        finally:
+            connection.terminate()
