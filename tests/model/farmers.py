@@ -6,10 +6,17 @@ from dataclasses import replace
 from math import inf
 
 from cuesta.checker.model import operations
-from cuesta.checker.model.comparison import MismatchError, check_change_set, check_outcome, require_equal
+from cuesta.checker.model.comparison import (
+    MismatchError,
+    check_change_set,
+    check_outcome,
+    require_equal,
+    require_fence,
+)
 from cuesta.checker.model.state import RefusalError, UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.client.transport import Request
+from cuesta.simulator.operations.translation import get_geometry
 from tests.model.world import SHAPES
 
 
@@ -24,6 +31,18 @@ def add_query(request, **query):
     return replace(request, query={**request.query, **query})
 
 
+def _check_returned_plan(ranch, model, step, reply):
+    """`model` is the ranch just after `step`, whatever was saved before the response was sent."""
+    if not isinstance(step.operation, operations.ReplacePlan):
+        return
+    herd_id, edits = step.operation.herd_id, reply.json["moves"]
+    moves = model.list_pending_moves(model.get_herd_key(herd_id))
+    times_s = [ranch.translator.parse_time(edit["activate_at"]) for edit in edits]
+    require_equal("returned plan's move times", herd_id, times_s, [move.time_s for move in moves])
+    for edit, move in zip(edits, moves, strict=True):
+        require_fence("returned plan", herd_id, get_geometry(edit), move.fence, SHAPES)
+
+
 class Farmers:
     def __init__(self, world):
         self.world = world
@@ -36,6 +55,8 @@ class Farmers:
             if any(row["status"] == "unusable" for row in review.json.get("rows", ())):
                 reply.refusal = "unusable_row"  # The farmer does not approve such an import.
             if not review.refusal:
+                ranch = self.world.ranches[step.ranch_index]
+                _check_returned_plan(ranch, predict_model(ranch.model, step), step, review)
                 reply = await self._save_reviewed(step, request, review)
         else:
             reply = await self.send_request(step, request)
@@ -146,6 +167,7 @@ class Farmers:
         after = check_outcome(before, step.operation, reply.refusal, step.author)
         if "changes" in reply.json:
             check_change_set(before, after, ranch.translator.parse_change_set(reply.json["changes"]), SHAPES)
+            _check_returned_plan(ranch, after, step, reply)
         return after
 
     def _is_optional_refusal(self, model, step, refusal):

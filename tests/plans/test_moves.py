@@ -4,7 +4,7 @@ import pytest
 from shapely.geometry import shape
 
 from cuesta.storage.collars.changes import load_ranch
-from tests.support.api import FLEET_KEY, HERD_ID, allocate_dev_euis
+from tests.support.api import FLEET_KEY, HERD_ID, ConstantLiveView, allocate_dev_euis
 from tests.support.plans import PADDOCKS, list_names
 from tests.support.shapes import convert_offset
 
@@ -14,6 +14,32 @@ PLAN_PATH = f"/herds/{HERD_ID}/plan"
 def build_road(east_m):
     line = [convert_offset(east_m, north_m) for north_m in (-500, 500)]
     return {"name": "Road", "geometry": {"type": "LineString", "coordinates": line}}
+
+
+def build_plan(farmer, paddocks):
+    return {
+        "moves": [
+            {"paddock_id": paddock, "activate_at": farmer.get_time(day).isoformat()}
+            for day, paddock in enumerate(paddocks, 1)
+        ]
+    }
+
+
+async def test_the_response_to_a_plan_is_not_the_plan_of_a_later_request(farmer, monkeypatch):
+    async def save_other_plan(*_):
+        """The first request calls this between its commit and its response."""
+        monkeypatch.undo()
+        await farmer.send("PUT", PLAN_PATH, build_plan(farmer, "CD"))
+
+    monkeypatch.setattr(ConstantLiveView, "wait_for_version", save_other_plan)
+    saved = await farmer.send("PUT", PLAN_PATH, build_plan(farmer, "B"))
+    assert (list_names(saved["moves"]), await farmer.get_herd_plan()) == (["B"], ["A", "C", "D"])
+    await farmer.send("PUT", PLAN_PATH, saved, refusal="stale_version")
+
+
+async def test_the_dry_run_of_a_plan_returns_the_proposed_moves(farmer):
+    review = await farmer.send("PUT", PLAN_PATH, build_plan(farmer, "BC"), dry_run="true")
+    assert (list_names(review["moves"]), await farmer.get_herd_plan()) == (["B", "C"], ["A"])
 
 
 async def test_a_plan_is_read_edited_and_saved_whole(farmer):

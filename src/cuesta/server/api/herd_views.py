@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from cuesta.schema.herds import Herd
 from cuesta.server.api.context import ApiContext
@@ -11,6 +12,13 @@ from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
 from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+
+class HerdRecord(NamedTuple):
+    status: HerdStatus
+    edits: Sequence[EditStatus | None]  # The due one first.
+    last_change: ChangeHeader | None
 
 
 async def read_herds(
@@ -27,37 +35,50 @@ async def read_herds(
         statuses = await (
             fetch_herds(ranch, [herd_id]) if herd_id else list_herds(ranch, after=after, limit=limit)
         )
-        move_lists = [status.moves[: None if move_limit is None else move_limit + 1] for status in statuses]
-        edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
-        changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
-        edit_statuses = await update_previous_fences(
-            ranch,
-            [
-                EditStatus(edits[move.edit_id], progress)
-                for moves in move_lists
-                for move, progress in moves
-                if move.edit_id
-            ],
-        )
-    remaining = iter(edit_statuses)
-    edit_lists = [[next(remaining) if move.edit_id else None for move, _ in moves] for moves in move_lists]
-    # Only the due fence and the next move can be in delivery.
-    delivered = (each for edit_list in edit_lists for each in edit_list[:2] if each)
-    view = await fetch_estimates(context.live_view, ranch_id, delivered)
-    return await asyncio.to_thread(
-        lambda: [
-            _convert_herd(status, edit_list, changes.get(status.herd.key), view)
-            for status, edit_list in zip(statuses, edit_lists, strict=True)
-        ]
+        records = await fetch_herd_records(ranch, statuses, move_limit)
+    return await convert_herds(records, await fetch_herd_estimates(context, ranch_id, records))
+
+
+async def fetch_herd_records(
+    ranch: RanchSnapshot, statuses: Sequence[HerdStatus], move_limit: int | None = None
+) -> list[HerdRecord]:
+    move_lists = [status.moves[: None if move_limit is None else move_limit + 1] for status in statuses]
+    edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
+    changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
+    edit_statuses = await update_previous_fences(
+        ranch,
+        [
+            EditStatus(edits[move.edit_id], progress)
+            for moves in move_lists
+            for move, progress in moves
+            if move.edit_id
+        ],
     )
+    remaining = iter(edit_statuses)
+    return [
+        HerdRecord(
+            status,
+            [next(remaining) if move.edit_id else None for move, _ in moves],
+            changes.get(status.herd.key),
+        )
+        for status, moves in zip(statuses, move_lists, strict=True)
+    ]
 
 
-def _convert_herd(
-    status: HerdStatus,
-    edits: Sequence[EditStatus | None],
-    last_change: ChangeHeader | None,
-    view: RanchView | None,
-) -> Herd:
+async def fetch_herd_estimates(
+    context: ApiContext, ranch_id: str, records: Sequence[HerdRecord]
+) -> RanchView | None:
+    # Only the due fence and the next move can be in delivery.
+    delivered = (edit for record in records for edit in record.edits[:2] if edit)
+    return await fetch_estimates(context.live_view, ranch_id, delivered)
+
+
+async def convert_herds(records: Sequence[HerdRecord], view: RanchView | None) -> list[Herd]:
+    return await asyncio.to_thread(lambda: [_convert_herd(record, view) for record in records])
+
+
+def _convert_herd(record: HerdRecord, view: RanchView | None) -> Herd:
+    status, edits, last_change = record
     current_edit, *scheduled_edits = (edit and convert_edit(edit, view) for edit in edits)
     counts = status.readiness_counts
     return Herd.model_validate(

@@ -6,7 +6,7 @@ from typing import Annotated
 from fastapi import Query
 
 from cuesta.domain.regrouping import Regrouping
-from cuesta.domain.state import HerdNotFoundError
+from cuesta.domain.state import EditDraft, HerdNotFoundError
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_EDIT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.changes import ChangeResult
 from cuesta.schema.herds import (
@@ -22,13 +22,21 @@ from cuesta.schema.herds import (
 from cuesta.server.api.change_views import convert_change
 from cuesta.server.api.context import Context
 from cuesta.server.api.drafts import prepare_plan
-from cuesta.server.api.herd_views import read_herds
+from cuesta.server.api.herd_views import (
+    HerdRecord,
+    convert_herds,
+    fetch_herd_estimates,
+    fetch_herd_records,
+    read_herds,
+)
 from cuesta.server.api.operations import Operation
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.plans import editing, herds
 from cuesta.storage.plans.change_records import find_changed_herd_id
-from cuesta.storage.plans.submissions import Outcome
+from cuesta.storage.plans.herd_states import fetch_herds
+from cuesta.storage.plans.submissions import Outcome, Submission
+from cuesta.storage.ranches.transactions import LockedRanch
 
 router = create_router("herds")
 
@@ -92,22 +100,32 @@ async def merge_herds(operation: Operation, herd_id: ResourceId, request: HerdMe
 
 @router.get("/herds/{herd_id}/plan")
 async def get_plan(context: Context, ranch_id: RanchId, herd_id: ResourceId) -> Plan:
-    herd = await get_herd(context, ranch_id, herd_id)
-    return Plan(**dict(herd), herd_id=herd.id, moves=herd.scheduled_edits)
+    return _convert_plan(await get_herd(context, ranch_id, herd_id))
 
 
 @router.put("/herds/{herd_id}/plan")
 async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanRequest) -> SavedPlan:
     """Replace all of the herd's pending moves atomically."""
     context, ranch_id = operation.context, operation.ranch_id
+    records: list[HerdRecord] = []
+
+    async def save_and_read(ranch: LockedRanch, submission: Submission, drafts: list[EditDraft]) -> Outcome:
+        """After the commit, the plan can already be another request's. A dry run has no commit."""
+        version = request.version if request.expected_version is None else request.expected_version
+        outcome = await editing.save_plan(ranch, submission, herd_id, drafts, version)
+        records[:] = await fetch_herd_records(ranch, await fetch_herds(ranch, [herd_id]))
+        return outcome
 
     async def prepare_and_save() -> Outcome:
-        drafts = await prepare_plan(context, ranch_id, herd_id, request)
-        version = request.version if request.expected_version is None else request.expected_version
-        return await operation.run(editing.save_plan, herd_id, drafts, version)
+        return await operation.run(save_and_read, await prepare_plan(context, ranch_id, herd_id, request))
 
     outcome = await operation.recall_if_refused(prepare_and_save())
     changes = convert_change(outcome.change)
+    if records:
+        is_saved = not operation.submission.is_dry_run
+        view = await fetch_herd_estimates(context, ranch_id, records) if is_saved else None
+        [herd] = await convert_herds(records, view)
+        return SavedPlan(**dict(_convert_plan(herd)), changes=changes)
     # The herd can have been renamed or deleted since an earlier attempt saved the plan.
     present_id = await find_changed_herd_id(context.database, changes.id) or herd_id
     with suppress(HerdNotFoundError):
@@ -115,6 +133,10 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
     return SavedPlan(
         herd_id=herd_id, version=0, current_edit=None, moves=[], stored_until=None, changes=changes
     )
+
+
+def _convert_plan(herd: Herd) -> Plan:
+    return Plan(**dict(herd), herd_id=herd.id, moves=herd.scheduled_edits)
 
 
 def _convert_outcome(outcome: Outcome) -> ChangeResult:
