@@ -66,6 +66,17 @@ def list_random_fault_runs() -> Iterator[Run]:
         yield f"random-faults-{seed}", ["chaos", f"--seed={100 + seed}", format_faults(draw_faults(seed))]
 
 
+def list_partition_runs() -> Iterator[Run]:
+    """Partitions of the primary's machine that heal before, during and after the failover."""
+    for seed in range(1, 9):
+        durations_s = random.Random(seed).sample(range(8, 36), 8)
+        faults: list[dict[str, object]] = [
+            {"at_s": 600 + 200 * index, "duration_s": duration_s, "action": "partition", "target": "machine"}
+            for index, duration_s in enumerate(durations_s)
+        ]
+        yield f"partitions-{seed}", ["chaos", f"--seed={seed}", format_faults(faults)]
+
+
 def list_machine_failure_runs() -> Iterator[Run]:
     """The backlog of the dawn rush peaks when its last edit is saved."""
     arguments = ["dawn", "--set=backend.database_node_count=3"]
@@ -115,6 +126,7 @@ def list_clock_runs() -> Iterator[Run]:
 SUITES = {
     "chaos": list_chaos_runs,
     "random-faults": list_random_fault_runs,
+    "partitions": list_partition_runs,
     "machine-failure": list_machine_failure_runs,
     "regions": list_region_runs,
     "clocks": list_clock_runs,
