@@ -16,7 +16,7 @@ from cuesta.storage.collars.changes import list_revisions
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.storage import START, RanchDriver, build_claim, build_contact
 
 HERD_IDS = ["a", "b", "c", "d"]

@@ -15,7 +15,8 @@ from cuesta.proof.verification import verify_receipts, verify_signature
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.maintenance.backup import restore_backup
-from cuesta.storage.maintenance.schema import apply_migrations, migrate, read_migrations
+from cuesta.storage.maintenance.schema import apply_migrations, read_migrations
+from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database
 from tests.support.plans import PADDOCKS, Farmer
 

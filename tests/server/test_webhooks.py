@@ -14,6 +14,7 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.http.protocol import WEBHOOK_HEAD
+from cuesta.server.membership.peers import HEARTBEAT_PATH
 from cuesta.server.overload import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
 from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
@@ -209,7 +210,7 @@ async def test_an_unregistered_device_is_ignored(harness):
         ("/v1/webhooks/chirpstack", "webhook_token", 1, 404, "CUESTA_NETWORK_SERVER is tts"),
         ("/v1/webhooks/tts", "webhook_token", MAX_WEBHOOK_BYTES, 400, "not a JSON message"),
         ("/v1/webhooks/tts", "webhook_token", MAX_WEBHOOK_BYTES + 1, 413, str(MAX_WEBHOOK_BYTES)),
-        ("/internal/heartbeat", "webhook_token", 1, 401, "node token"),
+        (HEARTBEAT_PATH, "webhook_token", 1, 401, "node token"),
         ("/internal/ranch-view", "admin_token", 1, 401, "node token"),
         ("/internal/collars", "node_token", 2, 400, "Expected `str`"),
     ],

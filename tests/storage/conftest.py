@@ -1,7 +1,7 @@
 import pytest
 
 from cuesta.storage.connection.database import Database
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.cluster import connect_database
 from tests.support.storage import BULLS, COWS, RanchDriver
 

@@ -11,7 +11,7 @@ from cuesta.storage.errors import (
     SchemaError,
     StoreUnavailableError,
 )
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.ranches.ranch_records import put_ranch
 from cuesta.storage.ranches.transactions import write_ranch
 from tests.support.cluster import connect_database, execute_statement

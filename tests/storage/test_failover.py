@@ -8,7 +8,7 @@ from cuesta.storage.errors import (
     OutcomeUnknownError,
     StoreUnavailableError,
 )
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.plans.submissions import Submission
 from tests.support.cluster import connect_database
 from tests.support.storage import (

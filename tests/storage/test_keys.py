@@ -8,7 +8,7 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.backup import restore_database, restore_tokens
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.keys import FleetKeyError, list_public_keys, register_keys
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import migrate
 from cuesta.storage.ranches.tokens import NewToken, accept_invitation, find_token, revoke_token, save_token
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY
 

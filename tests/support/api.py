@@ -34,7 +34,7 @@ from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts
-from cuesta.storage.maintenance.schema import migrate
+from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 
 ADMIN_TOKEN = "administrator-token"

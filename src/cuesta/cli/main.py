@@ -65,6 +65,7 @@ COMMANDS: list[CommandEntry] = [
     ),
     CommandEntry("restore-tokens", "operations.backup:restore_tokens", OPERATE, "Reinstate restored tokens."),
     CommandEntry("prune", "operations.backup:prune_database", OPERATE, "Delete old history."),
+    CommandEntry("forget-node", "operations.backup:forget_node", OPERATE, "Upgrade without a lost node."),
     # Commands that generate load.
     CommandEntry("demo", "simulation.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "simulation.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),

@@ -11,7 +11,7 @@ database node i, etcd member i, and each backend node whose index is i modulo th
 import contextlib
 import json
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
@@ -44,6 +44,8 @@ class ClusterConfig:
     process, which limits throughput (journal/fault-injection.md)."""
     load_balancer_worker_count: int = 1
     backend_command: Sequence[str] = (sys.executable, "-P", "-m", "cuesta", "serve")
+    on_database_ready: Callable[["LocalCluster"], Awaitable[None]] | None = None
+    """Is awaited during the start, while the backend nodes may still be starting."""
 
     def __post_init__(self) -> None:
         if not 0 <= self.node_count <= MAX_NODE_COUNT:
@@ -106,7 +108,7 @@ class LocalCluster:
             # Backend nodes wait for the database, so their imports overlap with its initialization.
             stateless_services = [*self.nodes, *self.load_balancers]
             await run_concurrently(
-                [self.database.start(), *(service.start() for service in stateless_services)]
+                [self._start_database(), *(service.start() for service in stateless_services)]
             )
             self._publish_manifest()
             self._cleanup = cleanup.pop_all()
@@ -180,6 +182,11 @@ class LocalCluster:
             "CUESTA_DATABASE_URL": self.database.url,
         }
         return BackendNode(f"backend-{index}", self.context, self.config.backend_command, environment)
+
+    async def _start_database(self) -> None:
+        await self.database.start()
+        if self.config.on_database_ready:
+            await self.config.on_database_ready(self)
 
     async def _stop_services(self) -> None:
         await self.context.network.heal_partitions()

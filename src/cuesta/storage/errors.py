@@ -51,7 +51,7 @@ class OutcomeUnknownError(StoreUnavailableError):
 
 
 class SchemaError(Exception):
-    """The database's schema is newer than this release, or the database user may not create it."""
+    """The database's schema is newer than this release, or cannot be created or migrated."""
 
 
 class BackupError(Exception):

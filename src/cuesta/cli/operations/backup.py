@@ -1,4 +1,4 @@
-"""``cuesta backup``, ``cuesta restore`` and ``cuesta prune``. They connect directly to the database."""
+"""``cuesta backup``, ``cuesta restore`` and the other commands that connect directly to the database."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -12,6 +12,7 @@ from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import print_table, stderr
 from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.nodes import remove_node
 from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_destinations import (
@@ -21,8 +22,10 @@ from cuesta.storage.maintenance.restored_destinations import (
 )
 from cuesta.storage.maintenance.restored_tokens import SuspendedToken, list_suspended_tokens, reinstate_tokens
 from cuesta.storage.maintenance.retention import PruneResult, prune_history
-from cuesta.storage.maintenance.upgrade import upgrade_schema
+from cuesta.storage.maintenance.upgrade import list_outdated_nodes, migrate
 from cuesta.storage.plans.versions import VERSION_INTERVAL_S
+
+MIN_SILENCE_S = 15  # A running node renews its registration every 5 s.
 
 ResultT = TypeVar("ResultT")
 
@@ -127,11 +130,32 @@ def prune_database(
     """Delete old events, and old edits with their receipts. A fence enforced within the period is kept."""
 
     async def prune(database: Database) -> PruneResult:
-        await upgrade_schema(database)
+        await migrate(database)
         return await prune_history(database, timedelta(days=keep_days).total_seconds())
 
     result = _run_operation(database_url, "Pruning", prune)
     print(f"Deleted {result.edit_count:,} edits and {result.event_count:,} events.")
+
+
+def forget_node(
+    address: Annotated[str, typer.Argument(help="HOST:PORT, as in the log event waiting_to_migrate.")],
+    database_url: DatabaseUrlOption,
+) -> None:
+    """Let the migration proceed without a node of the previous release that has crashed or lost power.
+
+    A paused or unreachable node could deliver stale fences later, so power its machine off first.
+    """
+
+    async def forget(database: Database) -> None:
+        ages_s = await list_outdated_nodes(database)
+        if address not in ages_s:
+            raise CommandError(f"the migration waits for {', '.join(ages_s) or 'no node'}, not for {address}")
+        if ages_s[address] < MIN_SILENCE_S:
+            raise CommandError(f"{address} was running {ages_s[address]:.0f} s ago; stop or upgrade it")
+        await remove_node(database, address)
+
+    _run_operation(database_url, "Removing the node", forget)
+    print(f"The migration no longer waits for {address}.")
 
 
 def _run_operation(

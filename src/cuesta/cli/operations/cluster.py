@@ -12,7 +12,11 @@ import typer
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.output import print_table, stderr, stdout
 from cuesta.cluster.local import MAX_NODE_COUNT, ClusterConfig, LocalCluster
+from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.errors import ClusterError
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.maintenance.upgrade import remove_outdated_nodes
 
 app = typer.Typer()
 
@@ -33,10 +37,30 @@ def start_cluster(
     """
     environment = {name: value for name, value in os.environ.items() if name.startswith("CUESTA_") and value}
     try:
-        config = ClusterConfig(data_directory.resolve(), node_count, database_node_count, environment)
+        config = ClusterConfig(
+            data_directory.resolve(),
+            node_count,
+            database_node_count,
+            environment,
+            on_database_ready=remove_previous_nodes,
+        )
         asyncio.run(_run_until_signal(config))
     except ClusterError as error:
         raise CommandError(str(error)) from None
+
+
+async def remove_previous_nodes(cluster: LocalCluster) -> None:
+    """No node of the directory's previous run can block a migration, even if another program has its port."""
+
+    async def has_removed_nodes() -> bool:
+        with contextlib.suppress(StoreUnavailableError):
+            await remove_outdated_nodes(database, lambda address: address in addresses)
+            return True
+        return False
+
+    if addresses := cluster.context.network.list_abandoned_addresses():
+        async with Database(cluster.database.url) as database:
+            await wait_until("the database accepts writes", has_removed_nodes)
 
 
 async def _run_until_signal(config: ClusterConfig) -> None:

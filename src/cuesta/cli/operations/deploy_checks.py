@@ -19,7 +19,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup_ages import BASE_BACKUP_INTERVAL_S, BackupAges, fetch_backup_ages
 from cuesta.storage.maintenance.keys import verify_fleet_key
-from cuesta.storage.maintenance.upgrade import is_schema_current
+from cuesta.storage.maintenance.upgrade import OutdatedNodesError, is_schema_current, list_outdated_nodes
 
 MAX_BACKUP_AGES = BackupAges(base_backup_s=BASE_BACKUP_INTERVAL_S + 7200, archived_wal_s=60)
 
@@ -73,8 +73,10 @@ async def _check_nodes(hosts: list[str], settings: dict[str, str]) -> list[str]:
 async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
     try:
         async with Database(settings["CUESTA_DATABASE_URL"]) as database:
+            if addresses := await list_outdated_nodes(database):
+                raise OutdatedNodesError(addresses)
             if not await is_schema_current(database):
-                raise SchemaError("the schema is not migrated yet; upgrade the other hosts")
+                raise SchemaError("the schema is not migrated yet; see journalctl -u cuesta-backend")
             async with database.write() as connection:
                 await verify_fleet_key(connection, bytes.fromhex(settings["CUESTA_FLEET_KEY"]))
             ages = await fetch_backup_ages(database)

@@ -22,12 +22,15 @@ class PortAllocator:
     def __init__(self, state_path: Path) -> None:
         self._state_path = state_path
         self._ports = load_state(state_path, dict[str, int], dict)
+        self.abandoned_ports = set(self._ports.values())
+        """Those of the previous run that this run has not reserved."""
         self._reservations: list[socket.socket] = []
 
     def reserve_port(self, name: str, *, is_fixed: bool = False) -> int:
         """Return the previous port of `name` if it is free. A fixed port is never replaced by another."""
         if previous_port := self._ports.get(name):
             if self._bind_port(previous_port, allow_time_wait=True):
+                self.abandoned_ports.discard(previous_port)
                 return previous_port
             if is_fixed:
                 raise ClusterError(f"port {previous_port} of {name} cannot change, but it is in use")

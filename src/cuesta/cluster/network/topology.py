@@ -63,6 +63,9 @@ class Network:
             self._state.routes.append(Route(port, listen_port, service.name))
         return Endpoint(f"{LOOPBACK_HOST}:{port}", f"{LOOPBACK_HOST}:{listen_port}")
 
+    def list_abandoned_addresses(self) -> set[str]:
+        return {f"{LOOPBACK_HOST}:{port}" for port in self._ports.abandoned_ports}
+
     def route_external_addresses(self, setting: str) -> str:
         """Rewrite the loopback addresses in `setting`, so that partitions also apply to those servers."""
         if not self._proxy:

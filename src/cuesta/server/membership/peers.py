@@ -18,11 +18,13 @@ from cuesta.network.http1 import Http1Client
 from cuesta.server.observability.logs import logger
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NODE_ADDRESS_PATTERN, NodeSettings
+from cuesta.storage.maintenance.schema import read_migrations
 
 # A paused or partitioned peer is detected within the sum of these two. A killed one refuses the next request.
 HEARTBEAT_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 1.5
-HEARTBEAT_PATH = "/internal/heartbeat"
+# A node of another schema version does not answer this path, so nothing is forwarded to it.
+HEARTBEAT_PATH = f"/internal/schema-{len(read_migrations())}/heartbeat"
 
 Reply = TypeVar("Reply")
 

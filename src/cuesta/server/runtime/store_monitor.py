@@ -7,11 +7,11 @@ from prometheus_client import Gauge
 from cuesta.proof.signing import derive_public_key
 from cuesta.server.observability.logs import logger
 from cuesta.server.observability.metrics import Metrics
+from cuesta.server.runtime.migration import wait_and_migrate
 from cuesta.server.settings import NodeSettings
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.backup_ages import fetch_backup_ages
 from cuesta.storage.maintenance.keys import FleetKeyError, register_keys
-from cuesta.storage.maintenance.upgrade import upgrade_schema
 
 STORE_CHECK_INTERVAL_S = 5.0
 
@@ -19,7 +19,7 @@ STORE_CHECK_INTERVAL_S = 5.0
 class StoreMonitor:
     def __init__(self, database: Database, settings: NodeSettings, metrics: Metrics) -> None:
         self._database = database
-        self._address = settings.node_address
+        self._settings = settings
         self._keys = settings.fleet_key, derive_public_key(settings.signing_key)
         self._backup_age = Gauge(
             "cuesta_backup_age_seconds",
@@ -30,7 +30,7 @@ class StoreMonitor:
 
     async def open_store(self) -> None:
         """Migrate the database, and raise FleetKeyError unless it belongs to this node's fleet key."""
-        await upgrade_schema(self._database, self._address)
+        await wait_and_migrate(self._settings.database_url, self._settings.node_address)
         await register_keys(self._database, *self._keys)
 
     async def check_store(self) -> None:

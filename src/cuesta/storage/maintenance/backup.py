@@ -20,6 +20,7 @@ from cuesta.storage.maintenance.replaced_state import ReplacedState
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
+from cuesta.storage.maintenance.upgrade import exclude_outdated_nodes
 from cuesta.storage.plans.versions import VERSION_CEILING
 
 _MANIFEST_NAME = "manifest.json"
@@ -59,6 +60,7 @@ async def restore_backup(
         with ZipFile(path) as archive:
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
+                await exclude_outdated_nodes(connection)
                 replaced_state = await ReplacedState.fetch(connection)
                 issued_version = await _lock_replaced_tables(connection, replace)
                 await _create_schema(connection, manifest.schema_version)

@@ -4,7 +4,7 @@ from importlib.resources import files
 
 import asyncpg
 
-from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
+from cuesta.storage.connection.database import Connection
 from cuesta.storage.errors import SchemaError
 
 _MIGRATION_LOCK_KEY = int.from_bytes(b"cuesta")
@@ -15,14 +15,12 @@ def read_migrations() -> list[str]:
     return [path.read_text(encoding="utf-8") for path in paths]
 
 
-async def migrate(database: Database) -> None:
-    """Bring the schema up to date in one transaction. Any number of nodes may call this concurrently."""
-    async with database.write(BULK_TIMEOUT_S) as connection:
-        await apply_migrations(connection, read_migrations())
+async def lock_migrations(connection: Connection) -> None:
+    await connection.execute("SELECT pg_advisory_xact_lock($1)", _MIGRATION_LOCK_KEY)
 
 
 async def apply_migrations(connection: Connection, migrations: list[str]) -> None:
-    await connection.execute("SELECT pg_advisory_xact_lock($1)", _MIGRATION_LOCK_KEY)
+    await lock_migrations(connection)
     try:
         await connection.execute("CREATE SCHEMA IF NOT EXISTS cuesta")
         await connection.execute(
@@ -42,5 +40,11 @@ async def apply_migrations(connection: Connection, migrations: list[str]) -> Non
 
 
 async def get_schema_version(connection: Connection) -> int:
+    """Return 0 for an empty database."""
+    # Unlike `to_regclass`, this query sees a table that was created while the transaction waited for a lock.
+    if not await connection.fetchval(
+        "SELECT true FROM pg_tables WHERE schemaname = 'cuesta' AND tablename = 'schema_migrations'"
+    ):
+        return 0
     version: int = await connection.fetchval("SELECT coalesce(max(version), 0) FROM schema_migrations")
     return version

@@ -1,34 +1,64 @@
-"""During an upgrade, the nodes of the previous release keep serving until the last of them stops."""
+"""A migration waits until every node of the previous release has stopped (journal/upgrade.md).
 
-from cuesta.storage.connection.database import Database
-from cuesta.storage.connection.nodes import list_nodes
-from cuesta.storage.errors import StoreUnavailableError
-from cuesta.storage.maintenance.schema import get_schema_version, migrate, read_migrations
+A node delivers its cached fences without the database, so a paused or partitioned one would deliver stale
+fences after the migration. Its registration therefore blocks the migration, whatever its age. A node removes
+its registration when it exits; after a crash, a caller that knows of the exit does.
+"""
 
-NODE_TIMEOUT_S = 45  # Above the longest failover, during which no node can renew its registration.
+from collections.abc import Callable, Collection
+
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
+from cuesta.storage.connection.nodes import list_nodes, remove_node
+from cuesta.storage.errors import SchemaError
+from cuesta.storage.maintenance.schema import (
+    apply_migrations,
+    get_schema_version,
+    lock_migrations,
+    read_migrations,
+)
 
 
-async def upgrade_schema(database: Database, own_address: str | None = None) -> None:
-    """Migrate, or raise StoreUnavailableError while that would break a node other than `own_address`."""
-    if addresses := [address for address in await list_outdated_nodes(database) if address != own_address]:
-        raise StoreUnavailableError(
-            f"the migration waits until the previous release stops on {', '.join(sorted(addresses))}"
+class OutdatedNodesError(SchemaError):
+    def __init__(self, addresses: Collection[str]) -> None:
+        super().__init__(
+            f"the migration waits for the previous release on {', '.join(sorted(addresses))}; "
+            "upgrade or stop each node, or run `cuesta forget-node ADDRESS` if it has crashed or lost power"
         )
-    await migrate(database)
+
+
+async def migrate(database: Database) -> None:
+    """Bring the schema up to date in one transaction. Any number of nodes may call this concurrently."""
+    async with database.write(BULK_TIMEOUT_S) as connection:
+        await exclude_outdated_nodes(connection)
+        await apply_migrations(connection, read_migrations())
+
+
+async def exclude_outdated_nodes(connection: Connection) -> None:
+    """Raise OutdatedNodesError, or keep such nodes from registering until the transaction ends."""
+    await lock_migrations(connection)
+    if await _is_schema_outdated(connection):
+        await connection.execute("LOCK nodes IN EXCLUSIVE MODE")
+        if addresses := await connection.fetchval("SELECT array_agg(address) FROM nodes"):
+            raise OutdatedNodesError(addresses)
+
+
+async def list_outdated_nodes(database: Database) -> dict[str, float]:
+    """Like `list_nodes`, but empty for the current schema. A node registers only after it has migrated."""
+    async with database.read() as connection:
+        is_outdated = await _is_schema_outdated(connection)
+    return await list_nodes(database) if is_outdated else {}
+
+
+async def remove_outdated_nodes(database: Database, has_exited: Callable[[str], bool]) -> None:
+    """Remove the registration of each outdated node for whose address `has_exited` is true."""
+    for address in filter(has_exited, await list_outdated_nodes(database)):
+        await remove_node(database, address)
 
 
 async def is_schema_current(database: Database) -> bool:
-    return await _fetch_schema_version(database) == len(read_migrations())
-
-
-async def list_outdated_nodes(database: Database) -> list[str]:
-    """Return the running nodes that a migration would break. A node registers only after it has migrated."""
-    if not 0 < await _fetch_schema_version(database) < len(read_migrations()):
-        return []
-    return [address for address, age_s in (await list_nodes(database)).items() if age_s < NODE_TIMEOUT_S]
-
-
-async def _fetch_schema_version(database: Database) -> int:
     async with database.read() as connection:
-        has_schema = await connection.fetchval("SELECT to_regclass('schema_migrations') IS NOT NULL")
-        return await get_schema_version(connection) if has_schema else 0
+        return await get_schema_version(connection) == len(read_migrations())
+
+
+async def _is_schema_outdated(connection: Connection) -> bool:
+    return 0 < await get_schema_version(connection) < len(read_migrations())
