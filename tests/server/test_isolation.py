@@ -143,13 +143,13 @@ async def test_urgent_changes_are_saved_while_the_ranch_is_at_its_request_limit(
     harness, node, collar, start_request
 ):
     root, token = f"/v1/ranches/{collar.ranch_id}", harness.cluster.secrets.admin_token
-
-    async def is_refused():
-        return (await harness.post(f"{node.url}{root}/edits", b"{}", token)).status == 429
-
-    for _ in range(MAX_REQUESTS_PER_RANCH + 1):
-        await start_request(node.url, f"{root}/herds", 100, token)
-    await wait_until("an ordinary edit is refused", is_refused)
+    connections = [
+        await start_request(node.url, f"{root}/herds", 100, token) for _ in range(MAX_REQUESTS_PER_RANCH + 1)
+    ]
+    reads = [asyncio.create_task(reader.readline()) for reader, _ in connections]
+    assert b" 429 " in await next(asyncio.as_completed(reads))
+    for read in reads:
+        read.cancel()
     body = json.dumps({"dev_euis": [collar.dev_eui], "geometry": None, "urgent": True}).encode()
     assert (await harness.post(f"{node.url}{root}/edits", body, token)).status == 201
     assert (await harness.post(f"{node.url}{root}/release", b"{}", token)).status == 201
