@@ -1,8 +1,10 @@
-"""An attempt that a stalled node executes late does not undo a later write."""
+"""An attempt that a stalled node executes late neither undoes a later write nor contradicts a refusal."""
 
 import pytest
 
-from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, allocate_dev_euis
+from cuesta.schema.ranches import RanchRequest
+from cuesta.server.api import attempts
+from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, allocate_dev_euis, assert_problem
 
 HEADERS = {"Idempotency-Key": "first-write"}
 
@@ -72,3 +74,68 @@ async def test_a_repeated_plan_succeeds_after_its_herd_was_renamed_or_merged(ran
     await ranch.send_request("POST", "/herds", {"id": "other"})
     assert (await ranch.send_request("POST", "/herds/other/merge", {"herd_ids": ["renamed"]})).status < 300
     assert await put_plan() == (change_id, HERD_ID, 0)
+
+
+async def test_delayed_ranch_and_destination_changes_have_no_effect(server, ranch):
+    root = f"/v1/ranches/{ranch.id}"
+    await check_delayed_attempt(
+        server, ("PUT", root, {"name": "A"}), ("PUT", root, {"name": "B"}), "/v1/ranches"
+    )
+    put = "PUT", f"{root}/destinations/ana", {"url": "http://127.0.0.1/a"}
+    delete = "DELETE", f"{root}/destinations/ana"
+    await check_delayed_attempt(server, put, delete, f"{root}/destinations")
+    assert_problem(await server.send_request(*put, headers=HEADERS), 409, "already_applied")
+    await server.send_request(*put)
+    await check_delayed_attempt(server, delete, put, f"{root}/destinations")
+
+
+@pytest.mark.parametrize(
+    ("write", "status"),
+    [
+        (("POST", "/edits", {"herd_id": "calves", "geometry": WEST_PADDOCK}), 422),
+        (("POST", "/edits", {"herd_id": HERD_ID, "paddock_id": "river"}), 422),
+        (("PUT", "/herds/calves/plan", {"moves": []}), 404),
+        (("POST", "/release/undo", None), 409),
+        (("PATCH", "/collars/NZ-9", {"herd_id": "calves"}), 404),
+        (("POST", "/imports/collars", f"tag,herd\nNZ-9,{HERD_ID}".encode()), 422),
+    ],
+)
+async def test_a_delayed_attempt_gets_the_refusal_of_its_repetition(ranch, write, status):
+    refusal = await ranch.send_request(*write, HEADERS)
+    assert refusal.status == status
+    await ranch.send_request("POST", "/herds", {"id": "calves"})
+    await ranch.send_request("PUT", "/paddocks/river", {"name": "River", "geometry": WEST_PADDOCK})
+    await ranch.send_request("PATCH", "/collars/NZ-0", {"animal_id": "NZ-9"})
+    await ranch.send_request("POST", "/release")
+    assert (await ranch.send_request(*write, HEADERS)).json == refusal.json
+    assert (await ranch.send_request(*write, {"Idempotency-Key": "another"})).status < 300
+
+
+async def test_a_full_queue_refuses_earlier_attempts_but_not_later_ones(ranch):
+    def send_attempt(sent_at):
+        body = {"dev_euis": ranch.dev_euis[1:], "geometry": WEST_PADDOCK}
+        return ranch.send_request("POST", "/edits", body, HEADERS | {"Attempt-Time": str(sent_at)})
+
+    await ranch.admin.put_ranch(RanchRequest(queue_limit=1))
+    await ranch.send_request("POST", "/edits", {"dev_euis": ranch.dev_euis[:1], "geometry": EAST_PADDOCK})
+    assert_problem(await send_attempt(20), 429, "queue_full")
+    await ranch.admin.put_ranch(RanchRequest(queue_limit=10))
+    for sent_at in (10, 20):  # The load balancer repeats an attempt with its time.
+        assert_problem(reply := await send_attempt(sent_at), 429, "queue_full")
+        assert "retry-after" in reply.headers
+    saved = await send_attempt(30)
+    assert (saved.status, saved.json) == (201, (await send_attempt(10)).json)
+
+
+async def test_a_refusal_is_withdrawn_if_another_attempt_succeeds_before_it_is_recorded(ranch, monkeypatch):
+    write, record_refusal = ("PATCH", "/herds/calves", {"id": "weaners"}, HEADERS), attempts.record_refusal
+    delayed_replies = []
+
+    async def record_after_delayed_attempt(*arguments):
+        await ranch.send_request("POST", "/herds", {"id": "calves"})
+        delayed_replies.append(await ranch.send_request(*write))
+        return await record_refusal(*arguments)
+
+    monkeypatch.setattr(attempts, "record_refusal", record_after_delayed_attempt)
+    reply = await ranch.send_request(*write)
+    assert (reply.status, [reply.json]) == (200, [each.json for each in delayed_replies])

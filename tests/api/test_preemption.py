@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from cuesta.server.api import route_class
+from cuesta.server.api import attempts
 from cuesta.server.api.imports import collars
 from cuesta.storage.connection.preemption import GRACE_PERIOD_S
 from cuesta.storage.maintenance import retention
@@ -20,7 +20,7 @@ URGENT_EDIT = {"herd_id": HERD_ID, "geometry": EAST_PADDOCK, "urgent": True}
 @pytest.fixture
 def start_stalled(monkeypatch, ranch):
     """Start `work`, whose first call of `module.name` keeps its locks until its transaction is aborted."""
-    monkeypatch.setattr(route_class, "_RESTART_WINDOW_S", 3600)
+    monkeypatch.setattr(attempts, "RESTART_WINDOW_S", 3600)
 
     async def start_work(module, name, work):
         function, has_stalled = getattr(module, name), threading.Event()
@@ -59,7 +59,7 @@ async def test_a_plan_that_cannot_restart_in_time_is_refused_and_can_be_repeated
         body = {"moves": [{"geometry": EAST_PADDOCK, "activate_at": "2090-01-01T00:00:00Z"}]}
         return ranch.send_request("PUT", f"/herds/{HERD_ID}/plan", body, {"Idempotency-Key": "plan"})
 
-    monkeypatch.setattr(route_class, "_RESTART_WINDOW_S", 0)
+    monkeypatch.setattr(attempts, "RESTART_WINDOW_S", 0)
     task = await start_stalled(editing, "save_plan", put_plan())
     await ranch.client.release_ranch()
     assert_problem(await task, 503, "preempted", "saved nothing")

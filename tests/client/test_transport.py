@@ -149,3 +149,14 @@ with asyncio.Runner(loop_factory=SlowLoop) as runner:
     runner.run(main())
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+async def test_a_refusal_that_ignores_the_key_does_not_decide_an_unanswered_write():
+    def build_refusal(status, code):
+        return build_response(status, {"title": "", "status": status, "detail": "", "code": code})
+
+    responses = DISCONNECT, build_refusal(429, "too_many_requests"), build_refusal(401, "token_expired")
+    async with serve_responses(*responses) as (url, heads):
+        with pytest.raises(UnavailableError):
+            await send_write([url])
+    assert len(set(re.findall(r"(?i)attempt-time: (\S+)", "".join(heads)))) == 3

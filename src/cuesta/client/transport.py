@@ -30,6 +30,8 @@ _INDEFINITE_STATUSES = {
     HTTPStatus.SERVICE_UNAVAILABLE,
     HTTPStatus.GATEWAY_TIMEOUT,
 }
+# These refusals precede the lookup of the idempotency key, so they say nothing about an earlier attempt.
+_UNRECORDED_REFUSAL_CODES = {"unauthorized", "token_expired", "too_many_imports", "too_many_requests"}
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.
@@ -141,15 +143,20 @@ class Transport:
         if request.method != "GET" and request.idempotency_key is None:
             request = replace(request, idempotency_key=str(uuid.uuid4()))
         deadline = time.monotonic() + self._retry.timeout_s
-        attempt_count = 0
+        attempt_count, may_be_saved = 0, False
         while True:
             attempt = await self._send_with_failover(request)
             attempt_count += 1
             if attempt.status is not None and attempt.status < HTTPStatus.MULTIPLE_CHOICES:
                 return attempt.body
+            is_unknown = attempt.is_indefinite or (
+                may_be_saved and attempt.parse_problem().code in _UNRECORDED_REFUSAL_CODES
+            )
+            may_be_saved = is_unknown and request.method != "GET"
             is_queued = attempt.status == HTTPStatus.TOO_MANY_REQUESTS and self._retry.wait_for_queue
-            if not (attempt.is_indefinite or is_queued) or time.monotonic() >= deadline:
-                raise UnavailableError(attempt) if attempt.is_indefinite else ApiError(attempt)
+            is_repeatable = (is_unknown or is_queued) and attempt.status != HTTPStatus.UNAUTHORIZED
+            if not is_repeatable or time.monotonic() >= deadline:
+                raise UnavailableError(attempt) if is_unknown else ApiError(attempt)
             await self._retry.sleep(attempt.retry_after_s or self._compute_backoff(attempt_count))
 
     def _compute_backoff(self, attempt_count: int) -> float:
@@ -184,6 +191,7 @@ class Transport:
             builder = builder.query(request.query)
         if request.idempotency_key is not None:
             builder = builder.header("Idempotency-Key", request.idempotency_key)
+            builder = builder.header("Attempt-Time", f"{time.time():.6f}")
         if request.body is not None:
             builder = builder.header("Content-Type", request.content_type).body_bytes(request.body)
         started_at = time.monotonic()

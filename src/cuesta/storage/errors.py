@@ -1,5 +1,7 @@
 """Exceptions of the storage package."""
 
+from typing import Any
+
 from cuesta.domain.errors import ConflictError as ConflictError
 from cuesta.domain.errors import InvalidInputError as InvalidInputError
 from cuesta.domain.errors import NotFoundError as NotFoundError
@@ -8,6 +10,20 @@ from cuesta.domain.errors import RequestError as RequestError
 
 class IdempotencyKeyReusedError(InvalidInputError):
     """The idempotency key belongs to a different request."""
+
+
+class RecordedRefusalError(RequestError):
+    """Another attempt of the request was answered with the JSON value `refusal`."""
+
+    def __init__(self, refusal: Any) -> None:
+        super().__init__("another attempt of the request was refused")
+        self.refusal = refusal
+
+
+class AlreadyAppliedError(ConflictError):
+    def __init__(self) -> None:
+        message = "an earlier attempt of this request was saved, and its result has since been removed"
+        super().__init__(message, "already_applied")
 
 
 class BackpressureError(RequestError):

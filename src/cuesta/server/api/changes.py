@@ -11,12 +11,13 @@ from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_EDIT_PAGE_SIZE, Page, Ranc
 from cuesta.schema.changes import ChangeSet
 from cuesta.schema.edits import RejoinRequest, Reversal, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.herds import Release, ReleaseRequest
+from cuesta.server.api.attempts import IdempotencyKey
 from cuesta.server.api.change_views import convert_change
 from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_edit, convert_reversal, convert_saved_edit, fetch_estimates
 from cuesta.server.api.operations import Operation, PlanOperation
 from cuesta.server.api.paging import Limit
-from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.server.api.route_class import create_router
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.edits.progress import fetch_edit_status
 from cuesta.storage.plans import change_records, editing, reverting

@@ -8,6 +8,7 @@ from cuesta.notifications.services import get_service_name
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.notifications import Destination, DestinationRequest, SavedDestination, Subscription
 from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
@@ -27,7 +28,11 @@ async def list_destinations(
 
 @router.put("/{destination_id}", dependencies=ADMINISTRATOR_ONLY)
 async def put_destination(
-    context: Context, ranch_id: RanchId, destination_id: ResourceId, request: DestinationRequest
+    context: Context,
+    ranch_id: RanchId,
+    destination_id: ResourceId,
+    request: DestinationRequest,
+    attempt: KeyedAttempt,
 ) -> SavedDestination:
     try:
         if signed_webhook.is_webhook_url(request.url):
@@ -39,31 +44,44 @@ async def put_destination(
     destination = destinations.NewDestination(
         ranch_id, destination_id, request.url, service, secret, request.language, request.event_types
     )
-    return SavedDestination.model_validate(await destinations.put_destination(context.database, destination))
+    return SavedDestination.model_validate(
+        await destinations.put_destination(context.database, destination, attempt)
+    )
 
 
 @router.delete("/{destination_id}", status_code=204, dependencies=ADMINISTRATOR_ONLY)
-async def delete_destination(context: Context, ranch_id: RanchId, destination_id: ResourceId) -> None:
-    await destinations.delete_destination(context.database, ranch_id, destination_id)
+async def delete_destination(
+    context: Context, ranch_id: RanchId, destination_id: ResourceId, attempt: KeyedAttempt
+) -> None:
+    await destinations.delete_destination(context.database, ranch_id, destination_id, attempt)
 
 
 @router.patch("/{destination_id}")
 async def update_subscription(
-    context: Context, ranch_id: RanchId, destination_id: ResourceId, request: Subscription
+    context: Context,
+    ranch_id: RanchId,
+    destination_id: ResourceId,
+    request: Subscription,
+    attempt: KeyedAttempt,
 ) -> Destination:
     """Choose the events that a destination receives, and their language."""
     record = await destinations.update_destination(
-        context.database, ranch_id, destination_id, language=request.language, event_types=request.event_types
+        context.database,
+        ranch_id,
+        destination_id,
+        language=request.language,
+        event_types=request.event_types,
+        attempt=attempt,
     )
     return Destination.model_validate(record)
 
 
 @router.post("/{destination_id}/test", status_code=202)
 async def request_test_message(
-    context: Context, ranch_id: RanchId, destination_id: ResourceId
+    context: Context, ranch_id: RanchId, destination_id: ResourceId, attempt: KeyedAttempt
 ) -> Destination:
     """Queue a test message. `is_test_pending` is true until a message has been delivered."""
     record = await destinations.update_destination(
-        context.database, ranch_id, destination_id, is_test_requested=True
+        context.database, ranch_id, destination_id, is_test_requested=True, attempt=attempt
     )
     return Destination.model_validate(record)

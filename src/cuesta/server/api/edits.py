@@ -13,12 +13,13 @@ from cuesta.schema.edits import (
     TransitMoveRequest,
 )
 from cuesta.server.api.access import Caller
+from cuesta.server.api.attempts import IdempotencyKey
 from cuesta.server.api.change_views import convert_change
 from cuesta.server.api.context import Context
 from cuesta.server.api.drafts import prepare_edit, prepare_transit_move
 from cuesta.server.api.edit_views import convert_saved_edit
 from cuesta.server.api.operations import Operation, PlanOperation
-from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.server.api.route_class import create_router
 from cuesta.server.ranches.live_view import Proposal
 from cuesta.storage.collars.groups import sample_herd
 from cuesta.storage.edits import edit_records

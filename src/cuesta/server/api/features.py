@@ -8,10 +8,11 @@ from cuesta.geometry.geojson import format_fence, measure_area_ha, parse_fence
 from cuesta.geometry.landmarks import parse_landmark_geometry
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId, ResourceId
 from cuesta.schema.features import COLLECTION_PATHS, Feature, FeatureKind, FeatureRequest, SavedFeature
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
 from cuesta.server.api.hazards import find_hazard_conflicts
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.route_class import RANCH_PATH, RequestId, create_router
+from cuesta.server.api.route_class import RANCH_PATH, create_router
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.features import FeatureRecord
 
@@ -38,21 +39,21 @@ def create_feature_router(kind: FeatureKind) -> APIRouter:
         ranch_id: RanchId,
         feature_id: ResourceId,
         request: FeatureRequest,
-        request_id: RequestId,
+        attempt: KeyedAttempt,
     ) -> SavedFeature:
         """Create or replace the feature. No collar's fence changes."""
         record = await asyncio.to_thread(_build_record, kind, feature_id, request)
         conflicts, events = await find_hazard_conflicts(context, ranch_id, [record])
         await features.save_feature(
-            context.database, ranch_id, record, request_id, request.expected_revision, events
+            context.database, ranch_id, record, attempt, request.expected_revision, events
         )
         return SavedFeature(**dict(Feature.model_validate(record)), conflicting_moves=conflicts)
 
     @router.delete("/{feature_id}", name=f"delete_{kind}", status_code=204)
     async def delete_feature(
-        context: Context, ranch_id: RanchId, feature_id: ResourceId, request_id: RequestId
+        context: Context, ranch_id: RanchId, feature_id: ResourceId, attempt: KeyedAttempt
     ) -> None:
-        await features.delete_feature(context.database, ranch_id, kind, feature_id, request_id)
+        await features.delete_feature(context.database, ranch_id, kind, feature_id, attempt)
 
     return router
 

@@ -9,15 +9,19 @@ from typing import Annotated, Concatenate, ParamSpec
 
 from fastapi import Depends, Query, Response
 
-from cuesta.geometry.errors import InputError
 from cuesta.schema.base import RanchId
 from cuesta.server.api.access import Caller
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
-from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.route_class import RequestId
+from cuesta.server.api.problems import REFUSAL_ERRORS
 from cuesta.storage.connection.database import TIMEOUT_S
-from cuesta.storage.errors import RequestError
-from cuesta.storage.plans.submissions import Outcome, Submission, begin_submission, find_outcome
+from cuesta.storage.plans.submissions import (
+    Outcome,
+    Submission,
+    begin_submission,
+    claim_submission,
+    find_outcome,
+)
 from cuesta.storage.ranches.transactions import LockedRanch
 
 Arguments = ParamSpec("Arguments")
@@ -58,7 +62,7 @@ class PlanOperation:
     ) -> Outcome:
         """Call `save`, unless an earlier attempt has succeeded. The ranch's owner then loads small edits."""
         async with self.begin() as ranch:
-            outcome = await find_outcome(ranch, self.submission)
+            outcome = await claim_submission(ranch, self.submission)
             outcome = outcome or await save(ranch, self.submission, *arguments, **keywords)
         collar_count = max((edit.collar_count for edit in outcome.edits), default=0)
         if 0 < collar_count <= _MAX_AWAITED_COLLAR_COUNT and not self.submission.is_dry_run:
@@ -70,7 +74,7 @@ class PlanOperation:
         """Drafts depend on the time, positions and paddocks, so an earlier attempt may have been saved."""
         try:
             return await attempt
-        except (ProblemError, InputError, RequestError):
+        except REFUSAL_ERRORS:
             async with self.context.read_ranch(self.ranch_id) as ranch:
                 outcome = await find_outcome(ranch, self.submission)
             if outcome is None:
@@ -82,7 +86,7 @@ async def _create_operation(
     context: Context,
     caller: Caller,
     ranch_id: RanchId,
-    request_id: RequestId,
+    attempt: KeyedAttempt,
     response: Response,
     dry_run: Annotated[bool, Query(description="Run every check, and save nothing.")] = False,
     expected_changes: Annotated[
@@ -90,9 +94,11 @@ async def _create_operation(
     ] = None,
 ) -> PlanOperation:
     if dry_run:
-        response.status_code = 200
-    key = request_id.hex() if request_id and not dry_run else None
-    return PlanOperation(context, ranch_id, Submission(caller.name, key, b"", dry_run, expected_changes))
+        response.status_code, attempt = 200, None
+    key = attempt.request_id.hex() if attempt else None
+    return PlanOperation(
+        context, ranch_id, Submission(caller.name, key, b"", dry_run, expected_changes, attempt)
+    )
 
 
 Operation = Annotated[PlanOperation, Depends(_create_operation)]

@@ -3,7 +3,7 @@
 import errno
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import structlog
 from fastapi import FastAPI, Request, Response
@@ -57,6 +57,14 @@ class ProblemError(HTTPException):
             errors=list(field_errors),
         )
 
+    def to_json(self) -> dict[str, Any]:
+        """Return the arguments that construct this error again."""
+        arguments = self.problem.model_dump(mode="json", exclude={"type", "title"})
+        return {"field_errors": arguments.pop("errors"), "headers": self.headers, **arguments}
+
+
+REFUSAL_ERRORS = (ProblemError, InputError, errors.RequestError)
+
 
 def validate_input(model: type[RequestT], value: object, source: str) -> RequestT:
     """Validate outside FastAPI, as in a worker thread. ``source`` names the body, row or feature."""
@@ -75,20 +83,21 @@ def add_problem_handlers(app: FastAPI) -> None:
         HttpError,
         RequestValidationError,
         InputError,
+        errors.RequestError,
         errors.StoreUnavailableError,
     )
-    for error_type in (*expected_types, *_STORAGE_PROBLEMS, Exception):
+    for error_type in (*expected_types, Exception):
         app.add_exception_handler(error_type, _build_response)
 
 
 async def _build_response(request: Request, error: Exception) -> Response:
-    failure = _convert_error(error)
+    failure = convert_error(error)
     return Response(
         failure.problem.model_dump_json(), failure.status_code, failure.headers, PROBLEM_MEDIA_TYPE
     )
 
 
-def _convert_error(error: Exception) -> ProblemError:
+def convert_error(error: Exception) -> ProblemError:
     match error:
         case ProblemError():
             return error
@@ -109,6 +118,8 @@ def _convert_error(error: Exception) -> ProblemError:
             return ProblemError(status, error.code, str(error), parameters=error.parameters)
         case errors.StoreUnavailableError():
             return _convert_outage(error)
+        case errors.RecordedRefusalError():
+            return ProblemError(**error.refusal)
         case errors.RequestError():
             return _convert_refusal(error)
     return ProblemError(500, "internal_error", "the request failed unexpectedly; see the node's log")

@@ -8,6 +8,7 @@ from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
 from cuesta.schema.people import Identity
 from cuesta.schema.ranches import Node, Ranch, RanchDetail, RanchRequest
 from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
@@ -25,13 +26,18 @@ async def get_identity(caller: Caller) -> Identity:
 
 @router.put(RANCH_PATH, responses={201: {"model": Ranch}})
 async def put_ranch(
-    context: Context, caller: Caller, ranch_id: RanchId, request: RanchRequest, response: Response
+    context: Context,
+    caller: Caller,
+    ranch_id: RanchId,
+    request: RanchRequest,
+    response: Response,
+    attempt: KeyedAttempt,
 ) -> Ranch:
     """Create or update a ranch. Only the administrator may set `queue_limit`."""
     if caller.ranch_id is not None and request.queue_limit is not None:
         raise ProblemError(403, "forbidden", "setting queue_limit requires the administrator's token")
     if await ranch_records.put_ranch(
-        context.database, ranch_id, request.name, request.queue_limit, request.time_zone
+        context.database, ranch_id, request.name, request.queue_limit, request.time_zone, attempt
     ):
         response.status_code = 201
     return _convert_ranch(await get_ranch_summary(context.database, ranch_id, context.clock))

@@ -27,7 +27,7 @@ from cuesta.server.api.operations import Operation
 from cuesta.server.api.problems import ProblemError, validate_input
 from cuesta.server.api.route_class import UploadRoute, create_router
 from cuesta.storage.collars import collar_states, registration, transfers
-from cuesta.storage.plans.submissions import Outcome, find_outcome
+from cuesta.storage.plans.submissions import Outcome, claim_submission
 from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch, roll_back_if
 
 router = create_router("collars")
@@ -60,7 +60,7 @@ async def register_collars(
 @router.patch("/collars/{dev_eui}")
 async def update_collar(operation: Operation, dev_eui: CollarName, request: CollarUpdate) -> ChangedCollar:
     async with operation.begin() as ranch:
-        outcome = await find_outcome(ranch, operation.submission) or await registration.update_collar(
+        outcome = await claim_submission(ranch, operation.submission) or await registration.update_collar(
             ranch,
             operation.submission,
             dev_eui,
@@ -88,7 +88,7 @@ async def replace_collar(
 ) -> ChangedCollar:
     """Retire the collar. Another one takes over its herd, ear tag, fence and scheduled moves."""
     async with operation.begin() as ranch:
-        outcome = await find_outcome(ranch, operation.submission) or await registration.replace_collar(
+        outcome = await claim_submission(ranch, operation.submission) or await registration.replace_collar(
             ranch, operation.submission, dev_eui, request.dev_eui, _decode_key(request.key)
         )
         return await _fetch_changed_collar(ranch, outcome)

@@ -1,13 +1,10 @@
 """The route class of every API operation: it authorizes a request before it reads a bounded body."""
 
-import hashlib
-import json
-import time
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, nullcontext
-from typing import Annotated, Any
+from typing import Any
 
-from fastapi import APIRouter, Depends, Header, Request, Response
+from fastapi import APIRouter, Request, Response
 from fastapi.routing import APIRoute
 from pydantic_core import from_json
 from starlette.types import Message, Receive
@@ -15,17 +12,12 @@ from starlette.types import Message, Receive
 from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES
 from cuesta.server import overload
 from cuesta.server.api.access import authorize_request
-from cuesta.server.api.context import ApiContext
+from cuesta.server.api.attempts import run_attempt
+from cuesta.server.api.context import ApiContext, get_context
 from cuesta.server.api.problems import ProblemError, convert_http_error
 from cuesta.server.http.asgi import HttpError, receive_within
-from cuesta.storage.errors import PreemptedError
 
 RANCH_PATH = "/ranches/{ranch_id}"
-
-_RESTART_WINDOW_S = 10.0  # A later restart of an import could exceed the load balancer's read timeout.
-
-Handler = Callable[[Request], Coroutine[Any, Any, Response]]
-IdempotencyKey = Annotated[str | None, Header(alias="Idempotency-Key", max_length=255, pattern=r"^[ -~]+$")]
 
 FILE_BODY = {
     "requestBody": {
@@ -33,17 +25,6 @@ FILE_BODY = {
         "content": {"application/octet-stream": {"schema": {"type": "string", "format": "binary"}}},
     }
 }
-
-
-async def _compute_request_id(request: Request, key: IdempotencyKey = None) -> bytes | None:
-    """Return a hash that is equal for all attempts of one write, or None if it has no `Idempotency-Key`."""
-    if key is None:
-        return None
-    head = json.dumps([key, request.method, request.scope["path"], request.query_params.multi_items()])
-    return hashlib.sha256(head.encode() + await request.body()).digest()
-
-
-RequestId = Annotated[bytes | None, Depends(_compute_request_id)]
 
 
 class _StrictJsonRequest(Request):
@@ -58,20 +39,10 @@ class _StrictJsonRequest(Request):
             raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
 
 
-async def _restart_if_preempted(handle_request: Handler, request: Request) -> Response:
-    deadline = time.monotonic() + _RESTART_WINDOW_S
-    while True:
-        try:
-            return await handle_request(request)
-        except PreemptedError:
-            if time.monotonic() >= deadline:
-                raise
-
-
 class GuardedRoute(APIRoute):
     max_body_bytes = MAX_JSON_BYTES
 
-    def get_route_handler(self) -> Handler:
+    def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
         handle_request = super().get_route_handler()
 
         async def guard_request(request: Request) -> Response:
@@ -81,7 +52,7 @@ class GuardedRoute(APIRoute):
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
             async with self._acquire_slot(request):
                 request = _StrictJsonRequest(request.scope, self._limit_body(request.receive))
-                return await _restart_if_preempted(handle_request, request)
+                return await run_attempt((await get_context(request)).database, request, handle_request)
 
         return guard_request
 

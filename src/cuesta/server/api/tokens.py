@@ -16,9 +16,10 @@ from cuesta.server.api.access import (
     hash_token,
     read_bearer_token,
 )
+from cuesta.server.api.attempts import IdempotencyKey
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.route_class import IdempotencyKey, create_router
+from cuesta.server.api.route_class import create_router
 from cuesta.storage.ranches import tokens
 
 router = create_router("tokens")

@@ -9,7 +9,7 @@ from cuesta.storage.errors import ConflictError
 from cuesta.storage.plans.change_records import ChangeSummary
 from cuesta.storage.plans.loading import load_collar_plans
 from cuesta.storage.plans.saving import save_change
-from cuesta.storage.plans.submissions import Outcome, Submission, find_outcome
+from cuesta.storage.plans.submissions import Outcome, Submission, claim_submission, find_outcome
 from cuesta.storage.ranches.transactions import LockedRanch
 
 
@@ -22,7 +22,7 @@ async def transfer_collar(
     options: Regrouping,
 ) -> tuple[Outcome, Outcome]:
     """Return the outcome in each ranch. The expected digest of `submission` is that of the new one."""
-    departed, arrived = await find_outcome(ranch, submission), await find_outcome(new_ranch, submission)
+    departed, arrived = await claim_submission(ranch, submission), await find_outcome(new_ranch, submission)
     if departed and arrived:
         return departed, arrived
     if dev_eui := await _find_arrived_collar(ranch, new_ranch, name, herd_id):

@@ -67,7 +67,7 @@ _DELETE_EVENTS = """
         AND sequence <= ALL (SELECT delivered_sequence FROM destinations WHERE ranch_id = $1 AND url NOTNULL)
 """
 
-_DELETE_APPLIED_REQUESTS = "DELETE FROM applied_requests WHERE date_part('epoch', now() - applied_at) > $1"
+_DELETE_REQUESTS = "DELETE FROM decided_requests WHERE date_part('epoch', now() - decided_at) > $1"
 
 
 @dataclass
@@ -84,7 +84,7 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
         result.edit_count += await _prune_plans(database, ranch_id, cutoff)
         result.event_count += await _prune_events(database, ranch_id, cutoff)
     async with database.write(BULK_TIMEOUT_S) as connection:
-        await connection.execute(_DELETE_APPLIED_REQUESTS, retention_s)
+        await connection.execute(_DELETE_REQUESTS, retention_s)
     return result
 
 

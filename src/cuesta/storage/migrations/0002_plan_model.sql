@@ -64,6 +64,13 @@ CREATE INDEX edits_by_herd ON edits (herd_key, version);
 
 ALTER TABLE idempotency_keys ADD change_id text COLLATE "C";
 
+-- See storage.ranches.attempts.
+ALTER TABLE applied_requests RENAME TO decided_requests;
+ALTER TABLE decided_requests RENAME applied_at TO decided_at;
+ALTER TABLE decided_requests
+    ADD refusal json,  -- NULL if the request was applied.
+    ADD refused_until float8;  -- Attempts that were sent until this time get the refusal.
+
 ALTER TABLE rollouts ADD awaited_revision bigint, ADD recheck_at float8;
 
 CREATE INDEX receipts_by_version ON receipts (ranch_id, version);

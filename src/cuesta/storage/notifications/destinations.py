@@ -7,8 +7,9 @@ from typing import NamedTuple
 import asyncpg
 
 from cuesta.event_types import EventType
-from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 _COLUMNS = """destination_id, service, webhook_secret, language, event_types, is_test_pending,
@@ -38,10 +39,14 @@ class DestinationRecord:
     is_suspended: bool
 
 
-async def put_destination(database: Database, destination: NewDestination) -> DestinationRecord:
+async def put_destination(
+    database: Database, destination: NewDestination, attempt: Attempt | None = None
+) -> DestinationRecord:
     """An existing destination keeps its undelivered events and, if its URL is unchanged, its secret."""
     async with database.write() as connection:
         await fetch_ranch(connection, destination.ranch_id)
+        if not await claim_request(connection, attempt):
+            return await _fetch_destination(connection, destination.ranch_id, destination.destination_id)
         (row,) = await connection.fetch(
             f"""
             INSERT INTO destinations AS d (
@@ -71,8 +76,11 @@ async def update_destination(
     language: str | None = None,
     event_types: list[EventType] | None = None,
     is_test_requested: bool = False,
+    attempt: Attempt | None = None,
 ) -> DestinationRecord:
     async with database.write() as connection:
+        if not await claim_request(connection, attempt):
+            return await _fetch_destination(connection, ranch_id, destination_id)
         rows = await connection.fetch(
             f"""
             UPDATE destinations SET language = coalesce($3, language),
@@ -84,7 +92,9 @@ async def update_destination(
         return _require_record(rows, ranch_id, destination_id)
 
 
-async def delete_destination(database: Database, ranch_id: str, destination_id: str) -> None:
+async def delete_destination(
+    database: Database, ranch_id: str, destination_id: str, attempt: Attempt | None = None
+) -> None:
     query = f"""
         UPDATE destinations
         SET url = NULL, webhook_secret = NULL, is_test_pending = false, last_delivered_at = NULL,
@@ -92,7 +102,8 @@ async def delete_destination(database: Database, ranch_id: str, destination_id: 
         WHERE ranch_id = $1 AND destination_id = $2 AND url IS NOT NULL RETURNING {_COLUMNS}
     """
     async with database.write() as connection:
-        _require_record(await connection.fetch(query, ranch_id, destination_id), ranch_id, destination_id)
+        if await claim_request(connection, attempt):
+            _require_record(await connection.fetch(query, ranch_id, destination_id), ranch_id, destination_id)
 
 
 async def list_destinations(
@@ -107,6 +118,14 @@ async def list_destinations(
             *(ranch_id, after, limit),
         )
     return [DestinationRecord(*row) for row in rows]
+
+
+async def _fetch_destination(connection: Connection, ranch_id: str, destination_id: str) -> DestinationRecord:
+    rows = await connection.fetch(
+        f"SELECT {_COLUMNS} FROM destinations WHERE ranch_id = $1 AND destination_id = $2 AND url NOTNULL",
+        *(ranch_id, destination_id),
+    )
+    return _require_record(rows, ranch_id, destination_id)
 
 
 def _require_record(rows: list[asyncpg.Record], ranch_id: str, destination_id: str) -> DestinationRecord:

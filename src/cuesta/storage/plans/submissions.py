@@ -10,8 +10,9 @@ from dataclasses import dataclass
 from cuesta.storage.connection.database import TIMEOUT_S, Database
 from cuesta.storage.connection.preemption import Priority
 from cuesta.storage.edits.edit_records import Edit, fetch_edits
-from cuesta.storage.errors import IdempotencyKeyReusedError
+from cuesta.storage.errors import AlreadyAppliedError, IdempotencyKeyReusedError
 from cuesta.storage.plans.change_records import ChangeHeader, ChangeRecord, ChangeSummary, fetch_change
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot, lock_ranch, roll_back_if
 
 
@@ -22,6 +23,7 @@ class Submission:
     request_hash: bytes = b""
     is_dry_run: bool = False
     expected_digest: str | None = None  # Of the change set.
+    attempt: Attempt | None = None
     is_urgent: bool = False
 
 
@@ -41,6 +43,14 @@ async def begin_submission(
         roll_back_if(connection, submission.is_dry_run),
     ):
         yield await lock_ranch(connection, ranch_id, now)
+
+
+async def claim_submission(ranch: LockedRanch, submission: Submission) -> Outcome | None:
+    """Return what an earlier attempt saved, or else make this attempt the one that saves."""
+    outcome = await find_outcome(ranch, submission)
+    if outcome is None and not await claim_request(ranch.connection, submission.attempt):
+        raise AlreadyAppliedError
+    return outcome
 
 
 async def find_outcome(ranch: RanchSnapshot, submission: Submission) -> Outcome | None:

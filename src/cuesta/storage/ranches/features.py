@@ -10,7 +10,7 @@ from typing import Any
 
 from cuesta.storage.connection.database import TIMEOUT_S, Connection, Database
 from cuesta.storage.errors import ConflictError, NotFoundError
-from cuesta.storage.ranches.applied_requests import claim_request
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
@@ -61,12 +61,12 @@ async def save_feature(
     database: Database,
     ranch_id: str,
     feature: FeatureRecord,
-    request_id: bytes | None,
+    attempt: Attempt | None,
     expected_revision: str | None,
     events: Sequence[NewEvent],
 ) -> None:
     async with write_features(database, ranch_id) as connection:
-        if not await claim_request(connection, request_id):
+        if not await claim_request(connection, attempt):
             return
         row = await connection.fetchrow(_SELECT_ONE, ranch_id, feature.kind, feature.id)
         if expected_revision not in (None, row and FeatureRecord(*row).revision):
@@ -107,11 +107,11 @@ async def fetch_features(
 
 
 async def delete_feature(
-    database: Database, ranch_id: str, kind: str, feature_id: str, request_id: bytes | None = None
+    database: Database, ranch_id: str, kind: str, feature_id: str, attempt: Attempt | None = None
 ) -> None:
     """Delete a feature if it exists, so that a retry succeeds too."""
     query = "DELETE FROM map_features WHERE ranch_id = $1 AND kind = $2 AND feature_id = $3"
     async with write_features(database, ranch_id) as connection:
-        if not await claim_request(connection, request_id):
+        if not await claim_request(connection, attempt):
             return
         await connection.execute(query, ranch_id, kind, feature_id)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 
 DEFAULT_QUEUE_LIMIT = 10_000  # Twice the collars of the cooperative's largest ranch.
 DEFAULT_TIME_ZONE = "UTC"
@@ -33,9 +34,12 @@ async def put_ranch(
     name: str | None,
     queue_limit: int | None = None,
     time_zone: str | None = None,
+    attempt: Attempt | None = None,
 ) -> bool:
     """Create or update a ranch, and return whether it was created. None keeps a value."""
     async with database.write() as connection:
+        if not await claim_request(connection, attempt):
+            return False
         is_created = await insert_ranch(connection, ranch_id, name or ranch_id, DEFAULT_TIME_ZONE)
         await connection.execute(
             """

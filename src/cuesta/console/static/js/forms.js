@@ -78,7 +78,7 @@ export function createRadioGroup(legend, name, options, checkedValue) {
 /**
  * A form that calls `onSubmit(formData, saveOnce)`, blocks input meanwhile, and shows the error if it throws.
  *
- * `saveOnce(api, request, label)` writes through the outbox. Repeating a request that has not succeeded
+ * `saveOnce(api, request, label)` writes through the outbox. Repeating a request that got no answer
  * reuses its idempotency key.
  */
 export function createForm({ submitLabel, variant = "primary", secondaryButton, onSubmit }, ...fields) {
@@ -98,7 +98,10 @@ export function createForm({ submitLabel, variant = "primary", secondaryButton, 
     const serialized = JSON.stringify(request);
     const idempotencyKey = idempotencyKeys.get(serialized) ?? createRandomId();
     idempotencyKeys.set(serialized, idempotencyKey);
-    const result = await outbox.saveOnce(api, { ...request, idempotencyKey }, label, form);
+    const result = await outbox.saveOnce(api, { ...request, idempotencyKey }, label, form).catch((error) => {
+      if (error.status) idempotencyKeys.delete(serialized);
+      throw error;
+    });
     idempotencyKeys.clear();
     return result;
   }

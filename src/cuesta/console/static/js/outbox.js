@@ -10,6 +10,7 @@ import { describeError } from "./problems.js";
 const SAVE_TIMEOUT_MS = 45_000; // Longer than a database failover.
 const RETRY_INTERVAL_MS = 1_000;
 const DISPLAY_DELAY_MS = 700;
+const OVERLOAD_CODES = ["too_many_imports", "too_many_requests"]; // They say nothing about an earlier attempt.
 
 class Outbox {
   #entries = new Set();
@@ -89,10 +90,11 @@ async function sendWithRetries(api, { method = "POST", path, body, query, ...req
   let mayHaveArrived = false;
   while (Date.now() < deadline && !signal.aborted) {
     const wasOnline = navigator.onLine;
+    headers["Attempt-Time"] = String(Date.now() / 1000);
     try {
       return await api.send(method, path, body, { query, headers, signal });
     } catch (error) {
-      if (!error.isTransient) throw error;
+      if (!error.isTransient && !(mayHaveArrived && OVERLOAD_CODES.includes(error.code))) throw error;
       mayHaveArrived ||= wasOnline || navigator.onLine;
       if (!signal.aborted) await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
     }

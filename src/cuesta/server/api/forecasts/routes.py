@@ -13,9 +13,10 @@ from cuesta.forecast.inputs import ForecastInput
 from cuesta.schema.base import ResourceId
 from cuesta.schema.forecasts import Forecast, ForecastRequest
 from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
 from cuesta.server.api.forecasts.observation import observe_fleet
-from cuesta.server.api.route_class import RequestId, create_router
+from cuesta.server.api.route_class import create_router
 from cuesta.server.observability.logs import logger
 from cuesta.storage import forecasts
 from cuesta.storage.connection.database import Database
@@ -27,9 +28,9 @@ _RENEWAL_INTERVAL_S = forecasts.LEASE.total_seconds() / 6
 
 
 @router.post("", status_code=202, dependencies=ADMINISTRATOR_ONLY)
-async def start_forecast(context: Context, request: ForecastRequest, request_id: RequestId) -> Forecast:
+async def start_forecast(context: Context, request: ForecastRequest, attempt: KeyedAttempt) -> Forecast:
     """Start a forecast, unless another is running. Poll it until its `status` is not `running`."""
-    forecast_id = (request_id or secrets.token_bytes()).hex()[:16]
+    forecast_id = (attempt.request_id if attempt else secrets.token_bytes()).hex()[:16]
     fleet = await observe_fleet(context, request)
     if await forecasts.insert_forecast(context.database, forecast_id, request.deadline_s):
         context.tasks.start(_compute_forecast(context.database, forecast_id, fleet))

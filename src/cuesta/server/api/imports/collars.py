@@ -31,16 +31,17 @@ from cuesta.schema.imports import (
 from cuesta.schema.people import Identity
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.imports import approval
 from cuesta.server.api.imports.fence_effects import FENCE_REMOVED, register_rows
 from cuesta.server.api.problems import validate_input
-from cuesta.server.api.route_class import FILE_BODY, RANCH_PATH, RequestId, UploadRoute, create_router
+from cuesta.server.api.route_class import FILE_BODY, RANCH_PATH, UploadRoute, create_router
 from cuesta.storage.collars import imports
 from cuesta.storage.collars.registration import TIMEOUT_PER_COLLAR_S
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.ranches.applied_requests import claim_request
+from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import DEFAULT_TIME_ZONE, RanchNotFoundError, insert_ranch
 from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
 
@@ -61,11 +62,11 @@ async def import_collars(
     caller: Caller,
     ranch_id: RanchId,
     request: Request,
-    request_id: RequestId,
+    attempt: KeyedAttempt,
     options: Annotated[CollarImportOptions, Query()],
 ) -> CollarImportResult:
     """Preview or save a list of collars, or of ear tags and herds."""
-    return await _import_file(context, caller, await request.body(), request_id, options, ranch_id, None)
+    return await _import_file(context, caller, await request.body(), attempt, options, ranch_id, None)
 
 
 @router.post("/imports/collars", openapi_extra=FILE_BODY, dependencies=ADMINISTRATOR_ONLY)
@@ -73,19 +74,19 @@ async def import_cooperative(
     context: Context,
     caller: Caller,
     request: Request,
-    request_id: RequestId,
+    attempt: KeyedAttempt,
     options: Annotated[CooperativeImportOptions, Query()],
 ) -> CollarImportResult:
     """Preview or save a list of collars with a `ranch` column. Missing ranches are created."""
     content = await request.body()
-    return await _import_file(context, caller, content, request_id, options, None, options.time_zone)
+    return await _import_file(context, caller, content, attempt, options, None, options.time_zone)
 
 
 async def _import_file(
     context: ApiContext,
     caller: Identity,
     content: bytes,
-    request_id: bytes | None,
+    attempt: Attempt | None,
     options: CollarImportOptions,
     default_ranch_id: str | None,
     time_zone: str | None,
@@ -109,7 +110,7 @@ async def _import_file(
                 file.notes.append(await _create_ranch(connection, ranch_id, new_ranches[ranch_id], zone))
             ranches.append(await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id)))
         await _match_file(connection, file, ranch_ids, options)
-        if not options.dry_run and not await claim_request(connection, request_id):
+        if not options.dry_run and not await claim_request(connection, attempt):
             return await compute_in_transaction(connection, _build_result, file, [])
         change_digests = [
             await register_rows(

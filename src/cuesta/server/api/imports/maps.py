@@ -13,14 +13,15 @@ from cuesta.geometry.files.notes import create_note
 from cuesta.schema.base import RanchId
 from cuesta.schema.features import COLLECTION_PATHS, derive_feature_id
 from cuesta.schema.imports import ImportResult, MapImportOptions, parse_numbers
+from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.hazards import find_hazard_conflicts
 from cuesta.server.api.imports import approval
 from cuesta.server.api.problems import ProblemError
-from cuesta.server.api.route_class import FILE_BODY, RequestId, UploadRoute, create_router
+from cuesta.server.api.route_class import FILE_BODY, UploadRoute, create_router
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches import features
-from cuesta.storage.ranches.applied_requests import claim_request
+from cuesta.storage.ranches.attempts import claim_request
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.features import FeatureRecord
 
@@ -35,7 +36,7 @@ async def import_paddocks(
     context: Context,
     ranch_id: RanchId,
     request: Request,
-    request_id: RequestId,
+    attempt: KeyedAttempt,
     options: Annotated[MapImportOptions, Query()],
 ) -> ImportResult:
     """Preview or save the paddocks, hazards and water points of a map."""
@@ -47,7 +48,7 @@ async def import_paddocks(
     async with features.write_features(context.database, ranch_id, _SAVE_TIMEOUT_S) as connection:
         saved = await features.fetch_features(connection, ranch_id, list(COLLECTION_PATHS))
         result = await compute_in_transaction(connection, _build_result, file, saved)
-        if await claim_request(connection, request_id):
+        if await claim_request(connection, attempt):
             approval.check_digest(options, result.digest)
             if options.expected_changes is None:
                 _check_approval(file.items, options)
