@@ -25,6 +25,17 @@ Only the last was built.
 | With Patroni's own recovery, a crash before `post_bootstrap` leaves a primary whose versions were not advanced. | The recovery runs in a staging directory without a TCP port, and is renamed after the counters have advanced. |
 | While uploads fail, padded segments take 46 GB a day. | `archive_timeout` is suspended above 16 pending segments. Dropping segments would leave a gap. |
 
+## Secrets in the archive
+
+The database holds imported collar keys and notification URLs, so a public bucket would leak them, with every position.
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Barman's `--sse-customer-key` | Barman Cloud has only server-side encryption. As a default, it would exclude every object store without SSE-C. |
+| Encrypt those columns with the fleet key | Positions and fences would stay readable, and so would the rows of 0.1.0 until they are vacuumed. |
+| `cuesta deploy check` reads one object without credentials, and fails if that succeeds | Chosen. It covers all the data, but not a theft of the bucket's credentials. |
+
 ## What systemd found
 
 `python -m benchmarks.production_hosts` was the first run of the units under systemd.

@@ -1,5 +1,6 @@
 """The rules of a restore from the archive. benchmarks/production_hosts runs whole restores with Barman."""
 
+import asyncio
 import subprocess
 from datetime import UTC, datetime
 
@@ -13,9 +14,11 @@ from cuesta.deploy.archive.barman import (
     limit_pending_segments,
 )
 from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
+from cuesta.deploy.archive.exposure import check_archive_privacy
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_private_file
 from cuesta.deploy.probes import query_condition
+from cuesta.deploy.programs import find_program
 
 
 def mock_archive(directory, scripts):
@@ -62,6 +65,31 @@ async def test_segments_are_not_padded_while_uploads_fail(postgres):
     await wait_for_archive_timeout("0")
     marker.unlink()
     await wait_for_archive_timeout("30s")
+
+
+@pytest.mark.parametrize(
+    ("anonymous_status", "expected_texts"), [(403, []), (200, ["anyone can read"]), (501, ["501"])]
+)
+async def test_archive_is_private_only_if_an_anonymous_read_is_refused(anonymous_status, expected_texts):
+    async def answer_request(reader, writer):
+        request = (await reader.readuntil(b"\r\n\r\n")).decode()
+        status, body = 404, ""
+        if "Authorization:" in request and "prefix=path%2Fcuesta%2F" in request:
+            status, body = 200, "<ListBucketResult><Contents><Key>segment</Key></Contents></ListBucketResult>"
+        elif "Authorization:" not in request and request.startswith("HEAD /bucket/segment "):
+            status = anonymous_status
+        writer.write(f"HTTP/1.0 {status} -\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+        writer.close()
+
+    archive = Archive("s3://bucket/path", str((await find_program("barman-cloud-backup")).parent), "password")
+    async with await asyncio.start_server(answer_request, "127.0.0.1") as server:
+        environment = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "test") | {
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "no_proxy": "127.0.0.1",
+        }
+        problems = await check_archive_privacy(archive, environment)
+    assert all(text in problem for text, problem in zip(expected_texts, problems, strict=True))
 
 
 def test_recovery_starts_from_the_latest_backup_before_its_target():

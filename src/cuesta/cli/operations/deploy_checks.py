@@ -7,7 +7,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from cuesta.client.transport import wait_for_native_callbacks
+from cuesta.deploy.archive.barman import read_archive
+from cuesta.deploy.archive.exposure import check_archive_privacy
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts import checks, layout
@@ -38,7 +39,6 @@ async def run_checks() -> dict[str, list[str]]:
             _check_database(settings),
             check_network_server(settings),
         )
-    await wait_for_native_callbacks()
     if run_program("timedatectl", "show", "--property=NTPSynchronized", "--value") != "yes":
         clocks.append("this host's clock is not synchronized; run an NTP client")
     return {
@@ -47,6 +47,7 @@ async def run_checks() -> dict[str, list[str]]:
         "replication": replication,
         "nodes": nodes,
         **database,
+        "archive privacy": await _check_archive(),
         "certificates": checks.list_expiring_certificates(layout.CONFIG_ROOT.glob("*/*.crt")),
         "network server": network_server,
     }
@@ -88,6 +89,12 @@ async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
         if age_s > limit_s
     ]
     return {"keys": [], "backups": backup_problems}
+
+
+async def _check_archive() -> list[str]:
+    if archive := read_archive(layout.ARCHIVE_PATH):
+        return await check_archive_privacy(archive, read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
+    return []
 
 
 async def check_network_server(settings: dict[str, str]) -> list[str]:

@@ -16,6 +16,7 @@ MANIFEST_PATH = CONFIG_ROOT / "host.json"
 ETCD_START_PATH = CONFIG_ROOT / "etcd/rejoin.json"
 DATABASE_START_PATH = CONFIG_ROOT / "database/rejoin.json"
 ARCHIVE_PATH = CONFIG_ROOT / "database/archive.json"
+ARCHIVE_ENVIRONMENT_PATH = CONFIG_ROOT / "database/archive.env"
 BACKEND_ENVIRONMENT_PATHS = CONFIG_ROOT / "backend/generated.env", CONFIG_ROOT / "backend/settings.env"
 
 PORTS = {"backend": 8000, "postgres": 5432, "patroni": 8008, "etcd_client": 2379, "etcd_peer": 2380}

@@ -17,7 +17,7 @@ from cuesta.deploy.hosts.units import NODE_AUTHORITY_PATH, Deployment, Unit
 # A network server takes a single webhook URL, so its host gets a load balancer of its own.
 NETWORK_SERVER_DIRECTORY = "network-server"
 NETWORK_SERVER_LISTEN_ADDRESS = "127.0.0.1:8480"
-ARCHIVE_FILE = "archive.env"
+ARCHIVE_FILE = layout.ARCHIVE_ENVIRONMENT_PATH.name
 # The operator writes these into the output directory. Each is copied to the service that reads it.
 OPERATOR_FILES = {
     "settings.env": "backend",
