@@ -82,8 +82,27 @@ quorum, and the commit was gone. In production an empty disk needed six manual c
 | Replace it on every start through the others' quorum; without one, compare the three logs | Chosen. It reads the term and index from etcd's WAL. |
 
 The cost: after a loss of quorum, two machines no longer suffice. Two current disks cannot be told from an old disk and a
-member that stopped when that image was taken. `disk-is-current` lets an operator who knows say so. An etcd member whose
+member that stopped when that image was taken. [An operator who knows](#two-machines-after-a-loss-of-quorum) can say so. An etcd member whose
 log is corrupt, but long enough to be selected at a cold start, would crash until its directory is removed; no test covers that.
+
+## Two machines after a loss of quorum
+
+A cold start with one dead machine waits for an operator. It was examined again, and these two histories show why:
+
+1. All three machines lose power at time T, and C stays down.
+2. B loses power at T, when an image of A's disk is taken. A and C save more edits. Then both lose power, and A boots from the image.
+
+A and B have the same disks in both. Any rule that resumes in the first loses saved edits in the second.
+
+| Option | Verdict |
+|---|---|
+| Resume after a timeout, or if the two logs end together | Both hold in the second history. |
+| Ask the archive for later WAL | It is up to 30 s behind. |
+| Ask a witness outside the three machines | It would have to record each absence before the next commit, which puts a fourth service into every failover. |
+| Wait, and give the operator one command | Chosen. |
+
+Before `cuesta deploy resume`, the operator created a file on each host, compared two LSNs, and ran `patronictl failover`.
+Reading the code showed a case that those steps missed: a surviving leader whose only synchronous standby was the lost machine.
 
 ## A standby whose WAL is gone
 

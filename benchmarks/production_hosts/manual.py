@@ -73,9 +73,15 @@ class Operator:
         await wait_until("both standbys are streaming", is_replicating)
 
     async def install_everywhere(self):
+        await self.install_first_hosts()
+        await self.install_last_hosts()
+
+    async def install_first_hosts(self):
         await self.workstation.run(f"/opt/cuesta/releases/*/bin/cuesta {RENDER_ARGUMENTS}")
         for host in self.hosts[:-1]:
             await self.install_host(host)
+
+    async def install_last_hosts(self):
         await run_concurrently(map(self.install_host, [self.hosts[-1], self.workstation]))
 
     async def install_host(self, host):

@@ -4,9 +4,12 @@ import asyncio
 import itertools
 import json
 import time
+from functools import partial
 
+from benchmarks.production_hosts.containers import BRIDGE
+from benchmarks.production_hosts.image import run_shell
 from benchmarks.production_hosts.manual import ADDRESSES, QUEUE_URL
-from cuesta.cluster.tasks import run_concurrently
+from cuesta.cluster.tasks import run_concurrently, wait_until
 
 URLS = [f"https://{address}" for address in ADDRESSES]
 PYTHON_PATHS = {"previous": "/opt/cuesta/bin/python", "current": "/opt/cuesta/releases/*/bin/python"}
@@ -17,10 +20,25 @@ probes = asyncio.run(run_probes(float(sys.argv[1]), sys.argv[2:]))
 print(json.dumps([[probe.save_times, probe.read_count, probe.violations] for probe in probes]))
 """
 OUTAGE_DURATION_S = 35  # Above a failover.
+PARTITION_DURATION_S = 50
 
 
-async def upgrade_hosts(operator):
-    await operator.install_everywhere()
+async def upgrade_two_hosts(operator):
+    await operator.install_first_hosts()
+
+
+async def partition_the_host_of_the_previous_release(operator):
+    host = operator.hosts[-1]
+    run_shell(f"ip link set vb-{host.name} nomaster")
+    await asyncio.sleep(PARTITION_DURATION_S)
+    report = await operator.hosts[0].run("cuesta deploy check --json", check=False)
+    assert f"the migration waits for the previous release on {host.address}:8000;" in report, report
+    run_shell(f"ip link set vb-{host.name} master {BRIDGE}")
+    await asyncio.sleep(10)  # Keeps this write gap out of the next step's.
+
+
+async def upgrade_the_last_hosts(operator):
+    await operator.install_last_hosts()
     await operator.wait_until_checks_pass()
     assert "Restarting" not in await operator.install_host(operator.hosts[0])
 
@@ -62,16 +80,31 @@ async def replace_the_machine_of_the_primary(operator):
     await operator.install_host(host)
 
 
+async def cut_all_power_and_resume_without_the_primary(operator):
+    lost = await operator.find_primary()
+    survivors = [host for host in operator.hosts if host is not lost]
+    await run_concurrently(host.cut_power() for host in operator.hosts)
+    await run_concurrently(host.power_on() for host in survivors)
+    for host in survivors:
+        find_advice = "journalctl --boot --unit cuesta-etcd | grep 'cuesta deploy resume'"
+        await wait_until(f"{host.name} logs the command", partial(host.run, find_advice, check=False))
+    await survivors[0].run("cuesta deploy resume --yes")
+    await asyncio.sleep(15)  # Edits that the third machine lacks.
+    await lost.power_on()
+
+
 async def run_outages(operator, bench_options):
-    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 150, [upgrade_hosts])
+    steps = [upgrade_two_hosts, partition_the_host_of_the_previous_release, upgrade_the_last_hosts]
+    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 240, steps)
     steps = [
         cut_power_of_the_primary,
         cut_all_power_and_return_one_old_disk,
         return_the_primary_with_an_old_disk,
         replace_the_machine_of_the_primary,
+        cut_all_power_and_resume_without_the_primary,
         rotate_node_token_and_signing_key,
     ]
-    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 420, steps)
+    await _run_under_load(operator, "current", f"{bench_options} --seed 2", 510, steps)
 
 
 async def _run_under_load(operator, client_release, bench_options, duration_s, steps):
@@ -90,7 +123,8 @@ async def _run_under_load(operator, client_release, bench_options, duration_s, s
             print(time.strftime("%T"), step.__name__, flush=True)
             started_at = time.time()
             await step(operator)
-            await operator.wait_until_checks_pass()
+            if client_release == "current":
+                await operator.wait_until_checks_pass()
             await asyncio.sleep(3)
             intervals[step.__name__] = started_at, time.time()
             await run_concurrently(host.save_journal() for host in operator.hosts)
@@ -104,6 +138,6 @@ def _report_probes(intervals, save_times, read_counts, violations):
     gaps = [pair for times in save_times for pair in itertools.pairwise(times)]
     for name, (started_at, ended_at) in intervals.items():
         gap_s = max(later - earlier for earlier, later in gaps if later > started_at and earlier < ended_at)
-        print(f"{name}: healthy after {ended_at - started_at:.0f} s, longest write gap {gap_s:.1f} s")
+        print(f"{name}: finished after {ended_at - started_at:.0f} s, longest write gap {gap_s:.1f} s")
     assert not any(violations), [found[:10] for found in violations]
     print(f"P1 and P3 held for {sum(map(len, save_times))} edits and {sum(read_counts)} reads", flush=True)

@@ -11,7 +11,6 @@ from cuesta.cluster.services.database import ReplicatedDatabase
 from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.recovery.etcd_log import read_log_position
-from cuesta.deploy.recovery.etcd_start import OVERRIDE_FILE
 from tests.support.cluster import restore_disk_image, take_disk_image
 
 OBSERVATION_TIME_S = 3  # Two members elect a leader within this time.
@@ -101,18 +100,6 @@ async def test_two_empty_disks_create_no_new_cluster(etcd):
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(run_concurrently(each.start() for each in etcd.members), OBSERVATION_TIME_S)
     assert [member.pid for member in etcd.members[1:]] == [None, None]
-
-
-async def test_operator_can_start_two_members_without_the_third(etcd):
-    key = await etcd.commit_key(etcd.members[0])
-    await run_concurrently(each.kill() for each in etcd.members)
-    async with asyncio.TaskGroup() as group:
-        for member in etcd.members[:2]:
-            group.create_task(member.start())
-            await asyncio.sleep(0.5)
-            (member.directory / OVERRIDE_FILE).touch()
-    await etcd.members[2].start()
-    assert await etcd.count_copies(key) == 3
 
 
 async def test_log_position_is_that_of_etcd_and_ignores_a_torn_write(etcd):

@@ -23,6 +23,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no database, and refuses edits and acknowledgements."
 
+      # Also fires after a cold start, when no node has opened its port.
+      - alert: CuestaWritesStopped
+        expr: absent(cuesta_store_available == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No node can save anything. Start all three machines. If one cannot be started,
+            run `cuesta deploy resume` on another.
+
       - alert: CuestaClockSkew
         expr: cuesta_clock_valid == 0
         for: 15s

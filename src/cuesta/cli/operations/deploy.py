@@ -14,12 +14,16 @@ from cuesta.cli.operations import deploy_services
 from cuesta.cli.operations.deploy_checks import run_checks
 from cuesta.cli.operations.deploy_services import translate_cluster_errors
 from cuesta.deploy.archive.bootstrap import RecoveryTarget
+from cuesta.deploy.files import read_state
 from cuesta.deploy.hosts.installation import install_host
-from cuesta.deploy.hosts.layout import BIN_DIRECTORY, MANIFEST_PATH
+from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH, MANIFEST_PATH
 from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, write_deployment
 from cuesta.deploy.hosts.reset import reset_host
 from cuesta.deploy.hosts.rotation import RotatableSecret, advance_rotation
 from cuesta.deploy.programs import link_programs
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
+from cuesta.deploy.recovery.resumption import resume_writes
 
 app = typer.Typer()
 app.add_typer(deploy_services.app)
@@ -74,6 +78,22 @@ def check_deployment(as_json: JsonOption = False) -> None:
 def rotate_secret(secret: RotatableSecret, output_directory: _OutputOption) -> None:
     """Take the next step in replacing a token or the signing key."""
     print(advance_rotation(output_directory, secret))
+
+
+@app.command("resume")
+@translate_cluster_errors()
+def resume_with_two_machines(
+    yes: Annotated[bool, typer.Option("--yes", help="Confirm that both disks are current.")] = False,
+) -> None:
+    """Resume writes on two machines that wait for the third."""
+    _require_installed_host()
+    if not yes:
+        print("If either running machine's disk was replaced or restored, this could lose saved edits.")
+        typer.confirm("Do both have the disks with which they last ran?", abort=True)
+    etcd = read_state(ETCD_START_PATH, EtcdStartConfig)
+    with stderr.status("Resuming"):
+        asyncio.run(resume_writes(etcd, read_state(DATABASE_START_PATH, DatabaseStartConfig)))
+    print("The database has a primary. The third machine can rejoin at any time, with any disk.")
 
 
 @app.command("restore")

@@ -26,10 +26,8 @@ class EtcdMember(Service):
         self.endpoint = context.network.create_endpoint(self, "client")
         self.client_url = f"https://{self.endpoint.listen_address}"
 
-    async def prepare_command(self) -> Command:
-        program = await find_program("etcd")
-        write_service_files(self.directory, self._context.identity.to_files())
-        start_config = EtcdStartConfig(
+    def build_start_config(self) -> EtcdStartConfig:
+        return EtcdStartConfig(
             name=self.name,
             data_directory=str(self.directory / "data"),
             config_directory=str(self.directory),
@@ -39,8 +37,12 @@ class EtcdMember(Service):
                 for member in self.members
             },
         )
+
+    async def prepare_command(self) -> Command:
+        program = await find_program("etcd")
+        write_service_files(self.directory, self._context.identity.to_files())
         with self.log_path.open("a") as log:
-            cluster_state = await prepare_etcd_start(start_config, log)
+            cluster_state = await prepare_etcd_start(self.build_start_config(), log)
         config = render_template(
             "etcd.yml",
             name=self.name,

@@ -51,7 +51,7 @@ class PatroniNode(DatabaseNode):
 
     async def prepare_command(self) -> Command:
         with self.log_path.open("a") as log:
-            await prepare_database_start(await self._build_start_config(), log)
+            await prepare_database_start(await self.build_start_config(), log)
         bin_directory = (await find_program("postgres")).parent
         files = {
             "patroni.yml": await self.render_config(),
@@ -65,10 +65,10 @@ class PatroniNode(DatabaseNode):
         return Command(["/bin/sh", "-c", LAUNCH_SCRIPT, "sh", program], ISOLATED_ENVIRONMENT, self.directory)
 
     async def run_maintenance(self) -> None:
-        config = await self._build_start_config()
+        config = await self.build_start_config()
         await run_concurrently([repair_standby_forever(config), expire_leases_forever(config)])
 
-    async def _build_start_config(self) -> DatabaseStartConfig:
+    async def build_start_config(self) -> DatabaseStartConfig:
         password = self._context.secrets.superuser_password
         peers = {
             peer.name: Peer(

@@ -12,7 +12,8 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state, sync_directory, write_state
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.installation import run_program
-from cuesta.deploy.probes import create_client, fetch_body
+from cuesta.deploy.probes import create_client
+from cuesta.deploy.recovery.etcd_exchange import is_member_running
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
 
 STORE_UNITS = "cuesta-backend", "cuesta-database", "cuesta-etcd"
@@ -44,5 +45,5 @@ async def _list_running_members(config: EtcdStartConfig) -> list[str]:
         return [
             name
             for name, addresses in config.members.items()
-            if await fetch_body(client, f"https://{addresses.peer}/version")
+            if await is_member_running(client, addresses.peer)
         ]

@@ -24,7 +24,7 @@ from cuesta.deploy.recovery.leader_state import Changes, LeaderState, fetch_lead
 from cuesta.deploy.recovery.wal_position import (
     EMPTY_DISK,
     Peer,
-    fetch_final_position,
+    fetch_final_positions,
     read_last_record_position,
 )
 
@@ -112,11 +112,7 @@ async def _request_failover(client: Client, config: DatabaseStartConfig, state: 
 async def _select_successor(client: Client, config: DatabaseStartConfig, state: LeaderState) -> str:
     synchronous_names = [name.removeprefix(RESTARTED_PREFIX) for name in state.list_synchronous_standbys()]
     names = synchronous_names or list(config.peers)
-    positions = {
-        name: position
-        for name in names
-        if (position := await fetch_final_position(client, config.peers[name]))
-    }
+    positions = await fetch_final_positions(client, {name: config.peers[name] for name in names})
     # Each synchronous standby has every commit. While none is recorded, any standby can acknowledge one.
     if len(positions) < (1 if synchronous_names else len(names)):
         missing_names = " or ".join(name for name in names if name not in positions)

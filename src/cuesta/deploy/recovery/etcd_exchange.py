@@ -15,6 +15,22 @@ from cuesta.deploy.recovery.etcd_log import LogPosition
 
 RUNNING = LogPosition(2**64, 0)  # Stands for a member whose etcd has started; above every real position.
 REQUEST_PATTERN = re.compile(rb"GET /position/([\w-]+)/(\d+)/(\d+) ")
+STATUS_PATH, CONFIRMATION_PATH = "/position", "/disk-is-current"
+
+
+async def is_member_reachable(client: Client, peer_address: str) -> bool:
+    """Return whether the member is waiting to start, or running."""
+    is_waiting = await fetch_body(client, f"https://{peer_address}{STATUS_PATH}")
+    return bool(is_waiting) or await is_member_running(client, peer_address)
+
+
+async def is_member_running(client: Client, peer_address: str) -> bool:
+    return bool(await fetch_body(client, f"https://{peer_address}/version"))
+
+
+async def confirm_disk(client: Client, peer_address: str) -> None:
+    """Tell a waiting member that its disk is current. It forgets that when it restarts."""
+    await fetch_body(client, f"https://{peer_address}{CONFIRMATION_PATH}", {})
 
 
 class PositionExchange:
@@ -24,6 +40,7 @@ class PositionExchange:
         self._client = client
         self._name = name
         self.position = position
+        self.is_disk_confirmed = False
         self.reported_positions = {name: position}
         """What each member last reported while it was stopped, by name."""
 
@@ -33,7 +50,7 @@ class PositionExchange:
         if body := await fetch_body(self._client, f"https://{peer_address}/{path}"):
             self.reported_positions[name] = msgspec.json.decode(body, type=LogPosition)
             return self.reported_positions[name]
-        return RUNNING if await fetch_body(self._client, f"https://{peer_address}/version") else None
+        return RUNNING if await is_member_running(self._client, peer_address) else None
 
     @contextlib.asynccontextmanager
     async def serve_position(self, listen_address: str, tls_directory: Path) -> AsyncIterator[None]:
@@ -50,6 +67,10 @@ class PositionExchange:
             request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PROBE_TIMEOUT_S)
             if match := REQUEST_PATTERN.match(request):
                 self.reported_positions[match[1].decode()] = LogPosition(int(match[2]), int(match[3]))
-                body = msgspec.json.encode(self.position)
-                head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n"
-                writer.write(head.encode() + body)
+            elif request.startswith(f"POST {CONFIRMATION_PATH} ".encode()):
+                self.is_disk_confirmed = True
+            elif not request.startswith(f"GET {STATUS_PATH} ".encode()):
+                return
+            body = msgspec.json.encode(self.position)
+            head = f"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n"
+            writer.write(head.encode() + body)

@@ -24,7 +24,6 @@ from cuesta.deploy.recovery.etcd_exchange import RUNNING, PositionExchange
 from cuesta.deploy.recovery.etcd_log import EMPTY_LOG, read_log_position
 
 BOOTSTRAP_TERM = 1  # The term of the initial membership entries, which precede the first election.
-OVERRIDE_FILE = "disk-is-current"  # An operator creates it, beside the data directory, to end the wait.
 
 ClusterState = Literal["new", "existing"]  # etcd's initial-cluster-state
 
@@ -49,7 +48,6 @@ class EtcdStartConfig(msgspec.Struct, frozen=True):
 async def prepare_etcd_start(config: EtcdStartConfig, log: TextIO) -> ClusterState:
     """Wait, without a timeout, until starting etcd cannot lose a commit."""
     data_directory, config_directory = Path(config.data_directory), Path(config.config_directory)
-    data_directory.with_name(OVERRIDE_FILE).unlink(missing_ok=True)  # It may be part of an old disk.
     position = await asyncio.to_thread(read_log_position, data_directory)
     async with create_client(TlsIdentity.from_directory(config_directory)) as client:
         exchange = PositionExchange(client, config.name, position)
@@ -66,9 +64,12 @@ async def _attempt_start(client: Client, config: EtcdStartConfig, exchange: Posi
     if all(exchange.reported_positions.get(name, RUNNING).term <= BOOTSTRAP_TERM for name in config.members):
         return "new"
     if unreachable_names := config.other_members.keys() - positions.keys():
-        if exchange.position != EMPTY_LOG and Path(config.data_directory).with_name(OVERRIDE_FILE).exists():
+        if exchange.position != EMPTY_LOG and exchange.is_disk_confirmed:
             return "existing"
-        raise StartBlockedError(f"no answer from {' or '.join(sorted(unreachable_names))}")
+        raise StartBlockedError(
+            f"no answer from {' or '.join(sorted(config.members[name].peer for name in unreachable_names))}; "
+            "if one machine cannot be started, run `cuesta deploy resume`"
+        )
     if set(positions.values()) == {RUNNING}:
         await _replace_member(client, config)
         if exchange.position != EMPTY_LOG:

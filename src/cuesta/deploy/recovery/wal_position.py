@@ -1,5 +1,6 @@
 """How much WAL a database node has, whether it is stopped or a running standby."""
 
+import asyncio
 import re
 import subprocess
 from pathlib import Path
@@ -48,8 +49,13 @@ def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosit
     raise ClusterError(f"{data_directory} has no readable WAL record: {result.stderr.decode().strip()}")
 
 
-async def fetch_final_position(client: Client, peer: Peer) -> WalPosition | None:
-    """Return the end of a standby's last WAL record, or None if it is unreachable or still replaying."""
+async def fetch_final_positions(client: Client, peers: dict[str, Peer]) -> dict[str, WalPosition]:
+    """Return the end of each standby's WAL by name, unless it is unreachable or still replaying."""
+    positions = await asyncio.gather(*(_fetch_final_position(client, peer) for peer in peers.values()))
+    return {name: position for name, position in zip(peers, positions, strict=True) if position}
+
+
+async def _fetch_final_position(client: Client, peer: Peer) -> WalPosition | None:
     is_replayed = await query_condition(peer.superuser_url, HAS_REPLAYED_ALL_WAL)
     status = await fetch_json(client, f"https://{peer.api_address}/patroni")
     if status.get("role") == "uninitialized":

@@ -1,0 +1,71 @@
+"""Resumes writes on two machines after a loss of quorum (journal/old-disks.md).
+
+Two current disks hold every acknowledged commit between them. Only an operator knows that they are current.
+"""
+
+import asyncio
+
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.probes import Client, create_client, fetch_body
+from cuesta.deploy.recovery.blocking import RETRY_INTERVAL_S
+from cuesta.deploy.recovery.database_start import RESTARTED_PREFIX, DatabaseStartConfig
+from cuesta.deploy.recovery.etcd_exchange import confirm_disk, is_member_reachable
+from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
+from cuesta.deploy.recovery.leader_state import Changes, fetch_leader_state
+from cuesta.deploy.recovery.wal_position import EMPTY_DISK, Peer, fetch_final_positions
+
+RESUMPTION_TIMEOUT_S = 120  # Covers the expiry of the leader lease, and crash recovery.
+
+
+async def resume_writes(etcd: EtcdStartConfig, database: DatabaseStartConfig) -> None:
+    """Return once one of the two reachable machines has the primary."""
+    nodes = sorted({database.name: database.local_node, **database.peers}.items())
+    addresses = [member.peer for _, member in sorted(etcd.members.items())]
+    async with create_client(database.identity) as client:
+        survivors = {
+            address: node
+            for address, node in zip(addresses, nodes, strict=True)
+            if await is_member_reachable(client, address)
+        }
+        if len(survivors) == len(addresses):
+            raise ClusterError("all three machines answer, so they resume by themselves")
+        if len(survivors) < len(addresses) - 1:
+            silent_addresses = " and ".join(address for address in addresses if address not in survivors)
+            raise ClusterError(f"two machines are required, but etcd does not answer on {silent_addresses}")
+        obstacle: str | None = None
+        try:
+            async with asyncio.timeout(RESUMPTION_TIMEOUT_S):
+                while obstacle := await _attempt_promotion(client, database, dict(survivors.values())):
+                    await asyncio.gather(*(confirm_disk(client, address) for address in survivors))
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+        except TimeoutError:
+            raise ClusterError(f"writes did not resume within {RESUMPTION_TIMEOUT_S} s: {obstacle}") from None
+
+
+async def _attempt_promotion(
+    client: Client, config: DatabaseStartConfig, nodes: dict[str, Peer]
+) -> str | None:
+    """Return why none of `nodes` is the primary yet."""
+    state = await fetch_leader_state(client, [config.local_etcd_address])
+    if state is None:
+        return "etcd has no quorum"
+    if leader := state.values["leader"]:
+        if leader in nodes and await fetch_body(client, f"https://{nodes[leader].api_address}/primary"):
+            return None
+        return f"{leader} holds the lease, but is not running as the primary"
+    sync = state.get_object("sync")
+    changes: Changes
+    if state.get_object("failover").get("member") in nodes:
+        changes = {}
+    elif sync.get("leader") in nodes:
+        # The former leader compares its WAL with that of a standby that the sync key names.
+        [standby] = nodes.keys() - {sync["leader"]}
+        updated_sync = sync | {"sync_standby": RESTARTED_PREFIX + standby}
+        changes = {"failover": None} if sync == updated_sync else {"failover": None, "sync": updated_sync}
+    else:
+        positions = await fetch_final_positions(client, nodes)
+        if names := [name for name in nodes if positions.get(name, EMPTY_DISK) == EMPTY_DISK]:
+            return f"{' and '.join(names)} reported no WAL position"
+        changes = {"failover": {"member": max(positions, key=positions.__getitem__)}}
+    await state.compare_and_set(client, changes)
+    return "no database node has taken the lease"
