@@ -36,6 +36,7 @@ class LocalSetup:
     database_node_count: int
     core_count: int | None  # Confines the cluster to this many CPUs, and the generators to the others.
     kill_node_at_s: int | None
+    is_encrypted: bool
 
 
 @dataclass(frozen=True)
@@ -108,7 +109,9 @@ def _create_cluster(
         "CUESTA_NETWORK_SERVER_KEY": key,
         "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
     }
-    config = ClusterConfig(directory, setup.node_count, setup.database_node_count, environment)
+    config = ClusterConfig(
+        directory, setup.node_count, setup.database_node_count, environment, is_encrypted=setup.is_encrypted
+    )
     worker_count = math.ceil(max(options.load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
     return LocalCluster(replace(clock.configure_nodes(config), load_balancer_worker_count=worker_count))
 

@@ -20,6 +20,7 @@ class ClusterContext:
     identity: TlsIdentity
     network: Network
     http_client: Client
+    is_encrypted: bool
 
 
 @contextlib.contextmanager
@@ -38,13 +39,15 @@ def _lock_directory(directory: Path) -> Iterator[None]:
 
 
 @contextlib.asynccontextmanager
-async def open_context(directory: Path, *, partitionable: bool = False) -> AsyncIterator[ClusterContext]:
+async def open_context(
+    directory: Path, *, partitionable: bool = False, is_encrypted: bool = False
+) -> AsyncIterator[ClusterContext]:
     """Lock the data directory, and load or generate its secrets."""
     with _lock_directory(directory):
         secrets, identity = load_credentials(directory, [LOOPBACK_HOST])
         network = Network(directory, partitionable=partitionable)
         try:
             async with create_client(identity) as http_client:
-                yield ClusterContext(directory, secrets, identity, network, http_client)
+                yield ClusterContext(directory, secrets, identity, network, http_client, is_encrypted)
         finally:
             await network.close()

@@ -42,6 +42,9 @@ class ClusterConfig:
     partitionable: bool = False
     """Enables the partition fault. Off by default, because it relays all connections through one proxy
     process, which limits throughput (journal/fault-injection.md)."""
+    is_encrypted: bool = False
+    """Connections to the nodes and to a replicated store use TLS, as in production. Off by default, because
+    they stay on one machine. Enable it to measure its cost (journal/node-tls.md)."""
     load_balancer_worker_count: int = 1
     backend_command: Sequence[str] = (sys.executable, "-P", "-m", "cuesta", "serve")
     on_database_ready: Callable[["LocalCluster"], Awaitable[None]] | None = None
@@ -98,7 +101,11 @@ class LocalCluster:
         config = self.config
         async with contextlib.AsyncExitStack() as cleanup:
             self.context = await cleanup.enter_async_context(
-                open_context(config.data_directory, partitionable=config.partitionable)
+                open_context(
+                    config.data_directory,
+                    partitionable=config.partitionable,
+                    is_encrypted=config.is_encrypted,
+                )
             )
             self.manifest_path.unlink(missing_ok=True)
             self._create_services()

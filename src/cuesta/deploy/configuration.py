@@ -5,6 +5,8 @@ from pathlib import Path
 
 import jinja2
 
+from cuesta.deploy.credentials import CERTIFICATE_FILE, PRIVATE_KEY_FILE
+
 _templates = jinja2.Environment(
     loader=jinja2.PackageLoader("cuesta.deploy"),
     undefined=jinja2.StrictUndefined,
@@ -28,6 +30,15 @@ POSTGRESQL_PARAMETERS = {
     "tcp_keepalives_interval": "2",
     "tcp_keepalives_count": "3",
 }
+
+
+def build_tls_parameters(directory: str) -> dict[str, str]:
+    """Return the PostgreSQL parameters that enable TLS with the certificate in `directory`."""
+    return {
+        "ssl": "on",
+        "ssl_cert_file": f"{directory}/{CERTIFICATE_FILE}",
+        "ssl_key_file": f"{directory}/{PRIVATE_KEY_FILE}",
+    }
 
 
 def render_template(name: str, /, **variables: object) -> str:

@@ -111,7 +111,10 @@ class TlsIdentity(msgspec.Struct, frozen=True):
             decipher_only=False,
         )
         addresses = [x509.IPAddress(ipaddress.ip_address(address)) for address in ip_addresses]
-        names = x509.SubjectAlternativeName([*addresses, x509.DNSName(NODE_SERVER_NAME)])
+        host_names = [NODE_SERVER_NAME]
+        if any(address.value.is_loopback for address in addresses):
+            host_names.append("localhost")  # Patroni connects to a loopback address by this name.
+        names = x509.SubjectAlternativeName([*addresses, *map(x509.DNSName, host_names)])
         return cls(
             authority=sign(issuer, authority_key, certificate_signing),
             certificate=sign(x509.Name.from_rfc4514_string("O=cuesta cluster member"), member_key, names),

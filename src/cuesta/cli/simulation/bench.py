@@ -72,6 +72,10 @@ def bench(
     kill_node_at: Annotated[
         int | None, typer.Option(min=0, help="Kill a node after this many seconds.", rich_help_panel=_LOCAL)
     ] = None,
+    tls: Annotated[
+        bool,
+        typer.Option(help="Encrypt node and database traffic, as in production.", rich_help_panel=_LOCAL),
+    ] = False,
     url: Annotated[
         list[str] | None, typer.Option(help="A load balancer; repeatable.", rich_help_panel=_REMOTE)
     ] = None,
@@ -94,11 +98,13 @@ def bench(
         raise CommandError("at least one --rate must be above 0")
     setup: LocalSetup | RemoteSetup
     if url or queue_url:
-        if cores is not None or kill_node_at is not None:
-            raise CommandError("--cores and --kill-node-at apply only to a local cluster, without --url")
+        if cores is not None or kill_node_at is not None or tls:
+            raise CommandError(
+                "--cores, --kill-node-at and --tls apply only to a local cluster, without --url"
+            )
         setup, generator_count = _parse_remote_setup(url, queue_url), 1
     else:
-        setup = LocalSetup(nodes, database_nodes, cores, kill_node_at)
+        setup = LocalSetup(nodes, database_nodes, cores, kill_node_at, tls)
         _validate_local_setup(setup, load)
         uplink_rate = max(load.rates) / traffic.copy_count
         generator_count = min(

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.services.service import Service
+from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_body
 from cuesta.deploy.process import Command
 
@@ -15,12 +16,16 @@ class BackendNode(Service):
         super().__init__(name, context.data_directory)
         self._http_client = context.http_client
         self.endpoint = context.network.create_endpoint(self, "http")
-        self.url = f"http://{self.endpoint.address}"
-        self.direct_url = f"http://{self.endpoint.listen_address}"
+        scheme = "https" if context.is_encrypted else "http"
+        self.url = f"{scheme}://{self.endpoint.address}"
+        self.direct_url = f"{scheme}://{self.endpoint.listen_address}"
         """Reaches the node during a partition, like a client on the node's side of it."""
         host, port = self.endpoint.listen_address.split(":")
-        addresses = {"CUESTA_HOST": host, "CUESTA_PORT": port, "CUESTA_NODE_ADDRESS": self.endpoint.address}
-        self._command = Command(arguments, {**environment, **addresses})
+        variables = {"CUESTA_HOST": host, "CUESTA_PORT": port, "CUESTA_NODE_ADDRESS": self.endpoint.address}
+        if context.is_encrypted:
+            write_service_files(self.directory, context.identity.to_files())
+            variables["CUESTA_TLS_DIRECTORY"] = str(self.directory)
+        self._command = Command(arguments, {**environment, **variables})
 
     async def prepare_command(self) -> Command:
         return self._command

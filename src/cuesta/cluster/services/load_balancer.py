@@ -10,6 +10,7 @@ from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.services.service import Service
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.configuration import render_template
+from cuesta.deploy.credentials import AUTHORITY_FILE
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.process import Command
 from cuesta.deploy.programs import find_program
@@ -32,6 +33,7 @@ class LoadBalancer(Service):
         super().__init__(name, context.data_directory)
         self._upstreams = upstreams
         self._worker_count = worker_count
+        self._tls_files = {AUTHORITY_FILE: context.identity.authority} if context.is_encrypted else {}
         self.endpoint = context.network.create_endpoint(self, "http")
         self.url = f"http://{self.endpoint.address}"
 
@@ -71,5 +73,6 @@ class LoadBalancer(Service):
             worker_count=self._worker_count,
             load_balancer_count=self._upstreams.load_balancer_count,
             tls_directory=None,
+            node_authority_path=AUTHORITY_FILE if self._tls_files else None,
         )
-        write_service_files(self.directory, {"nginx.conf": config})
+        write_service_files(self.directory, {"nginx.conf": config, **self._tls_files})

@@ -10,6 +10,7 @@ from cuesta.cluster.tasks import run_concurrently
 from cuesta.deploy.configuration import (
     POSTGRESQL_PARAMETERS,
     SYNCHRONOUS_NODE_COUNT,
+    build_tls_parameters,
     format_database_url,
     render_template,
 )
@@ -97,7 +98,9 @@ class PatroniNode(DatabaseNode):
             client_hosts=[LOOPBACK_HOST],
             secrets=self._context.secrets,
             parameters=POSTGRESQL_PARAMETERS,
-            local_parameters={},
+            local_parameters=build_tls_parameters(DIRECTORY_PLACEHOLDER)
+            if self._context.is_encrypted
+            else {},
             synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
             bin_directory=(await find_program("postgres")).parent,
             config_directory=DIRECTORY_PLACEHOLDER,

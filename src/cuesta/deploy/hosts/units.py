@@ -13,6 +13,7 @@ from cuesta.deploy.archive.barman import Archive
 from cuesta.deploy.configuration import (
     POSTGRESQL_PARAMETERS,
     SYNCHRONOUS_NODE_COUNT,
+    build_tls_parameters,
     format_database_url,
     render_template,
 )
@@ -26,11 +27,7 @@ from cuesta.deploy.recovery.wal_position import Peer
 
 DATABASE_AUTHORITY_PATH = CONFIG_ROOT / "backend/database-authority.crt"
 NODE_AUTHORITY_PATH = CONFIG_ROOT / "nginx/node-authority.crt"
-TLS_PARAMETERS = {
-    "ssl": "on",
-    "ssl_cert_file": f"{CONFIG_ROOT}/database/{CERTIFICATE_FILE}",
-    "ssl_key_file": f"{CONFIG_ROOT}/database/{PRIVATE_KEY_FILE}",
-}
+TLS_PARAMETERS = build_tls_parameters(f"{CONFIG_ROOT}/database")
 
 
 @dataclass(frozen=True)
