@@ -5,6 +5,11 @@ import pytest
 from cuesta.server.http.asgi import HttpError
 from cuesta.server.overload import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, MAX_QUEUED_PER_RANCH
 from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
+from cuesta.server.webhooks.pacing import BatchPacer
+
+
+def create_queue(handled):
+    return AdmissionQueue(handled.extend, BatchPacer(0, lambda: False))
 
 
 def add_webhooks(queue, ranch_id, count):
@@ -21,7 +26,7 @@ async def wait_until_empty(queue):
 
 async def test_other_tasks_go_ahead_of_queued_webhooks():
     handled = []
-    queue = AdmissionQueue(handled.extend)
+    queue = create_queue(handled)
     webhooks = add_webhooks(queue, "", 2000)
     for _ in range(5):  # The database round trips of an edit.
         await asyncio.sleep(0)
@@ -32,7 +37,7 @@ async def test_other_tasks_go_ahead_of_queued_webhooks():
 
 async def test_one_ranch_cannot_fill_the_queue():
     handled = []
-    queue = AdmissionQueue(handled.extend)
+    queue = create_queue(handled)
     add_webhooks(queue, "flood", MAX_QUEUED_PER_RANCH)
     with pytest.raises(HttpError, match=f"{MAX_QUEUED_PER_RANCH} of them for this URL"):
         add_webhooks(queue, "flood", 1)
@@ -43,7 +48,7 @@ async def test_one_ranch_cannot_fill_the_queue():
 
 async def test_a_full_queue_refuses_until_it_drains():
     handled = []
-    queue = AdmissionQueue(handled.extend)
+    queue = create_queue(handled)
     add_webhooks(queue, "", MAX_QUEUE_LENGTH)
     with pytest.raises(HttpError, match=f"{MAX_QUEUE_LENGTH} webhooks are queued"):
         add_webhooks(queue, "ranch", 1)

@@ -1,4 +1,4 @@
-"""A node sleeps between batches only while it is busy and nothing waits."""
+"""A busy node delays its batches, and sleeps meanwhile unless other work is in progress."""
 
 import asyncio
 from types import SimpleNamespace
@@ -8,28 +8,36 @@ import pytest
 from cuesta.server.webhooks import pacing
 
 
-@pytest.mark.parametrize(
-    ("interval_s", "batch_size", "queue_length", "operation_count", "is_expected_to_sleep"),
-    [
-        (0.008, 20, 0, 0, True),
-        (0.008, 1, 0, 0, False),
-        (0.008, 20, 1, 0, False),
-        (0.008, 20, 0, 1, False),
-        (0, 20, 0, 0, False),
-    ],
-)
-async def test_sleep_conditions(
-    monkeypatch, interval_s, batch_size, queue_length, operation_count, is_expected_to_sleep
-):
-    sleeps_s, clock = [], SimpleNamespace(now=0.0)
-    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=sleeps_s.append))
-    pacer = pacing.BatchPacer(
-        interval_s, SimpleNamespace(operation_count=operation_count), lambda: queue_length
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0, sleeps_s=[])
+    monkeypatch.setattr(
+        pacing, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=clock.sleeps_s.append)
     )
-    for _ in range(100):
-        clock.now += 0.006
-        pacer.finish_batch(batch_size)
-        for _ in range(3):
-            await asyncio.sleep(0)
-    assert any(sleeps_s) == is_expected_to_sleep
-    assert max(sleeps_s, default=0) <= interval_s
+    return clock
+
+
+def schedule_batch(clock, max_interval_s, rate, may_sleep):
+    pacer, batch_started = pacing.BatchPacer(max_interval_s, may_sleep), asyncio.Event()
+    clock.now += 1
+    pacer.record_batch(rate)
+    pacer.schedule_batch(batch_started.set)
+    return batch_started
+
+
+@pytest.mark.parametrize(
+    ("max_interval_s", "rate", "expected_sleeps_s"),
+    [(0.02, 500, [0.02]), (0.02, 8000, [pacing.TARGET_BATCH_SIZE / 8000]), (0.02, 100, []), (0, 500, [])],
+)
+async def test_the_interval_depends_on_the_rate(clock, max_interval_s, rate, expected_sleeps_s):
+    await schedule_batch(clock, max_interval_s, rate, lambda: True).wait()
+    assert clock.sleeps_s == pytest.approx(expected_sleeps_s)
+
+
+async def test_work_in_progress_continues_while_the_batch_is_delayed(clock):
+    batch_started = schedule_batch(clock, 0.02, 500, lambda: False)
+    await asyncio.sleep(0.01)
+    assert not batch_started.is_set()
+    clock.now += 0.02
+    await batch_started.wait()
+    assert clock.sleeps_s == []

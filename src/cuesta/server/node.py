@@ -51,6 +51,7 @@ class Node:
         self.settings = settings
         self.clock = VerifiedClock(clock)  # For every decision. Estimates and gauges read `clock` itself.
         self.is_serving = False
+        self.interactive_request_count = 0  # Those that this process is relaying to its API workers.
         self.metrics = metrics = Metrics()
         self._is_registered = self._is_draining = self._has_clock_fault = False
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
@@ -82,7 +83,7 @@ class Node:
         )
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
-        pacer = BatchPacer(settings.batch_interval_s, database, lambda: self.webhook_endpoint.queue.length)
+        pacer = BatchPacer(settings.batch_interval_s, self._may_sleep)
         self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, pacer, metrics)
         metrics.registry.register(
             StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
@@ -166,6 +167,12 @@ class Node:
         await self.tasks.aclose()  # A change notification may have started a load.
         await self._downlinks.aclose()
         await self.peers.aclose()
+
+    def _may_sleep(self) -> bool:
+        """A sleep between batches would delay each round trip of this work."""
+        return not (
+            self.database.operation_count or self.ranches.load_count or self.interactive_request_count
+        )
 
     def _update_ring(self) -> None:
         addresses = self.peers.get_live_addresses()

@@ -92,7 +92,7 @@ def serve(
         bool, _option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")
     ] = _DEFAULTS.large_fragments,
     batch_interval_ms: Annotated[
-        int, _option("BATCH_INTERVAL_MS", "The delay that a busy node may add to save CPU.", min=0, max=20)
+        int, _option("BATCH_INTERVAL_MS", "The delay that a busy node may add to save CPU.", min=0, max=40)
     ] = DEFAULT_BATCH_INTERVAL_MS,
     tile_url: Annotated[str | None, _option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")] = None,
     tile_attribution: Annotated[str, _option("TILE_ATTRIBUTION", "The credit shown on the map.")] = "",

@@ -77,6 +77,7 @@ class Ranches:
         send_removals: Callable[[str, list[QueueUpdate]], None],
     ) -> None:
         self.is_store_available = True
+        self.load_count = 0  # In progress.
         self.owned_counts = (0, 0)  # Ranches and collars, as of the latest poll.
         self.unwritten_contacts: dict[str, Contact] = {}  # Drained from reconcilers, by DevEUI.
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
@@ -197,6 +198,7 @@ class Ranches:
 
     async def _run_requested_loads(self, ranch: LoadedRanch) -> None:
         has_failed = ranch.ranch_id in self._load_slots.failing_ranch_ids
+        self.load_count += 1
         try:
             while ranch.is_load_requested:
                 async with self._load_slots.acquire(ranch.ranch_id):
@@ -212,6 +214,7 @@ class Ranches:
             self._ownership.remove_ranch(ranch.ranch_id)
             self._unload_ranch(ranch.ranch_id)
         finally:
+            self.load_count -= 1
             ranch.load_task = None
 
     async def _load_changes(self, ranch: LoadedRanch) -> None:

@@ -1,6 +1,6 @@
-"""Queues webhooks, and hands them on in batches, one batch per iteration of the event loop.
+"""Queues webhooks, and hands them on in batches, at most one per iteration of the event loop.
 
-A batch is whatever arrived during the previous iteration, so it grows with the load, and the cost per webhook
+A batch is whatever arrived since the previous one, so it grows with the load, and the cost per webhook
 falls (journal/webhook-cost.md). Its limit protects edits and receipts, which need an iteration for each of
 their database round trips.
 
@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from cuesta.server import overload
 from cuesta.server.http.asgi import HttpError
+from cuesta.server.webhooks.pacing import BatchPacer
 
 
 class Webhook(Struct, gc=False):
@@ -33,8 +34,9 @@ class Webhook(Struct, gc=False):
 
 
 class AdmissionQueue:
-    def __init__(self, handle_batch: Callable[[list[Webhook]], None]) -> None:
+    def __init__(self, handle_batch: Callable[[list[Webhook]], None], pacer: BatchPacer) -> None:
         self._handle_batch = handle_batch
+        self._pacer = pacer
         self._webhooks: deque[Webhook] = deque()
         self._counts_by_ranch: dict[str, int] = {}
 
@@ -51,12 +53,13 @@ class AdmissionQueue:
         self._webhooks.append(webhook)
         self._counts_by_ranch[ranch_id] = ranch_count + 1
         if len(self._webhooks) == 1:
-            asyncio.get_running_loop().call_soon(self._run_batch)
+            self._pacer.schedule_batch(self._run_batch)
 
     def _run_batch(self) -> None:
         batch = [self._webhooks.popleft() for _ in range(min(len(self._webhooks), overload.MAX_BATCH_SIZE))]
         if self._webhooks:
             asyncio.get_running_loop().call_soon(self._run_batch)
+        self._pacer.record_batch(len(batch))
         late_before = time.monotonic() - overload.MAX_QUEUE_DELAY_S
         for webhook in batch:
             webhook.is_late = webhook.queued_at < late_before

@@ -37,9 +37,8 @@ class WebhookEndpoint:
     def __init__(
         self, settings: NodeSettings, router: WebhookRouter, pacer: BatchPacer, metrics: Metrics
     ) -> None:
-        self.queue = AdmissionQueue(self._handle_batch)
+        self.queue = AdmissionQueue(self._handle_batch, pacer)
         self._router = router
-        self._pacer = pacer
         self._waiting: dict[asyncio.Future[Outcome], Webhook] = {}
         self._get_counter = cache(metrics.webhooks.labels)
         self._get_counter("handled")  # The alert CuestaNoWebhooks needs this series before the first one.
@@ -129,7 +128,6 @@ class WebhookEndpoint:
             self._get_counter(outcome).inc(outcomes.count(outcome))
         for webhook in finished:  # Last, because each response is a system call.
             webhook.respond(None)
-        self._pacer.finish_batch(len(batch))
 
     def _finish_webhook(self, outcome: asyncio.Future[Outcome]) -> None:
         webhook = self._waiting.pop(outcome)

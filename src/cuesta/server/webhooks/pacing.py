@@ -1,47 +1,55 @@
-"""Lets webhooks accumulate for a few milliseconds, as a network card coalesces interrupts.
+"""Lets webhooks accumulate for some milliseconds, as a network card coalesces interrupts.
 
-Waking for each request and response costs more than handling it, and leaves the processor's caches cold. So
-after a batch the whole process sleeps, unless a webhook or a transaction waits (journal/webhook-cost.md).
+The first webhooks of a batch find the processor's caches cold, and cost twice as much as the later ones. So
+batches start at intervals. In between the whole process sleeps, so that no request or response wakes it,
+unless work with several round trips is in progress (journal/webhook-cost.md).
 """
 
 import asyncio
 import time
 from collections.abc import Callable
 
-from cuesta.storage.connection.database import Database
-
+TARGET_BATCH_SIZE = 40  # A larger batch adds latency, and saves almost no CPU time.
+_MIN_BATCH_SIZE = 3  # At a lower rate, no batch is delayed.
 _RATE_WINDOW_S = 0.25
-_MIN_WEBHOOKS_PER_INTERVAL = 1.5  # At a lower rate, a sleep would only add latency.
-_SETTLING_ITERATION_COUNT = 2  # In which a batch's tasks send their requests.
+_SETTLING_ITERATION_COUNT = 2  # In which the previous batch's tasks send their requests.
+_RECHECK_INTERVAL_S = 0.003
 
 
 class BatchPacer:
-    """An `interval_s` of 0 disables it."""
+    """A `max_interval_s` of 0 disables it."""
 
-    def __init__(self, interval_s: float, database: Database, get_queue_length: Callable[[], int]) -> None:
-        self._interval_s = interval_s
-        self._database = database
-        self._get_queue_length = get_queue_length
-        self._is_busy = self._is_scheduled = False
-        self._window_started_at = self._woke_at = 0.0
+    def __init__(self, max_interval_s: float, may_sleep: Callable[[], bool]) -> None:
+        self._max_interval_s = max_interval_s
+        self._may_sleep = may_sleep
+        self._interval_s = self._next_batch_at = self._window_started_at = 0.0
         self._window_webhook_count = 0
 
-    def finish_batch(self, webhook_count: int) -> None:
+    def record_batch(self, webhook_count: int) -> None:
+        """Call at the start of each batch."""
         self._window_webhook_count += webhook_count
         now = time.monotonic()
         if (elapsed_s := now - self._window_started_at) > _RATE_WINDOW_S:
             rate = self._window_webhook_count / elapsed_s
-            self._is_busy = rate * self._interval_s >= _MIN_WEBHOOKS_PER_INTERVAL
+            is_busy = rate * self._max_interval_s >= _MIN_BATCH_SIZE
+            self._interval_s = min(self._max_interval_s, TARGET_BATCH_SIZE / rate) if is_busy else 0.0
             self._window_started_at, self._window_webhook_count = now, 0
-        if self._is_busy and not self._is_scheduled:
-            self._is_scheduled = True
-            self._sleep_after(_SETTLING_ITERATION_COUNT)
+        self._next_batch_at = now + self._interval_s
 
-    def _sleep_after(self, iteration_count: int) -> None:
-        if iteration_count:
-            asyncio.get_running_loop().call_soon(self._sleep_after, iteration_count - 1)
-            return
-        self._is_scheduled = False
-        if not self._get_queue_length() and not self._database.operation_count:
-            time.sleep(max(0.0, self._woke_at + self._interval_s - time.monotonic()))
-            self._woke_at = time.monotonic()
+    def schedule_batch(
+        self, run_batch: Callable[[], None], iteration_count: int = _SETTLING_ITERATION_COUNT
+    ) -> None:
+        """Call `run_batch` once it is due. The process does not sleep within `iteration_count` iterations."""
+        loop = asyncio.get_running_loop()
+        delay_s = self._next_batch_at - time.monotonic()
+        if delay_s <= 0:
+            loop.call_soon(run_batch)
+        elif iteration_count:
+            loop.call_soon(self.schedule_batch, run_batch, iteration_count - 1)
+        elif self._may_sleep():
+            time.sleep(delay_s)
+            loop.call_soon(run_batch)  # The event loop first reads what has arrived.
+        elif delay_s > _RECHECK_INTERVAL_S:
+            loop.call_later(_RECHECK_INTERVAL_S, self.schedule_batch, run_batch, 1)
+        else:
+            loop.call_later(delay_s, run_batch)

@@ -151,17 +151,20 @@ class WorkerPool:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
+        is_interactive = not overload.is_bulk_request(scope)
+        worker = self._select_interactive_worker(ranch_id) if is_interactive else self._bulk_worker
+        self._node.interactive_request_count += is_interactive
         try:
             is_urgent, receive = await detect_urgency(scope, receive)
-            worker = self._urgent_worker if is_urgent else self._select_worker(ranch_id, scope)
+            worker = self._urgent_worker if is_urgent else worker
             await worker.relay_request(ranch_id, scope, receive, send)
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)
+        finally:
+            self._node.interactive_request_count -= is_interactive
 
-    def _select_worker(self, ranch_id: str, scope: Scope) -> _Worker:
-        if overload.is_bulk_request(scope):
-            return self._bulk_worker
+    def _select_interactive_worker(self, ranch_id: str) -> _Worker:
         return min(
             self._interactive_workers,
             key=lambda worker: (ranch_id not in worker.request_counts, worker.compute_load()),
