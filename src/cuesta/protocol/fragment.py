@@ -74,7 +74,7 @@ class TransferPlan(NamedTuple):
         if (fragment_index + 1) * size > len(body):
             body += self.compute_checksum(key, dev_eui)
         data = body[fragment_index * size : (fragment_index + 1) * size]
-        return encode_fragment(Fragment(self.transfer, fragment_index, hint, data))
+        return _encode_header(self.transfer, fragment_index, hint) + data
 
 
 def split_body(
@@ -145,6 +145,7 @@ def plan_due_notice(version: int) -> TransferPlan:
     return split_body(version, DUE_NOTICE_PREFIX, partial(compute_due_notice_checksum, version=version))
 
 
+@lru_cache(1024)
 def remove_timing(hint: PollHint) -> PollHint:
     """Return the nearest hint that needs no extra bytes, and that every collar reads alike."""
     hint = PollHint(hint.interval_s, hint.acknowledgement_count)
@@ -162,16 +163,20 @@ def read_transfer(reader: BitReader) -> Transfer:
 
 
 def encode_fragment(fragment: Fragment) -> bytes:
+    return _encode_header(fragment.transfer, fragment.fragment_index, fragment.hint) + fragment.data
+
+
+@lru_cache(4096)  # A herd's collars share a few.
+def _encode_header(transfer: Transfer, fragment_index: int, hint: PollHint) -> bytes:
     writer = BitWriter()
-    write_transfer(writer, fragment.transfer)
-    writer.write(fragment.fragment_index, _INDEX_BITS)
-    hint = fragment.hint
+    write_transfer(writer, transfer)
+    writer.write(fragment_index, _INDEX_BITS)
     if hint.next_uplink_s or hint.doubles_interval:
         _write_hint(writer, _TIMED_HINT_MARKER)
         writer.write(hint.next_uplink_s or 0, _NEXT_UPLINK_BITS)
         writer.write(hint.doubles_interval, 1)
     _write_hint(writer, hint)
-    return writer.to_bytes() + fragment.data
+    return writer.to_bytes()
 
 
 def decode_fragment(payload: bytes, has_timed_hints: bool = False) -> Fragment:

@@ -49,17 +49,17 @@ class DownlinkLimitEstimator:
 
 def record_outcome(estimators: Sequence[DownlinkLimitEstimator], time: float, is_sent: bool) -> None:
     """Record an attempt at `time` for which the server tried the gateways of `estimators`, in order."""
-    penalties = []
-    for index in range(len(_LIMITS)):
-        for estimator in estimators:
-            sent_times = estimator.sent_times[index]
+    penalties, no_limit_penalty = [], 0.0 if is_sent else 1.0
+    # Any one of the gateways may have a higher limit.
+    no_capacity_penalty = is_sent * _SENT_BEYOND_LIMIT_PENALTY / len(estimators)
+    for hypothesis in zip(*[estimator.sent_times for estimator in estimators], strict=True):
+        for sent_times in hypothesis:
             if sent_times[0] + MINUTE_S <= time:
                 if is_sent:
                     sent_times.append(time)
-                penalties.append(0.0 if is_sent else 1.0)
+                penalties.append(no_limit_penalty)
                 break
         else:
-            # Any one of the gateways may have a higher limit.
-            penalties.append(is_sent * _SENT_BEYOND_LIMIT_PENALTY / len(estimators))
+            penalties.append(no_capacity_penalty)
     for estimator in estimators:
-        estimator.add_penalties(penalties, 0.0 if is_sent else 1.0)
+        estimator.add_penalties(penalties, no_limit_penalty)

@@ -128,9 +128,11 @@ class Router:
                     route.gateway, route.window, now, route.window.gateway_off_time_factor
                 ):
                     return []  # The server would schedule the frame, and the gateway would drop it.
-                frame = route.frame
-                if any(other.schedule.has_interference(frame) for other in route.gateway.neighbours):
-                    route.success_probability *= _INTERFERED_SUCCESS_FACTOR
+                channel = route.frame[2:]
+                for neighbour in route.gateway.neighbours:
+                    if neighbour.schedule.has_overlap(route.start, route.airtime_s, channel):
+                        route.success_probability *= _INTERFERED_SUCCESS_FACTOR
+                        break
                 routes.append(route)
                 if self._tries_all_gateways:
                     break
@@ -181,7 +183,7 @@ class Router:
                 min(frame_count, slot_count) >= 1
                 and payload_bytes <= window.payload_limit
                 and not self._is_in_off_time(gateway, window, now, window.off_time_factor)
-                and not gateway.schedule.list_overlaps(start, airtime_s)
+                and not gateway.schedule.has_overlap(start, airtime_s)
             ):
                 free_slot_count = min(
                     frame_count, sum(slot_counts) if self._is_enforced else min(slot_counts)

@@ -33,19 +33,17 @@ class TransmitSchedule:
         count = self.count_frames(after)
         return self._frames[-count][0] if count else inf
 
-    def list_overlaps(self, start: float, airtime_s: float) -> list[Frame]:
-        if not self._frames or self._frames[-1][0] < start - _MAX_AIRTIME_S:
-            return []
-        return [
-            frame
-            for frame in self._frames[bisect_left(self._frames, (start - _MAX_AIRTIME_S,)) :]
-            if -frame[1] - _TRANSMIT_GAP_S < frame[0] - start < airtime_s + _TRANSMIT_GAP_S
-        ]
-
-    def has_interference(self, other: Frame) -> bool:
-        """Return whether a frame overlaps `other` with the same frequency and spreading factor."""
-        overlaps = self.list_overlaps(other[0], other[1])
-        return bool(overlaps) and any(frame[2:] == other[2:] for frame in overlaps)
+    def has_overlap(self, start: float, airtime_s: float, channel: tuple[int, int] | None = None) -> bool:
+        """With `channel`, only frames with that frequency and spreading factor count."""
+        for frame in reversed(self._frames):
+            offset_s = frame[0] - start
+            if offset_s < -_MAX_AIRTIME_S:
+                break
+            if -frame[1] - _TRANSMIT_GAP_S < offset_s < airtime_s + _TRANSMIT_GAP_S and (
+                channel is None or channel == frame[2:]
+            ):
+                return True
+        return False
 
     def compute_frames_per_minute(self, now: float) -> float:
         return self.count_frames(now - _HISTORY_S) * MINUTE_S / _HISTORY_S

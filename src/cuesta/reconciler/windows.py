@@ -64,7 +64,14 @@ def find_window(settings: DeliverySettings, event: DownlinkSent) -> Window | Non
     """Return the window that `event` names, if any."""
     if not (event.frequency_hz and event.spreading_factor and event.bandwidth_hz):
         return None
-    channel = Channel(event.frequency_hz, DataRate(event.spreading_factor, event.bandwidth_hz))
+    return _find_window(settings, event.frequency_hz, event.spreading_factor, event.bandwidth_hz)
+
+
+@lru_cache(maxsize=1024)
+def _find_window(
+    settings: DeliverySettings, frequency_hz: int, spreading_factor: int, bandwidth_hz: int
+) -> Window | None:
+    channel = Channel(frequency_hz, DataRate(spreading_factor, bandwidth_hz))
     is_rx2 = channel == REGIONS[settings.region].get_rx2_channel(settings.rx2_spreading_factor)
     return _build_window(settings, channel, RX2_OFFSET_S * is_rx2)
 
