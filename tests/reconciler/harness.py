@@ -23,6 +23,8 @@ class Ranch:
         self.reconciler = RanchReconciler(settings, RanchGateways(self.gateways))
         self.now = START
         self.is_overloaded = False
+        self.max_report_bytes = 51
+        self.storage_loss = None  # Of the latest `request_payload`.
         self.records = {}
         self.frame_counters = {}
 
@@ -47,7 +49,7 @@ class Ranch:
             received_at=self.now,
             frame_counter=self.frame_counters[collar.dev_eui],
             port=PORT,
-            payload=collar.build_report(CENTER, 90),
+            payload=collar.build_report(CENTER, 90, self.max_report_bytes),
             frequency_hz=868_100_000,
             spreading_factor=spreading_factor,
             bandwidth_hz=125_000,
@@ -57,9 +59,10 @@ class Ranch:
     def handle_event(self, event):
         return self.reconciler.handle_event(event, self.now, self.is_overloaded) or NO_COMMANDS
 
-    def request_payload(self, collar, **options):
+    def request_payload(self, collar, uplink=None, **options):
         """Send an uplink, and return the payload that it enqueues."""
-        commands = self.handle_event(self.build_uplink(collar, **options))
+        commands = self.handle_event(uplink or self.build_uplink(collar, **options))
+        self.storage_loss = commands.storage_loss
         for claim in commands.claims:
             self.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
         return commands.queue_update and commands.queue_update.payload

@@ -110,14 +110,6 @@ def test_delayed_report_from_before_the_first_fence_is_no_storage_loss(ranch):
     assert ranch.handle_event(delayed_uplink).storage_loss is None
 
 
-def test_move_that_arrives_after_a_storage_loss_proves_it(ranch, collar):
-    ranch.update_record(collar, assignments=create_plan(3))
-    collar.erase_storage()
-    for payload in build_payloads(create_plan(1)[0], dev_eui=collar.dev_eui):
-        collar.receive_downlink(payload, ranch.now)
-    assert ranch.handle_event(ranch.build_uplink(collar)).storage_loss
-
-
 def test_handover_from_a_fence_that_the_collar_missed_is_not_sent(ranch, collar):
     move = Assignment(
         100, create_paddock(99, radius=800), previous_fingerprint=create_paddock(98).fingerprint

@@ -63,6 +63,24 @@ def test_webhooks_that_are_retried_after_equal_delays_are_no_restart(ranch):
     assert ranch.reconciler.drain_contacts() == []
 
 
+@pytest.mark.parametrize("latest_session_id", ["", "rejoined"])
+def test_replay_that_looks_like_a_counter_reset_changes_no_position_or_escape(ranch, latest_session_id):
+    collar = ranch.add_collar(FIRST)
+    ranch.run_transfer(collar)
+    outside = collar.build_report((CENTER[0] + 5000, CENTER[1]), 90)
+    old_uplinks = [structs.replace(ranch.build_uplink(collar), payload=outside) for _ in range(6)]
+    for uplink in old_uplinks:
+        ranch.handle_event(uplink)
+    for _ in range(20):
+        ranch.handle_event(structs.replace(ranch.build_uplink(collar), session_id=latest_session_id))
+    expected = CENTER, ranch.now, Containment.CONTAINED
+    for uplink in old_uplinks:
+        ranch.now += 30
+        assert ranch.handle_event(structs.replace(uplink, received_at=ranch.now)) == NO_COMMANDS
+    [contact] = ranch.reconciler.drain_contacts()
+    assert (contact.position, contact.position_at, contact.containment) == expected
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_no_order_of_a_healthy_collars_reports_is_a_storage_loss(ranch, seed, monkeypatch):
     stream, uplinks, handle_event = random.Random(seed), [], ranch.handle_event
@@ -98,17 +116,6 @@ def test_late_receipt_between_short_reports_is_no_storage_loss(ranch):
         if commands.queue_update and commands.queue_update.payload:
             collar.receive_downlink(commands.queue_update.payload, ranch.now)
     assert [claim.version for claim in commands.claims] == [MOVES[0].version]
-
-
-def test_storage_loss_is_proved_by_a_move_that_was_stored_after_it(ranch):
-    collar = ranch.add_collar(FIRST)
-    ranch.run_transfer(collar)
-    ranch.update_record(collar, assignments=MOVES)
-    payload = ranch.exchange_frames(collar, is_lost=True)
-    collar.erase_storage()
-    collar.receive_downlink(payload, ranch.now)
-    ranch.exchange_frames(collar)
-    assert ranch.handle_event(ranch.build_uplink(collar)).storage_loss.confirmed_version == FIRST.version
 
 
 def test_unanswered_probe_backs_off_and_flags_the_collar(ranch):

@@ -34,6 +34,11 @@ class CollarRecord(Struct, frozen=True, gc=False):
     may_be_ahead_of_backup: bool = False  # It has acknowledged no version from after the latest restore.
     confirmed_fence: Fence | None = None  # None if it is unknown.
 
+    @property
+    def last_version(self) -> int:
+        """The highest version that this record can have delivered."""
+        return self.assignments[-1].version if self.assignments else self.confirmed_version
+
 
 class ReceiptClaim(Struct, frozen=True, gc=False):
     """A collar's acknowledgement, not yet verified."""
@@ -58,6 +63,9 @@ class StorageLoss(Struct, frozen=True, gc=False):
     dev_eui: str
     confirmed_version: int
     received_at: float
+    spent_version: int = 0  # The collar may have activated this version, and then ignores all lower ones.
+    # False if `confirmed_version` is 0 or its loss is known, and the collar ignores its assigned versions.
+    is_new: bool = True
 
 
 class Condition(Enum):

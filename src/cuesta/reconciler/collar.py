@@ -8,7 +8,8 @@ from msgspec import Struct, field, structs
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment, Fence, Point, add_points
-from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim, StorageLoss
+from cuesta.protocol.fragment import Transfer
+from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim
 from cuesta.protocol.report import (
     NO_TRANSFER,
     ActiveSection,
@@ -20,7 +21,6 @@ from cuesta.protocol.report import (
     TransferState,
 )
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.reconciler.storage_probe import build_probe_transfer
 from cuesta.reconciler.uplink_loss import LinkHistory
 from cuesta.reconciler.uplink_order import UplinkOrder, decode_order, encode_order
 
@@ -44,6 +44,7 @@ class CollarState(Struct, gc=False):
     bandwidth_hz: int = 0
     active: ActiveSection | None = None
     progress: TransferSection = NO_TRANSFER
+    reported_transfer: Transfer | None = None  # Of the latest report that had a progress section.
     stored: Receipt | None = None
     status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
     announced_capabilities: Capabilities | None = None
@@ -55,6 +56,7 @@ class CollarState(Struct, gc=False):
     # Verdicts that `record` does not show, so that repeating the acknowledgement costs no query.
     settled_receipts: tuple[Receipt, ...] = ()
     settled_loss_version: int = 0
+    reissued_at: float = 0.0  # Of the latest reissue for versions that the collar ignored.
     invalid_receipt: Receipt | None = None  # Its tag does not match the registered key.
 
     @property
@@ -130,6 +132,8 @@ class CollarState(Struct, gc=False):
         elif report.active and self.active:
             self.active = ActiveSection(self.active.receipt, report.active.containment)
         self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
+        if report.progress:
+            self.reported_transfer = report.progress.transfer
         if report.stored and not (self.stored and _is_repeated(report.stored, self.stored)):
             self.stored = report.stored
         self.is_escaped = self.is_escaped_after(report)
@@ -138,6 +142,15 @@ class CollarState(Struct, gc=False):
                 self.battery_percent = telemetry.battery_percent
             if position := telemetry.position or self._resolve_offset(telemetry.offset):
                 self.position, self.position_at = position, self.last_seen_at
+
+    def remove_observations(self, report: Report) -> Report:
+        """Return `report` with what delivery needs, and with no news about the animal."""
+        containment = self.active.containment if self.active else Containment.NOT_ENTERED
+        active = report.active and ActiveSection(report.active.receipt, containment)
+        status = report.status
+        if status and self.status:
+            status = StatusSection(status.has_valid_time, self.status.handover, status.capabilities)
+        return Report(active, report.progress, report.stored, status=status)
 
     def _resolve_offset(self, offset: Point | None) -> Point | None:
         fence = self.find_fence(self.active.receipt.version) if self.active else None
@@ -208,37 +221,17 @@ class CollarState(Struct, gc=False):
             active and active.receipt.version < self.record.confirmed_version != self.settled_loss_version
         )
 
-    def detect_storage_loss(self, uplink: Uplink, report: Report, received_at: float) -> StorageLoss | None:
-        """Return a loss that is proved by the answer to a downlink that followed the confirmed version.
+    def lacks_fences(self, active: ActiveSection | None) -> bool:
+        """Return whether `active` shows no version, or one below the confirmed version."""
+        return active is not None and active.receipt.version < max(self.record.confirmed_version, 1)
 
-        That downlink is the probe, or a later move: a collar that stores one accepts no earlier version. A
-        short report may lack the stored move, which then comes from an earlier frame of the same sequence.
-        """
-        version = self.record.confirmed_version
-        transfer = report.progress and report.progress.transfer
-        is_proved = transfer is not None and transfer == build_probe_transfer(version)
-        if report.active and report.active.receipt.version < version:
-            is_latest = self.order.is_latest(uplink)
-            stored = report.stored or (self.stored if is_latest else None)
-            if stored is not None and stored.version > version:
-                is_recent = is_latest and uplink.received_at > self.record.confirmed_at
-                is_proved |= self._was_stored_after_confirmation(report, stored.version, is_recent)
-        if is_proved and version != self.settled_loss_version:
-            return StorageLoss(self.record.dev_eui, version, received_at)
-        return None
-
-    def _was_stored_after_confirmation(self, report: Report, stored_version: int, is_recent: bool) -> bool:
-        """A collar with a stored plan holds later moves in its reports from before the confirmation too."""
+    def may_ignore_versions(self) -> bool:
+        """The highest version ever activated survives a storage loss, and no report shows it."""
         record = self.record
-        if not (report.status or self.status or self.announced_capabilities):
-            return True
-        has_no_fence = report.active is not None and not report.active.receipt.version
-        if is_recent and has_no_fence and stored_version > record.stored_version:
-            return True
-        return any(
-            item.version == stored_version and item.assigned_at > record.confirmed_at
-            for item in record.assignments
-        )
+        if not self.lacks_fences(self.active):
+            return False
+        has_later_version = len(record.assignments) > 1 or record.may_be_ahead_of_backup
+        return bool(record.confirmed_version) or (has_later_version and not self.holds_withdrawn_move)
 
     def build_contact(self, condition: Condition | None) -> Contact:
         active, progress = self.active, self.progress

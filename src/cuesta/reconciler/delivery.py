@@ -22,11 +22,13 @@ from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import EncodingName
+from cuesta.reconciler.storage_probe import build_challenge_transfer, plan_challenge
 from cuesta.reconciler.transfer_planning import plan_delivery
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
 # attempts gives a weak collar as many more attempts as its link needs.
 _DEAF_ARRIVAL_COUNT = 7.0
+_CHALLENGE_ARRIVAL_COUNT = 2.0
 _MIN_SUCCESS_PROBABILITY = 0.2
 _KEY_MISMATCH_FAILURE_COUNT = 2
 _SCHEDULED_LEAD_S = 7200.0
@@ -53,12 +55,22 @@ class Delivery(Struct, gc=False):
     _expected_arrival_count: float = 0.0
     _checksum_failure_count: int = 0
     _condition_since: float = 0.0
+    _sends_challenge: bool = False
+    _answer_arrival_count: float | None = None  # `_expected_arrival_count` at the answer to the challenge.
 
     @property
     def plan(self) -> TransferPlan:
+        if self._sends_challenge:
+            return plan_challenge(self.collar.record)
         if self._plan is None:
             self._plan = plan_delivery(self.collar, self.assignment, self.encoding, self._payload_limit)
         return self._plan
+
+    @property
+    def is_ignored(self) -> bool:
+        """Whether the collar has answered the challenge, and then taken none of many fragments."""
+        start = self._answer_arrival_count
+        return start is not None and self._expected_arrival_count - start >= _DEAF_ARRIVAL_COUNT
 
     @property
     def accepts_timed_hint(self) -> bool:
@@ -98,6 +110,8 @@ class Delivery(Struct, gc=False):
             progress = NO_TRANSFER
         has_changed = progress != self._progress
         self._progress = progress
+        is_stalled = not (has_changed or progress.transfer)
+        self._update_challenge(is_stalled, was_sent=sent_success_probability is not None)
         if progress.state >= TransferState.DELTA_FAILED and self.encoding == EncodingName.DELTA:
             self.encoding = EncodingName.COMPACT
         # Once the collar holds a part of the body, the body must not change.
@@ -119,6 +133,18 @@ class Delivery(Struct, gc=False):
             self._back_off(Condition.NOT_RECEIVING, now)
         elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT and self.condition is None:
             self.condition, self._condition_since = Condition.NOT_RECEIVING, now
+
+    def _update_challenge(self, is_stalled: bool, was_sent: bool) -> None:
+        """Send the challenge in place of every second fragment, until the collar answers either."""
+        collar = self.collar
+        if not (is_stalled and collar.may_ignore_versions()):
+            self._sends_challenge, self._answer_arrival_count = False, None
+        elif collar.reported_transfer != build_challenge_transfer(collar.record):
+            is_needed = self._expected_arrival_count >= _CHALLENGE_ARRIVAL_COUNT
+            self._sends_challenge = is_needed and self._sends_challenge != was_sent
+            self._answer_arrival_count = None
+        elif self._answer_arrival_count is None:
+            self._sends_challenge, self._answer_arrival_count = False, self._expected_arrival_count
 
     def _back_off(self, condition: Condition, now: float) -> None:
         if self.condition is not condition:

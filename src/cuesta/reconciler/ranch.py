@@ -26,6 +26,7 @@ from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.link_survey import LinkSurvey, RanchSurvey
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.storage_loss import detect_storage_loss
 from cuesta.reconciler.uplink_order import convert_timestamp
 
 # The gateways' copies of an uplink arrive within milliseconds of each other.
@@ -122,6 +123,8 @@ class RanchReconciler:
     def resolve_storage_loss(self, loss: StorageLoss) -> None:
         if collar := self._collars.get(loss.dev_eui):
             collar.settled_loss_version = loss.confirmed_version
+            if not loss.is_new:
+                collar.reissued_at = loss.received_at
 
     def resolve_escape(self, contact: Contact) -> None:
         if collar := self._collars.get(contact.dev_eui):
@@ -165,16 +168,19 @@ class RanchReconciler:
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
         report = _read_report(uplink)
         received_at = convert_timestamp(uplink.received_at, now)
-        queue_update = None
+        queue_update = transfer = storage_loss = None
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
             self._dispatcher.accounting.record_copy(collar)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
             queue_update = self._apply_new_uplink(collar, uplink, report, received_at, frame_gap)
+            transfer = collar.reported_transfer
         if report is None:
             return None
         claims = collar.list_claims(uplink, report, received_at)
-        storage_loss = collar.detect_storage_loss(uplink, report, received_at)
+        if transfer := report.progress.transfer if report.progress else transfer:
+            delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
+            storage_loss = detect_storage_loss(collar, delivery, transfer, report, received_at)
         contact = self._build_contact(collar) if collar.is_escaped != collar.record.is_escaped else None
         if queue_update or claims or storage_loss or contact:
             airtime_claim = enqueue_at = None
@@ -190,7 +196,9 @@ class RanchReconciler:
     ) -> QueueUpdate | None:
         previous_uplink_at, previous_receptions = collar.uplink_at, collar.receptions
         if not frame_gap:
-            collar.stored = None  # Sequences of frame counters have no order.
+            collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
+        if report and received_at < collar.order.provisional_until:
+            report = collar.remove_observations(report)
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.measure_link(collar, frame_gap)
         self.link_survey.record_uplink(collar, frame_gap)

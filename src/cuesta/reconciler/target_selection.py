@@ -3,7 +3,7 @@
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collar import CollarState
-from cuesta.reconciler.storage_probe import StorageProbe, build_probe_transfer
+from cuesta.reconciler.storage_probe import StorageProbe, build_challenge_transfer, build_probe_transfer
 
 _ACTIVATION_TOLERANCE_S = 60.0
 # A long plan is topped up only once this fraction of the collar's plan is free, several moves per downlink.
@@ -28,11 +28,10 @@ def select_target(collar: CollarState, now: float) -> Assignment | None:
             upcoming.append(assignment)
     if due and due.version > newest_version:
         return due
-    transfer = collar.progress.transfer if collar.progress.state is TransferState.RECEIVING else None
-    # A collar ignores the probe while it receives a later version.
-    if collar.may_have_lost_storage() and not (transfer and transfer.version > record.confirmed_version):
-        if transfer == build_probe_transfer(record.confirmed_version):
-            return None
+    if collar.may_have_lost_storage():
+        answers = build_probe_transfer(record.confirmed_version), build_challenge_transfer(record)
+        if collar.reported_transfer in answers:
+            return None  # While the collar acknowledges downlinks, a small report has no active section.
         return StorageProbe(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
     if due and _needs_due_notice(collar, due, now):
         return DueNotice(due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at)

@@ -44,6 +44,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     ended_sessions: tuple[int, ...] = ()
     fingerprints: bytes = b""  # Of the latest accepted uplinks.
     candidate: _Candidate | None = None
+    # Until this time, the latest uplinks can be a replay that no live uplink has interrupted yet.
+    provisional_until: int = 0
 
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
@@ -58,6 +60,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         frame_gap = max(counter - self.frame_counter, 0) if session == self.session else 0
         if frame_gap and counter > self.max_frame_counter:
             self.candidate = None
+            if self.frame_counter < self.max_frame_counter:
+                self.provisional_until = 0
         elif fingerprint in self.fingerprints or not self._detect_restart(uplink, session, frame_gap, now):
             return None
         if session != self.session:
@@ -76,6 +80,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         is_new_session = session != self.session and session not in self.ended_sessions
         if is_recent and (is_new_session or 0 < frame_gap <= _MAX_FRAME_GAP):
             self.candidate = None
+            if is_new_session:
+                self.provisional_until = 0
             return True
         previous, first_arrived_at, uplink_count = self.candidate, now, 1
         if previous and previous.session == session and previous.frame_counter <= uplink.frame_counter:
@@ -90,7 +96,10 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             session, uplink.frame_counter, timestamp, now, first_arrived_at, uplink_count
         )
         is_live = is_recent or now - first_arrived_at >= _MIN_RESTART_DURATION_S
-        return is_live and uplink_count >= RESTART_UPLINK_COUNT
+        if not is_live or uplink_count < RESTART_UPLINK_COUNT:
+            return False
+        self.provisional_until = int(first_arrived_at + _MIN_RESTART_DURATION_S - MAX_WEBHOOK_LATENCY_S)
+        return True
 
 
 encode_order = msgspec.msgpack.Encoder().encode

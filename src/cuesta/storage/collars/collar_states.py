@@ -24,7 +24,8 @@ FACT_COLUMNS = f"""
             AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version))
             THEN reported_stored_version
         ELSE 0
-    END AS unknown_version, (SELECT version_floor FROM installation), seen_at IS NOT NULL AS is_heard,
+    END AS unknown_version, (SELECT version_floor FROM installation),
+    seen_at IS NOT NULL OR greatest(confirmed_version, stored_version) > 0 AS is_heard,
     coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,

@@ -30,20 +30,28 @@ async def reissue_plans(ranch: LockedRanch, spent_versions: Mapping[str, int]) -
 
 
 async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLoss) -> None:
-    """Flag a collar that has lost its fences, and reissue its plan unless all of it is still to be delivered.
+    """Flag a collar that has lost its fences, and reissue its plan unless it still accepts all of it.
 
-    This is a compare-and-set: it acts once per confirmed version.
+    This is a compare-and-set: a new loss acts once per confirmed version, and a reissue is above the versions
+    that caused it.
     """
     async with write_ranch(database, ranch_id, loss.received_at) as ranch:
         spent_version = await ranch.connection.fetchval(
             """
             UPDATE collars
-            SET lost_version = $3, held_versions = '{}', held_fingerprints = '{}', revision = $4
+            SET lost_version = nullif($3, 0), held_versions = '{}', held_fingerprints = '{}', revision = $4
             WHERE ranch_id = $1 AND dev_eui = $2 AND retired_at IS NULL AND confirmed_version = $3
-                AND lost_version IS DISTINCT FROM $3
-            RETURNING greatest(stored_version, confirmed_version)
+                AND (lost_version IS DISTINCT FROM $3 OR NOT $5)
+            RETURNING greatest(stored_version, confirmed_version, $6)
             """,
-            *(ranch_id, loss.dev_eui, loss.confirmed_version, ranch.revision),
+            *(
+                ranch_id,
+                loss.dev_eui,
+                loss.confirmed_version,
+                ranch.revision,
+                loss.is_new,
+                loss.spent_version,
+            ),
         )
         if spent_version is not None:
             await reissue_plans(ranch, {loss.dev_eui: spent_version})
