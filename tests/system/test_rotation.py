@@ -8,7 +8,7 @@ async def test_mixed_herd_follows_moves_and_a_plan(tmp_path):
     assert_success(report)
     handovers = report.handovers
     assert report.protocol_1_latency_s.max and handovers.completed_count
-    assert (handovers.premature_closing_count, handovers.passage_stimulus_count) == (0, 0)
+    assert (handovers.premature_closing_count, handovers.walking_stimulus_count) == (0, 0)
     assert handovers.closing_delay_s.max <= 600
 
 

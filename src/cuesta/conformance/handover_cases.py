@@ -1,12 +1,12 @@
 """Test cases for handovers. A collar without the capability must refuse each of these moves."""
 
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import pairwise, product
 
 from cuesta.conformance.script import CENTER, Script, create_rectangle
 from cuesta.protocol.fence import HALF_TURN, NO_FENCE, Fence, Point, add_points
 from cuesta.protocol.fragment import plan_transfer
-from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
+from cuesta.protocol.handover import MAX_FIX_ERROR_M, MAX_OPEN_FENCE_COUNT
 
 
 def _create_paddock(index: int, origin: Point = CENTER) -> Fence:
@@ -76,9 +76,48 @@ def check_handover_seam(script: Script) -> None:
     """A narrow gap between the two fences is permitted. Land that is near only one of them is not."""
     for gap in (2, 5, 9):
         _start_handover(script, new=Fence((create_rectangle(200 + gap, -50, 400, 50),)))
-        script.check_fixes(add_points(CENTER, (x, y)) for x in range(198, 211) for y in (0, 52, 53, 80))
+        for offset in product(range(198, 211), (0, 52, 53, 80)):
+            script.check_fixes([None, add_points(CENTER, offset)])  # An invalid fix suspends the tolerance.
         script.send_moves(script.create_move(_THIRD, previous=_FIRST))
         script.check_fixes([add_points(CENTER, (201, 0))])
+
+
+def _check_exits(script: Script, offsets: Iterable[Point], origin: Point = CENTER) -> None:
+    """Check a fix at each of `offsets`, each after one in the middle of the first paddock."""
+    script.check_fixes(add_points(origin, each) for offset in offsets for each in ((100, 0), offset))
+
+
+def check_handover_tolerance(script: Script) -> None:
+    """During a handover, a contained animal stays so within twice the fix's error of an outer boundary."""
+    for origin, error_m in product((CENTER, (HALF_TURN - 405, -6_090_000)), (1, 2, 7, MAX_FIX_ERROR_M)):
+        first, second, third = (_create_paddock(index, origin) for index in (-1, 0, 1))
+        _start_handover(script, first, second)
+        script.send_moves(script.create_move(third, previous=second))
+        script.run_command(f"error {error_m}")
+        for gap in range(4 * error_m + 4):
+            offsets = (-200 - gap, 0), (100, -100 - gap), (400 + gap, 0), (400 + gap, 100 + gap)
+            _check_exits(script, offsets, origin)
+    _start_handover(script, new=Fence((create_rectangle(200, 0, 400, 1),)))
+    _check_exits(script, [(300, northing) for northing in range(-22, 23)])
+
+
+def check_handover_tolerance_conditions(script: Script) -> None:
+    """The tolerance needs a handover and a contained preceding fix, and reaches into no exclusion zone."""
+    old, new = (
+        Fence((*_create_paddock(index).rings, create_rectangle(x, 50, x + 20, 70)))
+        for index, x in enumerate((20, 300))
+    )
+    _start_handover(script, old, new)
+    script.run_command("error 5")
+    _check_exits(script, [(21, 60), (301, 60)])
+    _check_walk(script, [100, *[-5] * 30, -50, -5, 100, None, -5, 100], interval_s=60)
+    _check_exits(script, [(21, 60), (301, 60), (-5, 0)])
+    script.restart()
+    _check_walk(script, [-1, 100, -1, -5, 100])
+    script.send_moves(script.create_move(_THIRD, previous=new))
+    _check_walk(script, [500, 600, 600, 600, 100, 500, 500, 500, 600])
+    script.send_moves(script.create_move(_SECOND, 45, _THIRD), preceding=_THIRD)
+    _check_walk(script, [500, 600])
 
 
 def check_handover_zones(script: Script) -> None:
@@ -138,6 +177,8 @@ CASES = [
     check_handover_entry,
     check_handover_margin,
     check_handover_seam,
+    check_handover_tolerance,
+    check_handover_tolerance_conditions,
     check_handover_zones,
     check_handover_conditions,
     check_stragglers,

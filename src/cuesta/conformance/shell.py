@@ -28,6 +28,8 @@ class CollarShell:
                 collar.advance_time(self._timer_s)
             case ["downlink", payload]:
                 collar.receive_downlink(bytes.fromhex(payload.strip("-")), self._timer_s)
+            case ["error", error_m]:
+                collar.fix_error_m = int(error_m)
             case ["reboot"]:
                 collar.reboot()
             case ["erase"]:

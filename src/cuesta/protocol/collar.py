@@ -17,7 +17,15 @@ from cuesta.protocol.encoding import decode_fence, is_delta
 from cuesta.protocol.fence import Assignment, Point
 from cuesta.protocol.flash import Flash
 from cuesta.protocol.fragment import NO_HINT, Fragment, PollHint, Transfer, decode_fragment
-from cuesta.protocol.handover import FixRuns, OpenFence, is_beyond_margin, is_clear_of_zone, is_permitted
+from cuesta.protocol.handover import (
+    MIN_FIX_ERROR_M,
+    FixRuns,
+    OpenFence,
+    is_beyond_margin,
+    is_clear_of_zone,
+    is_permitted,
+    is_tolerated,
+)
 from cuesta.protocol.move_list import (
     DUE_NOTICE_PREFIX,
     MoveList,
@@ -77,6 +85,7 @@ class Collar:
         self._take_hint(NO_HINT)
         self._reporter = Reporter()
         self.containment = Containment.NOT_ENTERED  # Of the latest fix.
+        self.fix_error_m = MIN_FIX_ERROR_M  # The receiver's estimate. The caller sets it before a fix.
         self._fix_runs = FixRuns()
 
     def erase_storage(self) -> None:
@@ -128,7 +137,10 @@ class Collar:
             return Containment.NOT_ENTERED  # Enforcement is suspended without a GPS fix.
         if flash.open_fences:
             fences = (OpenFence(flash.active.fence, flash.armed_zones), *flash.open_fences)
-            return Containment.CONTAINED if is_permitted(position, fences) else Containment.ESCAPED
+            is_contained = is_permitted(position, fences) or (
+                self.containment is Containment.CONTAINED and is_tolerated(position, fences, self.fix_error_m)
+            )
+            return Containment.CONTAINED if is_contained else Containment.ESCAPED
         if not flash.active.fence.contains(position):
             return Containment.ESCAPED if flash.has_entered else Containment.NOT_ENTERED
         if not flash.has_entered:

@@ -11,7 +11,10 @@ MARGIN_UNITS = 12  # 13 m.
 SEAM_UNITS = 3  # Bridges the gap between two drawings of one boundary.
 MIN_FIX_COUNT = 3
 MIN_RUN_DURATION_S = 60  # The errors of fixes that are seconds apart are not independent.
+MIN_FIX_ERROR_M = 1
+MAX_FIX_ERROR_M = 10  # A fix with a larger estimated error is not valid.
 
+_TOLERANCE_UNITS_PER_METRE = 2
 _MAX_SCALED_LATITUDE_DEGREES = 80
 _DIRECTIONS = [(x, y) for x in (-1, 0, 1) for y in (-1, 0, 1) if x or y]
 
@@ -56,6 +59,18 @@ def is_permitted(position: Point, fences: Sequence[OpenFence]) -> bool:
             return False
     probes = list_probes(position, SEAM_UNITS)
     return sum(any(map(fence.contains, probes)) for fence, _ in fences) >= 2
+
+
+def is_tolerated(position: Point, fences: Sequence[OpenFence], fix_error_m: int) -> bool:
+    """Return whether `fix_error_m` can explain a `position` beyond the outer boundary of `fences`."""
+    zones = (_get_zone(fence, index) for fence, _ in fences for index in range(1, len(fence.rings)))
+    # The nearer probes find a strip that is narrower than the tolerance.
+    return not any(zone.contains(position) for zone in zones) and any(
+        fence.contains(probe)
+        for error_m in range(MIN_FIX_ERROR_M, fix_error_m + 1)
+        for probe in list_probes(position, _TOLERANCE_UNITS_PER_METRE * error_m)
+        for fence, _ in fences
+    )
 
 
 def is_beyond_margin(position: Point, fence: Fence, open_fences: Sequence[OpenFence]) -> bool:

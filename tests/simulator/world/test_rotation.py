@@ -68,6 +68,15 @@ def test_animal_walks_through_each_opening_within_an_hour():
         assert polygons[index].contains(walked_positions[-1]) and not animal.is_walking
 
 
+def test_animal_that_has_escaped_into_the_next_paddock_does_not_walk_back():
+    loop, _, projection = draw_loop()
+    animal, fence = RotatingAnimal(loop, 300, projection, Random(1)), Fence((loop[1].ring,))
+    animal.position, animal.point = loop[1].center, projection.to_point(loop[1].center)
+    for time_s in range(0, 3600, 30):
+        animal.advance_time(time_s, fence)
+        assert fence.contains(animal.point) or not animal.is_walking
+
+
 @pytest.mark.parametrize("is_measured", [True, False])
 def test_move_without_handover_leaves_animals_unfenced_until_they_arrive(is_measured):
     result = create_driver(

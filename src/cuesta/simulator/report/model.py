@@ -35,8 +35,7 @@ class Handovers(Struct, frozen=True):
     completed_count: int
     closing_delay_s: Percentiles
     premature_closing_count: int
-    passage_stimulus_count: int
-    perimeter_stimulus_count: int
+    walking_stimulus_count: int
     extra_fixes_per_handover: float | None
 
 

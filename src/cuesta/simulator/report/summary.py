@@ -169,8 +169,7 @@ def _summarize_handovers(cells: list[HandoverCounts]) -> Handovers:
         completed_count=len(delays_s),
         closing_delay_s=compute_percentiles(delays_s),
         premature_closing_count=sum(counts.premature_closing_count for counts in cells),
-        passage_stimulus_count=sum(counts.passage_stimulus_count for counts in cells),
-        perimeter_stimulus_count=sum(counts.perimeter_stimulus_count for counts in cells),
+        walking_stimulus_count=sum(counts.walking_stimulus_count for counts in cells),
         extra_fixes_per_handover=compute_ratio(
             sum(counts.extra_fix_count for counts in cells), len(delays_s)
         ),

@@ -105,6 +105,8 @@ class RotatingAnimal(Animal):
                 waypoints += paddock.center, paddock.opening
                 continue
             if step_count:
+                if fence.contains(self.point):  # It has escaped through the opening before the move.
+                    waypoints = [self.position]
                 route = LineString(
                     [*waypoints, paddock.center, _draw_grazing_position(paddock, self._stream)]
                 )

@@ -72,8 +72,7 @@ class TrafficCounts(Struct):
 class HandoverCounts(Struct):
     closing_delays_s: list[float] = field(default_factory=list)  # From the animal's passing the margin.
     premature_closing_count: int = 0  # The animal was not inside the new fence.
-    passage_stimulus_count: int = 0
-    perimeter_stimulus_count: int = 0
+    walking_stimulus_count: int = 0
     extra_fix_count: int = 0
 
 
