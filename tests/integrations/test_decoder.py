@@ -1,8 +1,6 @@
 """The JavaScript decoder agrees with the protocol's vectors and with the reference decoder."""
 
-import json
 import random
-from pathlib import Path
 
 import dukpy
 import pytest
@@ -15,8 +13,9 @@ from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import decode_report
+from tests.support.vectors import VECTORS_BY_PROTOCOL
 
-STEPS = json.loads((Path(__file__).parents[2] / "docs" / "protocol-vectors.json").read_text())["steps"]
+STEPS = [step for vectors in VECTORS_BY_PROTOCOL.values() for step in vectors["steps"]]
 
 
 @pytest.fixture(scope="module")

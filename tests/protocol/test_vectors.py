@@ -1,24 +1,42 @@
-import json
-from pathlib import Path
+import pytest
 
-from cuesta.protocol.collar import Collar
-from cuesta.protocol.tags import derive_collar_key
-
-VECTORS = json.loads((Path(__file__).parents[2] / "docs/protocol-vectors.json").read_text())
+from cuesta.conformance.shell import CollarShell
+from cuesta.protocol import tags
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.report import decode_report, encode_report
+from tests.support.vectors import VECTORS_BY_PROTOCOL, assert_collar_follows_vectors
 
 
 def test_key_derivation_matches_the_vectors():
-    assert derive_collar_key(bytes.fromhex(VECTORS["fleet_key"]), VECTORS["dev_eui"]).hex() == VECTORS["key"]
+    vectors = VECTORS_BY_PROTOCOL[1]
+    key = tags.derive_collar_key(bytes.fromhex(vectors["fleet_key"]), vectors["dev_eui"])
+    assert key.hex() == vectors["key"]
 
 
-def test_collar_follows_the_conformance_script():
-    collar = Collar(VECTORS["dev_eui"], bytes.fromhex(VECTORS["key"]))
-    for step in VECTORS["steps"]:
-        collar.advance_time(step["time"])
-        if step["downlink"]:
-            collar.receive_downlink(bytes.fromhex(step["downlink"]), step["time"])
-        assert collar.flash.active.fence.to_bytes().hex() == step["expected_fence"], step["description"]
-        assert collar.get_report_interval(300, 30) == step["expected_interval_s"], step["description"]
-        position = step["position"] and tuple(step["position"])
-        uplink = collar.build_report(position, step["battery_percent"], step["max_uplink_bytes"])
-        assert uplink.hex() == step["expected_uplink"], step["description"]
+@pytest.mark.parametrize(("protocol", "capabilities"), [(1, None), (2, REFERENCE_CAPABILITIES)])
+def test_collar_follows_the_vectors(protocol, capabilities):
+    assert_collar_follows_vectors(VECTORS_BY_PROTOCOL[protocol], CollarShell(capabilities).execute_command)
+
+
+@pytest.mark.parametrize("protocol", VECTORS_BY_PROTOCOL)
+def test_uplinks_of_the_vectors_decode_without_loss(protocol):
+    for step in VECTORS_BY_PROTOCOL[protocol]["steps"]:
+        payload = bytes.fromhex(step["expected_uplink"])
+        assert encode_report(decode_report(payload)) == payload, step["description"]
+
+
+@pytest.mark.parametrize("vector", VECTORS_BY_PROTOCOL[2]["moves"], ids=lambda vector: vector["version"])
+def test_fingerprint_and_tags_match_the_vectors(vector):
+    key, dev_eui = bytes.fromhex(VECTORS_BY_PROTOCOL[2]["key"]), VECTORS_BY_PROTOCOL[2]["dev_eui"]
+    fence, handover = Fence.from_bytes(bytes.fromhex(vector["fence"])), vector["handover"]
+    move = Assignment(
+        vector["version"], fence, vector["activate_at"], previous_fingerprint=handover and int(handover, 16)
+    )
+    assert f"{fence.fingerprint:08x}" == vector["expected_fingerprint"]
+    assert [
+        tags.compute_checksum(key, dev_eui, move).hex(),
+        *(tags.compute_receipt_tag(kind, key, dev_eui, move).hex() for kind in tags.ReceiptKind),
+        tags.compute_move_list_checksum(key, dev_eui, [move], is_first_due=False).hex(),
+        tags.compute_due_notice_checksum(key, dev_eui, move.version).hex(),
+    ] == vector["expected_tags"]

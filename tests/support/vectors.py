@@ -1,0 +1,30 @@
+"""The protocol's published test vectors."""
+
+import json
+from pathlib import Path
+
+VECTORS_BY_PROTOCOL = {
+    protocol: json.loads((Path(__file__).parents[2] / "docs" / filename).read_text())
+    for protocol, filename in ((1, "protocol-vectors.json"), (2, "protocol-2-vectors.json"))
+}
+
+
+def assert_collar_follows_vectors(vectors, execute_command):
+    """`execute_command` takes a command of the line protocol, and returns the reply."""
+    assert execute_command(f"reset {vectors['dev_eui']} {vectors['key']}") == vectors.get("capabilities", "-")
+    for step in vectors["steps"]:
+        execute_command(f"time {step['time']} {step['time'] if step.get('has_valid_time', True) else '-'}")
+        if "fix_error_m" in step:
+            execute_command(f"error {step['fix_error_m']}")
+        if step["downlink"]:
+            execute_command(f"downlink {step['downlink']}")
+        position = " ".join(map(str, step["position"] or ["-"]))
+        assert (
+            execute_command("fence").split()[1],
+            execute_command("interval"),
+            execute_command(f"report {step['max_uplink_bytes']} {step['battery_percent']} {position}"),
+        ) == (
+            step["expected_fence"] or "-",
+            f"{step['expected_interval_s']} {'exact' if step.get('is_interval_exact') else 'jitter'}",
+            step["expected_uplink"],
+        ), step["description"]
