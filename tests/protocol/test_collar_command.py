@@ -5,6 +5,8 @@ import sys
 
 import pytest
 
+from cuesta.conformance.shell import CollarShell
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from tests.support.simulation import CUESTA_COMMAND
 
 IGNORES_DOWNLINKS = """
@@ -44,3 +46,19 @@ def test_program_that_does_not_speak_the_line_protocol_is_an_error(arguments, ex
     result = run_collar_test(*arguments)
     assert result.returncode == exit_status
     assert message in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("reset 00 00", "DEV_EUI must have 8 bytes, and KEY 16"),
+        ("report 5 50 -", "MAX_BYTES 5 is not between 11 and 242"),
+        ("report 51 101 -", "BATTERY 101"),
+        ("fix 18000000 0", "LONGITUDE 18000000"),
+        ("error 11", "METRES 11"),
+        ("slot 6 0", "SPREADING_FACTOR 6"),
+    ],
+)
+def test_reference_collar_refuses_an_argument_that_is_out_of_range(line, message):
+    with pytest.raises(ValueError, match=message):
+        CollarShell(REFERENCE_CAPABILITIES).execute_command(line)

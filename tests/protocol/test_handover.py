@@ -68,7 +68,7 @@ def test_gps_error_closes_no_fence_in_front_of_an_animal_that_rests_in_the_openi
 @pytest.mark.parametrize(("fix_error_m", "last_easting"), [(1, -2), (8, -20)])
 def test_outer_boundary_tolerates_twice_the_fix_error_until_the_handover_ends(fix_error_m, last_easting):
     walker = Walker()
-    walker.collar.fix_error_m = fix_error_m
+    walker.collar.enforcer.fix_error_m = fix_error_m
     walker.send_move(PADDOCKS[1], PADDOCKS[0])
     assert walker.take_fix(last_easting) is Containment.CONTAINED
     assert {walker.take_fix(easting) for easting in (last_easting - 1, -1)} == {Containment.ESCAPED}
@@ -78,14 +78,14 @@ def test_outer_boundary_tolerates_twice_the_fix_error_until_the_handover_ends(fi
 
 def test_gps_error_stimulates_no_animal_that_walks_along_the_outer_boundary():
     walker, random = Walker(), Random(1)
-    walker.collar.fix_error_m = 8
+    walker.collar.enforcer.fix_error_m = 8
     walker.send_move(PADDOCKS[1], PADDOCKS[0])
     assert {walker.take_fix(random.gauss(3, 6)) for _ in range(1000)} == {Containment.CONTAINED}
 
 
 def test_fix_error_opens_no_exclusion_zone():
     walker = Walker()
-    walker.collar.fix_error_m = 8
+    walker.collar.enforcer.fix_error_m = 8
     walker.send_move(Fence((*PADDOCKS[1].rings, create_rectangle(300, -20, 340, 20))), PADDOCKS[0])
     assert walker.take_fix(301) is Containment.ESCAPED
 

@@ -2,11 +2,21 @@
 
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
-from cuesta.protocol.fence import Point
-from cuesta.protocol.slots import find_slot_start_ms
+from cuesta.protocol.fence import HALF_TURN, MAX_LATITUDE, Point
+from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
+from cuesta.protocol.slots import SLOT_DURATIONS_MS, find_slot_start_ms
+from cuesta.protocol.tags import KEY_BYTES
 
 _IDLE_INTERVAL_S = 300
 _TRANSFER_INTERVAL_S = 30
+_ARGUMENT_RANGES = {
+    "METRES": (MIN_FIX_ERROR_M, MAX_FIX_ERROR_M),
+    "MAX_BYTES": (11, 242),
+    "BATTERY": (0, 100),
+    "SPREADING_FACTOR": (min(SLOT_DURATIONS_MS), max(SLOT_DURATIONS_MS)),
+    "LONGITUDE": (-HALF_TURN, HALF_TURN - 1),
+    "LATITUDE": (-MAX_LATITUDE, MAX_LATITUDE),
+}
 
 
 class CollarShell:
@@ -20,6 +30,8 @@ class CollarShell:
         collar = self.collar
         match line.split():
             case ["reset", dev_eui, key]:
+                if (len(bytes.fromhex(dev_eui)), len(bytes.fromhex(key))) != (8, KEY_BYTES):
+                    raise ValueError(f"DEV_EUI must have 8 bytes, and KEY {KEY_BYTES}")
                 self.collar = Collar(dev_eui, bytes.fromhex(key), self._capabilities)
                 return f"{self._capabilities.to_int():06x}" if self._capabilities else "-"
             case ["time", timer_s, unix_s]:
@@ -29,7 +41,7 @@ class CollarShell:
             case ["downlink", payload]:
                 collar.receive_downlink(bytes.fromhex(payload.strip("-")), self._timer_s)
             case ["error", error_m]:
-                collar.fix_error_m = int(error_m)
+                collar.enforcer.fix_error_m = _parse_integer("METRES", error_m)
             case ["reboot"]:
                 collar.reboot()
             case ["erase"]:
@@ -45,7 +57,9 @@ class CollarShell:
                 return str(int(collar.observe_position(_parse_position(position))))
             case ["report", max_bytes, battery_percent, *position]:
                 return collar.build_report(
-                    _parse_position(position), int(battery_percent), int(max_bytes)
+                    _parse_position(position),
+                    _parse_integer("BATTERY", battery_percent),
+                    _parse_integer("MAX_BYTES", max_bytes),
                 ).hex()
             case ["fence"]:
                 return f"{collar.flash.active.version} {collar.flash.active.fence.to_bytes().hex() or '-'}"
@@ -53,16 +67,22 @@ class CollarShell:
                 interval_s = collar.get_report_interval(_IDLE_INTERVAL_S, _TRANSFER_INTERVAL_S)
                 return f"{interval_s} {'exact' if collar.is_next_report_timed else 'jitter'}"
             case ["slot", spreading_factor, unix_ms]:
-                return (
-                    str(find_slot_start_ms(int(unix_ms), int(spreading_factor)))
-                    if collar.uses_slots
-                    else unix_ms
+                start_ms = find_slot_start_ms(
+                    int(unix_ms), _parse_integer("SPREADING_FACTOR", spreading_factor)
                 )
+                return str(start_ms) if collar.uses_slots else unix_ms
         raise ValueError(f"unknown command {' '.join(words)!r}")
 
 
 def _parse_position(words: list[str]) -> Point | None:
     if words == ["-"]:
         return None
-    longitude, latitude = map(int, words)
-    return longitude, latitude
+    longitude, latitude = words
+    return _parse_integer("LONGITUDE", longitude), _parse_integer("LATITUDE", latitude)
+
+
+def _parse_integer(name: str, word: str) -> int:
+    minimum, maximum = _ARGUMENT_RANGES[name]
+    if not minimum <= (value := int(word)) <= maximum:
+        raise ValueError(f"{name} {value} is not between {minimum} and {maximum}")
+    return value

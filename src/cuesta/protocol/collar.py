@@ -14,18 +14,10 @@ from dataclasses import replace
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.encoding import decode_fence, is_delta
+from cuesta.protocol.enforcer import Enforcer
 from cuesta.protocol.fence import Assignment, Point
 from cuesta.protocol.flash import Flash
 from cuesta.protocol.fragment import NO_HINT, Fragment, PollHint, Transfer, decode_fragment
-from cuesta.protocol.handover import (
-    MIN_FIX_ERROR_M,
-    FixRuns,
-    OpenFence,
-    is_beyond_margin,
-    is_clear_of_zone,
-    is_permitted,
-    is_tolerated,
-)
 from cuesta.protocol.move_list import (
     DUE_NOTICE_PREFIX,
     MoveList,
@@ -60,8 +52,6 @@ from cuesta.protocol.tags import (
 # Ends fast polling when the backend is gone, and clears a partial transfer with a corrupt version.
 TRANSFER_TIMEOUT_S = 12 * 3600
 
-_HANDOVER_STATES = tuple(HandoverState)
-
 
 class Collar:
     flash: Flash
@@ -84,9 +74,7 @@ class Collar:
         self._transfer_deadline = 0.0
         self._take_hint(NO_HINT)
         self._reporter = Reporter()
-        self.containment = Containment.NOT_ENTERED  # Of the latest fix.
-        self.fix_error_m = MIN_FIX_ERROR_M  # The receiver's estimate. The caller sets it before a fix.
-        self._fix_runs = FixRuns()
+        self.enforcer = Enforcer()
 
     def erase_storage(self) -> None:
         """Lose every fence, as after a flash failure."""
@@ -103,9 +91,8 @@ class Collar:
 
     def receive_downlink(self, payload: bytes, now: float) -> None:
         self.advance_time(now)
-        if len(payload) > (
-            self.capabilities.max_downlink_bytes if self.is_protocol_2 else MAX_DOWNLINK_BYTES
-        ):
+        max_bytes = self.capabilities.max_downlink_bytes if self.is_protocol_2 else MAX_DOWNLINK_BYTES
+        if len(payload) > max_bytes:
             return
         try:
             fragment = decode_fragment(payload, self.capabilities.timed_hints)
@@ -124,28 +111,8 @@ class Collar:
 
     def observe_position(self, position: Point | None) -> Containment:
         """Process one fix, or its absence. The collar stimulates only an animal that is `ESCAPED`."""
-        if self.flash.open_fences:
-            self._advance_handover(position)
-        self.containment = self._find_containment(position)
-        return self.containment
-
-    def _find_containment(self, position: Point | None) -> Containment:
-        flash = self.flash
-        if not flash.active.fence.rings:
-            return Containment.NO_FENCE
-        if position is None:
-            return Containment.NOT_ENTERED  # Enforcement is suspended without a GPS fix.
-        if flash.open_fences:
-            fences = (OpenFence(flash.active.fence, flash.armed_zones), *flash.open_fences)
-            is_contained = is_permitted(position, fences) or (
-                self.containment is Containment.CONTAINED and is_tolerated(position, fences, self.fix_error_m)
-            )
-            return Containment.CONTAINED if is_contained else Containment.ESCAPED
-        if not flash.active.fence.contains(position):
-            return Containment.ESCAPED if flash.has_entered else Containment.NOT_ENTERED
-        if not flash.has_entered:
-            self.flash = replace(flash, has_entered=True)
-        return Containment.CONTAINED
+        self.flash = self.enforcer.process_fix(self.flash, position, self._now)
+        return self.enforcer.containment
 
     def build_report(
         self, position: Point | None, battery_percent: int, max_payload_bytes: int = MAX_REPORT_BYTES
@@ -154,7 +121,7 @@ class Collar:
         active = ActiveSection(self._active_receipt, self.observe_position(position))
         status = None
         if self.is_protocol_2:
-            handover = _HANDOVER_STATES[min(len(self.flash.open_fences), HandoverState.STRAGGLING)]
+            handover = HandoverState(min(len(self.flash.open_fences), HandoverState.STRAGGLING))
             status = StatusSection(self.clock_offset_s is not None, handover, self.capabilities)
         receipts = self._stored_receipts
         telemetry = TelemetrySection(position, battery_percent)
@@ -234,10 +201,8 @@ class Collar:
             kept_moves = list_kept_moves(flash.stored_moves, move_list.moves[0].activate_at)
         else:
             assignment = Assignment(transfer.version, *decode_fence(encoded, transfer.is_raw, flash.library))
-            move_list, checksum = (
-                MoveList((assignment,)),
-                compute_checksum(self._key, self.dev_eui, assignment),
-            )
+            move_list = MoveList((assignment,))
+            checksum = compute_checksum(self._key, self.dev_eui, assignment)
         if checksum != body[-TAG_BYTES:]:
             raise DecodeError("checksum does not match")
         if not self.capabilities.handover and any(
@@ -257,7 +222,7 @@ class Collar:
             if move.version > due_version and not self._is_due(move):
                 break
             if move.fence != flash.active.fence:
-                self._fix_runs = FixRuns()
+                self.enforcer.clear_runs()
             flash = flash.activate_next_move()
             self._highest_active_version = move.version
             self._reporter.start_tagging()
@@ -273,19 +238,3 @@ class Collar:
         if not assignment.version:
             return NO_RECEIPT
         return Receipt(assignment.version, compute_receipt_tag(kind, self._key, self.dev_eui, assignment))
-
-    def _advance_handover(self, position: Point | None) -> None:
-        if position is None:
-            self._fix_runs = FixRuns()
-            return
-        flash, runs = self.flash, self._fix_runs
-        fence = flash.active.fence
-        if runs.add_fix(0, is_beyond_margin(position, fence, flash.open_fences), self._now):
-            self.flash = replace(flash, open_fences=(), armed_zones=frozenset())
-        elif cleared_zones := {
-            index
-            for index in range(1, len(fence.rings))
-            if index not in flash.armed_zones
-            and runs.add_fix(index, is_clear_of_zone(position, fence, index), self._now)
-        }:
-            self.flash = replace(flash, armed_zones=flash.armed_zones | cleared_zones)

@@ -12,9 +12,7 @@ _UNASSIGNED = Assignment(0, NO_FENCE)
 @dataclass(frozen=True, slots=True)
 class Flash:
     active: Assignment = _UNASSIGNED
-    has_entered: bool = (
-        False  # The collar is enforcing: the active fence, with the open ones if there are any.
-    )
+    has_entered: bool = False  # The collar is enforcing `enforced_fences`.
     stored_moves: tuple[Assignment, ...] = ()  # In activation order.
     library: tuple[Fence, ...] = ()  # Most recently accepted first.
     open_fences: tuple[OpenFence, ...] = ()  # Newest first. Empty except during a handover.
@@ -25,6 +23,11 @@ class Flash:
         """The newest stored move."""
         return self.stored_moves[-1] if self.stored_moves else None
 
+    @property
+    def enforced_fences(self) -> tuple[OpenFence, ...]:
+        """The active fence and then the open ones."""
+        return OpenFence(self.active.fence, self.armed_zones), *self.open_fences
+
     def add_to_library(self, moves: Sequence[Assignment], library_size: int) -> "Flash":
         fences = dict.fromkeys((*(move.fence for move in reversed(moves)), *self.library))
         return replace(self, library=tuple(fence for fence in fences if fence.rings)[:library_size])
@@ -34,12 +37,11 @@ class Flash:
         flash = replace(self, active=move, stored_moves=self.stored_moves[1:])
         if move.fence == self.active.fence:
             return flash
-        enforced = (OpenFence(self.active.fence, self.armed_zones), *self.open_fences)
-        open_fences = tuple(item for item in enforced if item.fence != move.fence)
+        open_fences = tuple(item for item in self.enforced_fences if item.fence != move.fence)
         is_handover = (
             self.has_entered
             and bool(move.fence.rings)
-            and any(item.fence.fingerprint == move.previous_fingerprint for item in enforced)
+            and any(item.fence.fingerprint == move.previous_fingerprint for item in self.enforced_fences)
             and len(open_fences) <= MAX_OPEN_FENCE_COUNT
         )
         return replace(

@@ -9,8 +9,6 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence, Point, wrap_long
 MAX_OPEN_FENCE_COUNT = 8
 MARGIN_UNITS = 12  # 13 m.
 SEAM_UNITS = 3  # Bridges the gap between two drawings of one boundary.
-MIN_FIX_COUNT = 3
-MIN_RUN_DURATION_S = 60  # The errors of fixes that are seconds apart are not independent.
 MIN_FIX_ERROR_M = 1
 MAX_FIX_ERROR_M = 10  # A fix with a larger estimated error is not valid.
 
@@ -22,21 +20,6 @@ _DIRECTIONS = [(x, y) for x in (-1, 0, 1) for y in (-1, 0, 1) if x or y]
 class OpenFence(NamedTuple):
     fence: Fence
     armed_zones: frozenset[int] = frozenset()  # Ring indices. These zones exclude from earlier fences too.
-
-
-class FixRuns:
-    """Tracks, per ring index, the consecutive fixes that satisfy its condition."""
-
-    def __init__(self) -> None:
-        self._runs: dict[int, tuple[int, float]] = {}  # Fix count and start time.
-
-    def add_fix(self, ring_index: int, is_satisfied: bool, now: float) -> bool:
-        """Return whether the condition has held for long enough."""
-        fix_count, started_at = self._runs.pop(ring_index, (0, now))
-        if not is_satisfied:
-            return False
-        self._runs[ring_index] = fix_count + 1, started_at
-        return fix_count + 1 >= MIN_FIX_COUNT and now - started_at >= MIN_RUN_DURATION_S
 
 
 def list_probes(position: Point, distance_units: int) -> list[Point]:

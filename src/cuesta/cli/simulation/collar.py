@@ -59,7 +59,7 @@ def run_reference(protocol: Annotated[int, typer.Option(min=1, max=2, help="1 or
     for line in filter(str.strip, sys.stdin):
         try:
             print(shell.execute_command(line), flush=True)
-        except (ValueError, KeyError) as error:
+        except ValueError as error:
             raise CommandError(f"cannot execute {line.strip()!r}: {error}") from error
 
 

@@ -68,7 +68,7 @@ class CollarApplication:
             return faulty_payload
         data = collar.build_report(self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
         self._observe_enforcement()
-        self._gps.record_fix(self._events.time_s, collar.containment)
+        self._gps.record_fix(self._events.time_s)
         state = self._get_reported_state(data)
         self._reported_state = state if any(state) else None
         return ApplicationPayload(PORT, data)

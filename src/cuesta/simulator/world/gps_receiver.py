@@ -23,13 +23,15 @@ class GpsReceiver:
         self._estimated_error_m = min(max(ceil(sqrt(2) * self._error_m), MIN_FIX_ERROR_M), MAX_FIX_ERROR_M)
         self._counts = context.rollout.handovers
         self._fix_time_s = 0.0
-        self._containment = Containment.NO_FENCE
+        self._was_contained = False  # Before the latest fix.
         self._is_handover_open = False
         self._has_started_handover = False  # At the latest activation.
         self._margin_passed_s = inf
 
     def draw_fix(self) -> Point:
-        self._collar.fix_error_m = self._estimated_error_m
+        enforcer = self._collar.enforcer
+        enforcer.fix_error_m = self._estimated_error_m
+        self._was_contained = enforcer.containment is Containment.CONTAINED
         if not self._error_m:
             return self._animal.point
         x, y = (self._stream.gauss(value, self._error_m) for value in self._animal.position)
@@ -41,14 +43,15 @@ class GpsReceiver:
         while collar.flash.open_fences and (time_s := self._fix_time_s + HANDOVER_FIX_INTERVAL_S) < until_s:
             collar.advance_time(self._context.epoch + time_s)
             self._animal.advance_time(time_s, collar.flash.active.fence)
-            self.record_fix(time_s, collar.observe_position(self.draw_fix()))
+            collar.observe_position(self.draw_fix())
+            self.record_fix(time_s)
             self._counts.extra_fix_count += 1
 
     def record_activation(self, time_s: float) -> None:
         self._has_started_handover = self._is_handover_open = bool(self._collar.flash.open_fences)
         self._fix_time_s, self._margin_passed_s = time_s, inf
 
-    def record_fix(self, time_s: float, containment: Containment) -> None:
+    def record_fix(self, time_s: float) -> None:
         """Record the outcome of a fix that the collar has just processed."""
         flash, animal, counts = self._collar.flash, self._animal, self._counts
         if self._is_handover_open and not flash.open_fences:
@@ -61,6 +64,6 @@ class GpsReceiver:
             and is_beyond_margin(animal.point, flash.active.fence, flash.open_fences)
         ):
             self._margin_passed_s = self._fix_time_s  # The earliest time at which it can have happened.
-        is_stimulated = containment is Containment.ESCAPED and self._containment is Containment.CONTAINED
+        is_stimulated = self._was_contained and self._collar.enforcer.containment is Containment.ESCAPED
         counts.walking_stimulus_count += is_stimulated and self._has_started_handover and animal.is_walking
-        self._fix_time_s, self._containment = time_s, containment
+        self._fix_time_s = time_s
