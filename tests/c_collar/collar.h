@@ -130,6 +130,8 @@ typedef struct {
     int64_t last_fragment_at;
 
     Run runs[MAX_RINGS]; /* Index 0 ends the handover; index i arms ring i. */
+    int fix_error_m;
+    Containment last_containment;
 
     Hint hint;
     int acknowledgement_counter, tag_counter, reports_since_hint, full_report_count;

@@ -73,6 +73,37 @@ static bool is_permitted(Point position) {
     return adjacent_count >= (DEFECT(bridges_gap_with_one_fence) ? 1 : 2) && !DEFECT(never_bridges_gap);
 }
 
+static bool is_in_any_zone(const Fence *fence, Point position) {
+    const OpenFence all_zones_armed = {*fence, DEFECT(tolerance_tests_only_first_zone) ? 2u : ~0u};
+    return is_in_armed_zone(&all_zones_armed, position);
+}
+
+static bool is_within_fix_error(const Fence *fence, Point position) {
+    int error_m = DEFECT(tolerance_ignores_fix_error) ? 1 : ram.fix_error_m + DEFECT(tolerance_error_off_by_one);
+    for (int k = DEFECT(tolerance_tests_only_outermost_probes) ? error_m : 1; k <= error_m; k++)
+        if (find_probes_inside(fence, position, 2 * k - DEFECT(tolerance_distance_off_by_one))) return true;
+    return false;
+}
+
+static bool is_tolerated(Point position) {
+    if (ram.last_containment != CONTAINED && !(DEFECT(tolerates_after_escape) && ram.last_containment == ESCAPED))
+        return false;
+    bool is_near = false;
+    for (int i = 0; i <= flash.open_count; i++) {
+        const Fence *fence = i ? &flash.open[i - 1].fence : &flash.active.fence;
+        bool skips_zones = i ? DEFECT(tolerates_zones_of_open_fence) : DEFECT(tolerates_zones_of_active_fence);
+        if (is_in_any_zone(fence, position) && !skips_zones) return false;
+        if (i ? DEFECT(tolerance_tests_only_first_open_fence) && i > 1 : DEFECT(tolerance_omits_active_fence)) continue;
+        is_near |= is_within_fix_error(fence, position);
+    }
+    return is_near;
+}
+
+static bool is_contained(Point position) {
+    if (flash.open_count) return is_permitted(position) || is_tolerated(position);
+    return is_inside(&flash.active.fence, position) || (DEFECT(tolerates_without_handover) && is_tolerated(position));
+}
+
 /* Extend or end `run` with the current fix, and return whether it is complete. */
 static bool update_run(Run *run, bool is_satisfied) {
     if (!is_satisfied) {
@@ -106,7 +137,7 @@ static void update_handover(Point position) {
     }
 }
 
-Containment process_fix(const Point *position) {
+static Containment find_containment(const Point *position) {
     if (!flash.active.fence.ring_count) return NO_FENCE;
     if (!position) {
         if (!DEFECT(invalid_fix_keeps_runs)) memset(ram.runs, 0, sizeof ram.runs);
@@ -114,7 +145,7 @@ Containment process_fix(const Point *position) {
         return NOT_ENFORCED;
     }
     if (flash.open_count) update_handover(*position);
-    if (flash.open_count ? is_permitted(*position) : is_inside(&flash.active.fence, *position)) {
+    if (is_contained(*position)) {
         flash.has_entered = true;
         return CONTAINED;
     }
@@ -122,4 +153,10 @@ Containment process_fix(const Point *position) {
     if (DEFECT(escape_ends_handover)) flash.open_count = 0;
     if (DEFECT(escape_clears_entered)) flash.has_entered = false;
     return ESCAPED;
+}
+
+Containment process_fix(const Point *position) {
+    Containment containment = find_containment(position);
+    if (position || !DEFECT(invalid_fix_keeps_last_containment)) ram.last_containment = containment;
+    return containment;
 }

@@ -82,6 +82,7 @@ static void print_hex(const uint8_t *bytes, int size) {
 
 static void clear_ram(void) {
     ram = (Ram){.section_queue = {SECTION_ACTIVE, SECTION_PROGRESS, SECTION_STORED, SECTION_TELEMETRY}};
+    ram.fix_error_m = 1;
 }
 
 static void handle_reset(void) {
@@ -108,6 +109,11 @@ static void handle_time(void) {
 static void handle_downlink(void) {
     uint8_t payload[MAX_LINE_BYTES / 2];
     receive_downlink(payload, read_hex(payload, sizeof payload));
+    puts("ok");
+}
+
+static void handle_error(void) {
+    ram.fix_error_m = read_integer();
     puts("ok");
 }
 
@@ -152,6 +158,7 @@ static void handle_reboot(void) {
     if (DEFECT(reboot_loses_zones_of_open_fence)) flash.open[0].armed_zones = 0;
     if (DEFECT(reboot_keeps_hint)) ram.hint = previous.hint;
     if (DEFECT(reboot_keeps_runs)) memcpy(ram.runs, previous.runs, sizeof ram.runs);
+    if (DEFECT(reboot_keeps_last_containment)) ram.last_containment = previous.last_containment;
     if (DEFECT(reboot_loses_entered)) flash.has_entered = false;
     if (DEFECT(reboot_loses_stored_moves)) flash.stored_count = 0;
     if (DEFECT(reboot_loses_library)) flash.library_count = 0;
@@ -175,7 +182,7 @@ static void run_command(char *line) {
         {"reset", handle_reset},       {"time", handle_time},     {"downlink", handle_downlink},
         {"fix", handle_fix},           {"report", handle_report}, {"fence", handle_fence},
         {"interval", handle_interval}, {"slot", handle_slot},     {"reboot", handle_reboot},
-        {"erase", handle_erase},
+        {"erase", handle_erase},       {"error", handle_error},
     };
     const char *name = strtok(line, " \r\n");
     for (size_t i = 0; name && i < sizeof commands / sizeof *commands; i++)
