@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import json
 import re
 import shutil
 import subprocess
@@ -12,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from cuesta.conformance.runner import run_cases
+from tests.support.vectors import VECTORS_BY_PROTOCOL, assert_collar_follows_vectors
 
 SOURCE_DIRECTORY = Path(__file__).parent
-VECTORS_PATH = SOURCE_DIRECTORY.parents[1] / "docs" / "protocol-vectors.json"
 SEED = 0
 TIMEOUT_S = 30
 
@@ -89,25 +88,16 @@ def test_collar_passes_every_case(get_results, find_mismatch, profile):
     assert find_mismatch(profile) is None
 
 
-def test_collar_reproduces_the_vectors(executable):
-    vectors = json.loads(VECTORS_PATH.read_text())
-    lines = [f"reset {vectors['dev_eui']} {vectors['key']}"]
-    for step in vectors["steps"]:
-        position = " ".join(map(str, step["position"] or ["-"]))
-        lines.append(f"time {step['time']} {step['time']}")
-        if step["downlink"]:
-            lines.append(f"downlink {step['downlink']}")
-        lines += [
-            "fence",
-            "interval",
-            f"report {step['max_uplink_bytes']} {step['battery_percent']} {position}",
-        ]
+@pytest.mark.parametrize(("protocol", "profile"), [(1, "protocol_1"), (2, "cuesta")])
+def test_collar_reproduces_the_vectors(executable, protocol, profile):
+    command = [executable, PROFILES[profile]]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
 
-        *_, fence, interval, uplink = run_collar([executable, PROFILES["protocol_1"]], lines)
+        def execute_command(line):
+            print(line, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
 
-        assert fence.split()[1] == (step["expected_fence"] or "-"), step["description"]
-        assert interval == f"{step['expected_interval_s']} jitter", step["description"]
-        assert uplink == step["expected_uplink"], step["description"]
+        assert_collar_follows_vectors(VECTORS_BY_PROTOCOL[protocol], execute_command)
 
 
 @pytest.mark.parametrize("defect", PROFILE_BY_DEFECT)
