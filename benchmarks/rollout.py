@@ -48,6 +48,12 @@ URGENT = {
     "edits.0.spread_s": 60,
 }
 SHARED_CELLS = TENTH_SIZE | {"fleet.ranches_per_cell": 4}
+REDRAWS = TENTH_SIZE | {
+    "edits.0.spread_s": 600,
+    "edits.1.start_s": 600,
+    "edits.1.spread_s": 900,
+    "edits.1.candidates": "previous",
+}
 VARIATIONS = {
     "skew": {"fleet.ranch_size_sigma": 1.2, "fleet.gateway_allocation": "equal"},
     "shared-cells": {"fleet.ranches_per_cell": 3},
@@ -113,6 +119,19 @@ SUITES = {
         )
         for limit in (3, 6, 0)
         for name, value in (("configured", "true"), ("learned", "false"))
+    ],
+    "redraws": [
+        Case(f"{name}-{queue}", "dawn", REDRAWS | overrides | {"backend.exclusive_queue": is_exclusive})
+        for name, overrides in {
+            "redraws": {},
+            "redraws-learned-limit": {"backend.configure_downlink_limit": "false"},
+            "redraws-slow-api": {
+                "network_server.queue_api_delay_s": 0.25,
+                "network_server.mac_command_probability": 0.05,
+            },
+            "redraws-slow-rx2": VARIATIONS["slow-rx2"],
+        }.items()
+        for queue, is_exclusive in (("shared", "false"), ("exclusive", "true"))
     ],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],

@@ -8,6 +8,7 @@ import grpc
 import pytest
 from chirpstack_api import api
 
+from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import (
     NetworkServerError,
@@ -49,15 +50,31 @@ async def test_tts_update_of_a_queue_without_an_own_item_is_one_push(tts):
     assert tts.requests == [(PUSH_PATH, {"downlinks": [build_tts_item("AQ==")]})]
 
 
-async def test_tts_updates_keep_the_items_of_other_services(tts):
+async def test_tts_update_adds_no_second_own_item(tts):
     tts.queue = [FOREIGN_TTS_ITEM]
     async with open_client(tts.url) as client:
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x01"))
-        assert tts.requests[-1][0] == PUSH_PATH
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x02"))
-        assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("Ag==")]
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
-    assert tts.queue == [FOREIGN_TTS_ITEM]
+        for payload in (b"\x01", b"\x02"):
+            await client.update_queue("north", QueueUpdate(ADDRESS, 10, payload))
+    assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
+
+
+@pytest.mark.parametrize("payload", [b"\x02", None])
+@pytest.mark.parametrize("is_pushed", [True, False], ids=["pushed", "sent"])
+async def test_tts_update_neither_loses_nor_repeats_a_concurrent_item(tts, payload, is_pushed):
+    tts.queue = [FOREIGN_TTS_ITEM] * (not is_pushed) + [build_tts_item("AQ==")]
+    tts.queue_after_listing = [build_tts_item("AQ==")] + [FOREIGN_TTS_ITEM] * is_pushed
+    async with open_client(tts.url) as client:
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, payload))
+    assert tts.queue.count(FOREIGN_TTS_ITEM) == is_pushed
+
+
+async def test_tts_update_of_an_exclusive_queue_is_one_replacement(tts):
+    tts.queue = [build_tts_item("AQ==")]
+    async with open_client(tts.url) as client:
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x02", is_queue_exclusive=True))
+        assert tts.queue == [build_tts_item("Ag==")]
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None, is_queue_exclusive=True))
+    assert (tts.queue, len(tts.requests)) == ([], 2)
 
 
 async def test_tts_key_that_cannot_list_the_queue_still_delivers_and_deletes_nothing(tts):
@@ -70,7 +87,7 @@ async def test_tts_key_that_cannot_list_the_queue_still_delivers_and_deletes_not
 
 async def test_concurrent_updates_of_a_device_leave_only_the_newest_item(tts):
     async with open_client(tts.url) as client:
-        updates = [QueueUpdate(ADDRESS, 10, bytes([number])) for number in (1, 2, 3)]
+        updates = [QueueUpdate(ADDRESS, 10, bytes([number]), is_queue_exclusive=True) for number in (1, 2, 3)]
         await asyncio.gather(
             *(client.update_queue("north", each) for each in updates), return_exceptions=True
         )
@@ -88,6 +105,9 @@ async def test_chirpstack_updates_keep_one_own_item_and_those_of_other_services(
         for _ in range(2):
             await client.update_queue("north", QueueUpdate(DEV_EUI, 10, None))
     assert chirpstack.queue == [foreign_item]
+    # No request names the other item, so neither a race nor a crash between two requests can affect it.
+    items = [getattr(request, "queue_item", request) for request in chirpstack.requests]
+    assert {item.id for item in items} == {get_item_id(DEV_EUI)}
 
 
 async def test_ranch_url_overrides_the_template(tts):

@@ -21,6 +21,7 @@ class FakeTts:
         self.requests = []  # Path and JSON body.
         self.queue_status = 200
         self.queue = []
+        self.queue_after_listing = None  # The result of a concurrent push or transmission.
         self.statuses_by_path = {}  # A status for every request whose path contains the key.
         self.rate_limited_count = 0  # This many of the next requests get 429.
         self.delay_s = 0
@@ -51,7 +52,8 @@ class FakeTts:
         if (status := next(statuses, self.queue_status)) != 200:
             return status, {"message": "queue response"}
         if body is None:
-            return 200, {"downlinks": self.queue} if self.queue else {}
+            listed, self.queue = self.queue, self.queue_after_listing or self.queue
+            return 200, {"downlinks": listed} if listed else {}
         self.queue = ([] if request_line.endswith("/replace") else self.queue) + body["downlinks"]
         return 200, {}
 

@@ -96,10 +96,14 @@ NetworkEvent = Uplink | DownlinkSent | DownlinkFailed | Join
 
 
 class QueueUpdate(Struct, frozen=True, gc=False):
-    """Makes `payload` the backend's only item in a device's queue; None removes it. Other items stay."""
+    """Makes `payload` the backend's only item in a device's queue; None removes it. Other items stay.
+
+    On The Things Stack, an earlier item of the backend stays instead, unless `is_queue_exclusive`.
+    """
 
     queue_address: str
     port: int
     payload: bytes | None
     may_be_queued: bool = True  # An earlier item of the backend. False saves a request.
     expires_at: float | None = None  # Only ChirpStack discards an item that is unsent by then.
+    is_queue_exclusive: bool = False  # No other service uses the queue.

@@ -3,6 +3,8 @@
 An item that missed its receive window leaves with the next uplink, possibly before that uplink's webhook is
 handled. Enqueuing the same fragment again could then send it twice, so an item that may still be queued is
 left alone for one uplink.
+
+Where items cannot be removed, an obsolete one is sent, and a later uplink enqueues its successor.
 """
 
 from collections import Counter
@@ -13,6 +15,7 @@ from msgspec import Struct
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.fragment import Transfer
 from cuesta.reconciler.sent_events import SentEvents
+from cuesta.reconciler.settings import DeliverySettings
 
 FragmentKey = tuple[Transfer, int]
 
@@ -30,6 +33,7 @@ class QueueItem(Struct, gc=False):
     has_replaced: bool = False  # A sent event may then belong to the replaced item.
     is_sent: bool = False
     has_waited: bool = False
+    is_withdrawn: bool = False  # It should have been removed, and has no reservation.
 
     @property
     def may_be_queued(self) -> bool:
@@ -37,11 +41,13 @@ class QueueItem(Struct, gc=False):
 
 
 class DeviceQueues:
-    def __init__(self, sent_events: SentEvents) -> None:
+    def __init__(self, sent_events: SentEvents, settings: DeliverySettings) -> None:
         self.unsent_counts: Counter[str] = Counter()  # Consecutive items with a route and no sent event.
         self.inherited_dev_euis: set[str] = set()  # An earlier owner may have left an item in their queues.
         self._items: dict[str, QueueItem] = {}
         self._sent_events = sent_events
+        self._can_remove_items = settings.can_remove_items
+        self._is_exclusive = settings.exclusive_queue
 
     def get_sent_success_probability(self, dev_eui: str, since: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since `since`, or None if none was sent."""
@@ -54,6 +60,10 @@ class DeviceQueues:
     def may_be_queued(self, dev_eui: str) -> bool:
         item = self._items.get(dev_eui)
         return item.may_be_queued if item else dev_eui in self.inherited_dev_euis
+
+    def is_withdrawn(self, dev_eui: str) -> bool:
+        item = self._items.get(dev_eui)
+        return item is not None and item.is_withdrawn
 
     def must_wait(self, dev_eui: str, item: QueueItem) -> bool:
         """Return whether the fragment of `item` is probably queued already."""
@@ -83,11 +93,17 @@ class DeviceQueues:
     def flush(self, dev_eui: str) -> QueueUpdate | None:
         """Forget the device's item, and return the update that removes it if it may still be queued."""
         item = self._items.pop(dev_eui, None)
-        return QueueUpdate(item.queue_address, item.port, None) if item and item.may_be_queued else None
+        if not (item and item.may_be_queued):
+            return None
+        if self._can_remove_items:
+            return QueueUpdate(item.queue_address, item.port, None, is_queue_exclusive=self._is_exclusive)
+        item.is_withdrawn = item.has_waited = True
+        self._items[dev_eui] = item
+        return None
 
     def record_sent(self, dev_eui: str, sent_at: float) -> None:
         if (item := self._items.get(dev_eui)) and sent_at >= item.offered_at:
-            item.is_sent = True
+            item.is_sent, item.is_withdrawn = True, False
             del self.unsent_counts[dev_eui]
 
     def record_loss(self, dev_eui: str) -> None:

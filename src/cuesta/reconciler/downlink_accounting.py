@@ -25,7 +25,7 @@ _MAX_EXPIRED_ITEM_COUNT = 2
 class DownlinkAccounting:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
         self.sent_events = SentEvents()
-        self.queues = DeviceQueues(self.sent_events)
+        self.queues = DeviceQueues(self.sent_events, settings)
         self.router = Router(settings, gateways, self.sent_events)
         self.reservations = Reservations(settings, gateways, self.sent_events)
         self._settings = settings
@@ -129,8 +129,10 @@ class DownlinkAccounting:
         if self._guard and event.downlink_counter is not None and event.sent_at >= collar.uplink_at:
             self._guard.record_downlink_counter(collar, event.downlink_counter)
         if event.is_own(PORT):
+            is_reserved = self.reservations.record_sent(event, collar.uplink_at)
+            if not is_reserved and self.queues.is_withdrawn(event.dev_eui):
+                self._charge_other_downlink(collar, event, MAX_FRAGMENT_BYTES)
             self.queues.record_sent(event.dev_eui, event.sent_at)
-            self.reservations.record_sent(event, collar.uplink_at)
         else:
             self._charge_other_downlink(collar, event, MAX_FRAGMENT_BYTES)  # ChirpStack omits its length.
 

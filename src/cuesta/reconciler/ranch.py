@@ -111,7 +111,8 @@ class RanchReconciler:
         )
 
     def has_queue_item(self, dev_eui: str) -> bool:
-        return self._dispatcher.accounting.queues.may_be_queued(dev_eui)
+        queues = self._dispatcher.accounting.queues
+        return queues.may_be_queued(dev_eui) and not queues.is_withdrawn(dev_eui)
 
     def handle_enqueue_failure(self, dev_eui: str, now: float) -> None:
         self._dispatcher.accounting.record_enqueue_failure(dev_eui, now)

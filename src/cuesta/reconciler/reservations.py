@@ -73,8 +73,8 @@ class Reservations:
             self._learn_limits(reservation, is_sent=False)
             _release_capacity(self._awaited.pop(dev_eui))
 
-    def record_sent(self, event: DownlinkSent, uplink_at: float) -> None:
-        """`uplink_at` is the time of the collar's latest uplink."""
+    def record_sent(self, event: DownlinkSent, uplink_at: float) -> bool:
+        """Return whether `event` had a reservation. `uplink_at` is the time of the collar's latest uplink."""
         for reservations in (self._awaited, self._overdue):
             reservation = reservations.get(event.dev_eui)
             if (
@@ -84,7 +84,8 @@ class Reservations:
                 del reservations[event.dev_eui]
                 self._overdue.pop(event.dev_eui, None)  # A duplicate of the event must not settle it.
                 self._settle_reservation(reservation, event, min(uplink_at, event.sent_at))
-                return
+                return True
+        return False
 
     def charge_transmission(self, transmission: Transmission) -> None:
         start, airtime_s = transmission.start, transmission.airtime_s

@@ -35,6 +35,10 @@ class DeliverySettings:
     # Whether the network server or its gateways refuse a frame beyond the duty cycle, and then try RX2.
     # None selects the server's default: The Things Stack does, and ChirpStack does not.
     network_enforces_duty_cycle: bool | None = None
+    # Replaces The Things Stack's queues, which saves a downlink for each superseded fragment. It is off
+    # because a replacement deletes other services' items. Turn it on if nothing else queues downlinks for the
+    # collars. See journal/shared-device-queue.md.
+    exclusive_queue: bool = False
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
@@ -47,6 +51,11 @@ class DeliverySettings:
     def max_downlink_rate(self) -> float:
         """A gateway's limit in downlinks per second."""
         return self.max_downlinks_per_minute / 60 or inf
+
+    @cached_property
+    def can_remove_items(self) -> bool:
+        """ChirpStack can delete one item. The Things Stack can only replace a whole queue."""
+        return self.network_server == "chirpstack" or self.exclusive_queue
 
     @cached_property
     def must_enforce_duty_cycle(self) -> bool:

@@ -42,6 +42,7 @@ class CellRun:
         self.reconcilers = {
             ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
         }
+        self._settings = settings
         self._parse_webhook = _PARSERS[settings.network_server]
         self._delayed_updates: deque[tuple[float, RanchReconciler, str, QueueUpdate | None]] = deque()
         self._receipts: set[tuple[str, int]] = set()
@@ -105,12 +106,17 @@ class CellRun:
     def _update_queue(self, reconciler: RanchReconciler, dev_eui: str, update: QueueUpdate | None) -> None:
         if update is None:
             return
-        items = []
+        item_id, items = get_item_id(dev_eui), []
         if update.payload:
-            items.append(
-                QueueItem(update.port, update.payload, "HIGH", get_item_id(dev_eui), update.expires_at or 0)
-            )
-        if self.cell.update_queue(QueueRequest(dev_eui, items, replace=True)).status != 200:
+            items.append(QueueItem(update.port, update.payload, "HIGH", item_id, update.expires_at or 0))
+        is_queued = any(item.port == update.port for item in self.cell.get_queue(dev_eui))
+        if self._settings.can_remove_items:
+            request = QueueRequest(dev_eui, items, update.is_queue_exclusive, item_id * is_queued)
+        elif is_queued and update.may_be_queued:
+            return
+        else:
+            request = QueueRequest(dev_eui, [structs.replace(item, item_id="") for item in items], False)
+        if self.cell.update_queue(request).status != 200:
             reconciler.handle_enqueue_failure(dev_eui, EPOCH + self.cell.time_s)
 
 

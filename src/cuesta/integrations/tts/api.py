@@ -93,24 +93,24 @@ class TtsApi:
         return queue_address.partition("/")[0]
 
     async def update_queue(self, update: QueueUpdate) -> None:
-        """The API cannot delete one item, so a removal writes the other services' items back."""
+        """A shared queue is only appended to: the API has no deletion and no conditional replacement."""
         application_id, _, device_id = update.queue_address.partition("/")
         path = (
             f"as/applications/{validate_identifier(application_id)}/devices/{validate_identifier(device_id)}"
         )
         item = {"f_port": update.port, "frm_payload": update.payload, "priority": DOWNLINK_PRIORITY}
         own_items = [] if update.payload is None else [item]
+        if update.is_queue_exclusive:
+            await self.send_request("POST", f"{path}/down/replace", {"downlinks": own_items})
+            return
         try:
             queued_items = await self._fetch_queue(path) if update.may_be_queued else []
         except PermissionDeniedError as error:
             await self._push_items(path, own_items)
             raise PermissionDeniedError(
-                f"superseded fragments stay queued until the API key can read application traffic: {error}"
+                f"fragments can be queued twice until the API key can read application traffic: {error}"
             ) from None
-        foreign_items = [each for each in queued_items if each.get("f_port") != update.port]
-        if len(foreign_items) < len(queued_items):
-            await self.send_request("POST", f"{path}/down/replace", {"downlinks": foreign_items + own_items})
-        else:
+        if all(each.get("f_port") != update.port for each in queued_items):
             await self._push_items(path, own_items)
 
     async def aclose(self) -> None:

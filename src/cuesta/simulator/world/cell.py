@@ -8,7 +8,7 @@ from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
-from cuesta.simulator.world.messages import Output, QueueRequest, QueueResponse, Webhook
+from cuesta.simulator.world.messages import Output, QueueItem, QueueRequest, QueueResponse, Webhook
 from cuesta.simulator.world.network_server.chirpstack import ChirpStackServer
 from cuesta.simulator.world.network_server.tts import TtsServer
 from cuesta.simulator.world.radio_network import RadioNetwork
@@ -68,6 +68,9 @@ class Cell(RadioCell):
     def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
         super().complete_webhook(webhook, succeeded)
         self._server.webhook_sender.complete_webhook(webhook, succeeded)
+
+    def get_queue(self, dev_eui: str) -> list[QueueItem]:
+        return self._server.queue_service.get_queue(dev_eui)
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
         return self._server.queue_service.handle_request(request)

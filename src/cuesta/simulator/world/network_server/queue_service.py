@@ -59,6 +59,9 @@ class QueueService:
         self._events.schedule(time_s + delay_s, self._apply_request, session, replace(request, items=items))
         return QueueResponse(200, delay_s, items[-1].item_id if items else "", tuple(session.queue))
 
+    def get_queue(self, dev_eui: str) -> list[QueueItem]:
+        return self._sessions[dev_eui].queue
+
     def draw_other_service_downlink(self, session: Session) -> None:
         if draw_event(self._stream, self._settings.other_downlink_probability):
             payload = self._stream.randbytes(_OTHER_SERVICE_PAYLOAD_BYTES)
@@ -96,5 +99,7 @@ class QueueService:
 
 def _has_duplicate_id(session: Session, request: QueueRequest) -> bool:
     return not request.replace and any(
-        item.item_id == queued.item_id for item in request.items for queued in session.queue
+        item.item_id == queued.item_id != request.deleted_item_id
+        for item in request.items
+        for queued in session.queue
     )
