@@ -122,3 +122,9 @@ async def test_an_unavailable_store_gives_503_with_retry_after():
     assert_problem(reply, 503, "store_unavailable")
     assert reply.headers["Retry-After"] == "1"
     assert "127.0.0.1" not in reply.text
+
+
+@pytest.mark.parametrize(("method", "path"), [("POST", "/release?dryrun"), ("DELETE", "/paddocks/a?dry_run")])
+async def test_a_write_with_an_unknown_query_parameter_is_refused(ranch, method, path):
+    reply = await ranch.send_request(method, f"{path}=true")
+    assert_problem(reply, 422, "invalid_request", path.partition("?")[2])

@@ -172,3 +172,34 @@ async def test_a_preview_is_outdated_by_a_move_of_the_herd(ranch):
     await ranch.move_herd()
     with expect_refusal(409, "import_changed"):
         await ranch.client.import_collars(content, herd_id=HERD_ID, expected_changes=preview.digest)
+
+
+@pytest.mark.parametrize(
+    ("tag", "saved_tag"),
+    [("0042", "42"), ("0042", "42.0"), ("01234", "1.234"), ("9820001234567896", "9820001234567890")],
+)
+async def test_an_ear_tag_that_a_spreadsheet_changed_is_matched_or_refused(ranch, tag, saved_tag):
+    await ranch.client.update_collar(ranch.dev_euis[0], CollarUpdate(animal_id=tag))
+    first, second, _ = ranch.dev_euis
+    for content, expected in [
+        (f"dev_eui,tag\n{first},{saved_tag}", ("unchanged", "restored_ear_tag")),
+        (f"tag,herd\n{saved_tag},{HERD_ID}", ("unchanged", "restored_ear_tag")),
+        (f"dev_eui,tag\n{second},{saved_tag}", ("unusable", "similar_ear_tag")),
+        (f"dev_eui,tag\n{second},{saved_tag}\n{first},7", ("changed", "ear_tag_changed", "restored_ear_tag")),
+    ]:
+        assert (
+            summarize_rows(await ranch.client.import_collars(content.encode(), dry_run=True))[0] == expected
+        )
+
+
+async def test_a_dev_eui_that_a_spreadsheet_rounded_is_refused(ranch):
+    async def list_statuses(*endings, dry_run=True):
+        content = make_csv("dev_eui,herd", *((f"70123456789012{each}", HERD_ID) for each in endings))
+        return summarize_rows(await ranch.client.import_collars(content, dry_run=dry_run))
+
+    new, rounded = [("new",)], [("unusable", "rounded_dev_eui")]
+    assert await list_statuses("10", "20", "50", "90") == rounded * 4
+    assert await list_statuses("36", dry_run=False) == new
+    assert await list_statuses("30", "40", "50") == rounded * 2 + new
+    assert await list_statuses("30", "31") == new * 2
+    assert await list_statuses("-30") == new

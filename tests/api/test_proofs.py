@@ -27,9 +27,16 @@ async def content(ranch):
     return await ranch.client.export_proof(ProofSubject(edit_id=edit.id))
 
 
+async def fetch_collar_keys(ranch):
+    return {
+        entry.dev_eui: list(map(bytes.fromhex, [entry.key, *entry.former_keys]))
+        async for entry in ranch.admin.list_collar_keys()
+    }
+
+
 @pytest.fixture
 async def collar_keys(ranch):
-    return {entry.dev_eui: bytes.fromhex(entry.key) async for entry in ranch.admin.list_collar_keys()}
+    return await fetch_collar_keys(ranch)
 
 
 def generate_alterations(value):
@@ -86,6 +93,16 @@ async def test_receipt_tags_bind_the_fence_and_need_every_key(content, collar_ke
     statement["edits"][0]["rings"][0][0][0] += 1
     with pytest.raises(InvalidProofError, match="does not match its key and fence"):
         verify_receipts(Statement.model_validate(statement), collar_keys)
+
+
+async def test_receipts_verify_after_a_change_of_key_and_a_transfer(ranch, other_ranch, content):
+    for key in ("ab", "cd", "cd"):
+        await ranch.client.update_collar(ranch.dev_euis[0], CollarUpdate(key=key * 16))
+    transfer = CollarTransfer(ranch_id=other_ranch.id, herd_id="bought", confirm_fence_removal=True)
+    await ranch.admin.transfer_collar(ranch.dev_euis[1], transfer)
+    keys = await fetch_collar_keys(ranch)
+    assert list(map(len, keys.values())) == [3, 1, 1]
+    assert verify_receipts(verify_signature(content, PUBLIC_KEY).statement, keys) == 3
 
 
 async def test_a_collars_proof_covers_the_fences_of_one_local_day(ranch):

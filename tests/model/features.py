@@ -14,8 +14,8 @@ async def transfer_collar(world, step):
     name = step.dev_eui
     source, target = world.ranches if name in world.ranches[0].model.collars else world.ranches[::-1]
     animal_id = source.model.get_collar(name).animal_id
-    if any(collar.animal_id == animal_id for collar in target.model.collars.values()):
-        animal_id = None
+    if animal_id and any(collar.animal_id == animal_id for collar in target.model.collars.values()):
+        animal_id = f"{animal_id} ({source.id})"
     source_model = apply_operation(source.model, operations.RetireCollar(step.label, name))
     source_model.retired_dev_euis.remove(name)
     entry = operations.CollarEntry(name, step.herd_id, animal_id)

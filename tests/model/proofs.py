@@ -34,7 +34,7 @@ async def _verify_proof(world, reply):
     public_key = bytes.fromhex(await world.harness.client.get_public_key())
     try:
         statement = verify_signature(reply.text.encode(), public_key).statement
-        verify_receipts(statement, {device.dev_eui: device.key for device in world.devices.values()})
+        verify_receipts(statement, {device.dev_eui: [device.key] for device in world.devices.values()})
     except InvalidProofError as error:
         raise MismatchError("invalid proof", str(error)) from error
     entries = []

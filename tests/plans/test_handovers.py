@@ -54,6 +54,17 @@ async def test_handover_is_the_default_where_fences_join(farmer, paddock, fields
     assert assignment.previous_fingerprint == (expected and parse_fence(PADDOCKS[expected]).fingerprint)
 
 
+@pytest.mark.parametrize("day", [None, 1])
+async def test_collars_without_the_handover_are_named(farmer, collars, day):
+    await farmer.ranch.report_contact(collars[0])
+    for dev_eui in collars[1:]:
+        await farmer.ranch.report_contact(dev_eui, capabilities=REFERENCE_CAPABILITIES.to_int())
+    await farmer.move("C", collars[1:2])
+    edit = await farmer.move("AB", collars, day=day)
+    assert (edit["warnings"][-1]["code"], edit["warnings"][-1]["dev_euis"]) == ("no_handover", collars[:2])
+    assert (await farmer.get(f"/edits/{edit['id']}"))["warnings"] == edit["warnings"]
+
+
 async def test_requested_handover_is_refused_without_an_opening(farmer):
     await farmer.move("B", handover=True, refusal="fences_do_not_join")
     assert await farmer.get_herd_plan() == ["A"]
@@ -99,7 +110,7 @@ async def test_proof_of_a_mixed_herd_shows_which_receipts_cover_the_previous_fen
     statement = Statement.model_validate((await farmer.get("/proof", edit_id=edit["id"]))["statement"])
     [proven] = statement.edits
     assert [each.dev_eui for each in proven.assignments if not each.receipts[0].has_handover] == [dev_eui]
-    keys = {record.dev_eui: record.key for record in records}
+    keys = {record.dev_eui: [record.key] for record in records}
     assert verify_receipts(statement, keys) == 3
     proven.handovers[0].rings[0].reverse()
     with pytest.raises(InvalidProofError):

@@ -64,7 +64,7 @@ async def test_a_transfer_removes_a_fence_only_with_confirmation(server, farmer,
     assert_problem(await server.send_request("POST", path, request), 409, "fence_removal")
     reply = await server.send_request("POST", path, request | {"confirm_fence_removal": True})
     assert (reply.json["animal_id"], list_names(reply.json["former_changes"]["dropped_moves"])) == (
-        None,
+        f"NZ-0 ({farmer.ranch.id})",
         ["B"],
     )
     neighbour.devices = farmer.devices

@@ -14,7 +14,7 @@ async def fetch_statement(farmer, **query):
     statement = verify_signature(
         json.dumps(proof).encode(), bytes.fromhex(derive_public_key(SIGNING_KEY))
     ).statement
-    keys = {each.dev_eui: bytes.fromhex(each.key) async for each in farmer.ranch.admin.list_collar_keys()}
+    keys = {each.dev_eui: [bytes.fromhex(each.key)] async for each in farmer.ranch.admin.list_collar_keys()}
     if all(each.dev_eui in keys for edit in statement.edits for each in edit.assignments):
         verify_receipts(statement, keys)
     return proof["statement"]

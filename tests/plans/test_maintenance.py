@@ -41,6 +41,20 @@ async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer
     assert await farmer.deliver(silent=collars) == ["B"] * 3
 
 
+async def test_a_cancellation_does_not_send_the_restored_fence_to_a_herd_that_has_moved(farmer, tmp_path):
+    move = await farmer.move("B", day=5)
+    await farmer.deliver()
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await farmer.move("C", scheduled_moves="cancel")
+    await farmer.deliver()
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await farmer.deliver()
+    await farmer.cancel(move, refusal="unknown_version")
+    await farmer.move("C", scheduled_moves="keep")
+    await farmer.cancel(move)
+    assert await farmer.deliver() == ["C"] * 3
+
+
 async def test_a_long_plan_is_kept_at_once_after_each_restore(farmer, collars, tmp_path):
     for day in range(100, 160):
         await farmer.move("B", day=day)

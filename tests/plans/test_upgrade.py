@@ -90,7 +90,7 @@ async def test_old_proofs_and_new_proofs_of_old_receipts_verify(farmers):
         "/proof", edit_id=ANSWERS["proof"]["statement"]["edits"][0]["id"]
     )
     keys = {
-        dev_eui: derive_collar_key(FLEET_KEY, dev_eui)
+        dev_eui: [derive_collar_key(FLEET_KEY, dev_eui)]
         for dev_eui in ANSWERS["ranches"]["scripted"]["assignments"]
     }
     for document in (ANSWERS["proof"], new_proof):

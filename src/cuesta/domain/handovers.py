@@ -3,11 +3,13 @@
 import math
 from collections.abc import Mapping
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import shapely
 
 from cuesta.domain.errors import InvalidInputError
+from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence, Point, convert_to_degrees, subtract_points
 
 MIN_OPENING_WIDTH_M = 20.0  # With 5 m of GPS error, an animal in the middle has 2 sigma on each side.
@@ -51,6 +53,17 @@ def choose_previous_fences(
                 width_m=MIN_OPENING_WIDTH_M,
             )
     return previous_fences
+
+
+def find_preceding_digests(before: PlanState, after: PlanState, edit_id: str) -> dict[str, str]:
+    """Return, by DevEUI, the digest of the different fence from which `edit_id` moves each collar."""
+    digests: dict[str, str] = {}
+    for cohort in after.cohorts:
+        steps = [before.list_steps(before.get_origin(cohort))[0], *after.list_steps(cohort)]
+        for preceding, move in pairwise(step.move for step in steps):
+            if move.edit_id == edit_id and preceding.fence_digest not in ("", move.fence_digest):
+                digests |= dict.fromkeys(cohort.dev_euis, preceding.fence_digest)
+    return digests
 
 
 @lru_cache(1024)

@@ -43,6 +43,7 @@ class CollarFacts(NamedTuple):
     has_wrong_clock: bool
     lacks_valid_time: bool = False
     reports_older_version: bool = False  # Than its confirmed one.
+    awaits_report: bool = False  # It has not reported its active version since a restore.
 
     @property
     def is_unreachable(self) -> bool:
@@ -94,7 +95,8 @@ def list_flags(facts: CollarFacts) -> list[CollarFlag]:
 def get_collar_readiness(facts: CollarFacts, due_version: int) -> Readiness:
     # A collar that does not answer the storage probe cannot prove its loss.
     may_have_lost_fence = facts.reports_older_version and facts.is_unreachable
-    if facts.confirmed_version == due_version and not (facts.unknown_version or may_have_lost_fence):
+    is_uncertain = facts.unknown_version or may_have_lost_fence or facts.awaits_report
+    if facts.confirmed_version == due_version and not is_uncertain:
         return "ready"
     return "needs_attention" if facts.is_silent or facts.condition or facts.unknown_version else "waiting"
 

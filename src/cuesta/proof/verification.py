@@ -5,7 +5,7 @@ against a key that the caller trusts, never the one in the document.
 """
 
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from cryptography.exceptions import InvalidSignature
@@ -41,8 +41,8 @@ def verify_signature(content: bytes, *trusted_public_keys: bytes) -> Proof:
         raise InvalidProofError("this version of cuesta does not support the statement's format") from None
 
 
-def verify_receipts(statement: Statement, collar_keys: Mapping[str, bytes]) -> int:
-    """Check every receipt's tag with its collar's key, and return the number of receipts."""
+def verify_receipts(statement: Statement, collar_keys: Mapping[str, Sequence[bytes]]) -> int:
+    """Check every receipt's tag with the keys that its collar has had, and return the number of receipts."""
     receipt_count = 0
     for edit in statement.edits:
         fence = Fence(tuple(tuple(ring) for ring in edit.rings))
@@ -51,23 +51,26 @@ def verify_receipts(statement: Statement, collar_keys: Mapping[str, bytes]) -> i
         }
         for assignment in edit.assignments:
             _verify_assignment(
-                assignment, fence, fingerprints.get(assignment.version), collar_keys.get(assignment.dev_eui)
+                assignment,
+                fence,
+                fingerprints.get(assignment.version),
+                collar_keys.get(assignment.dev_eui, ()),
             )
             receipt_count += len(assignment.receipts)
     return receipt_count
 
 
 def _verify_assignment(
-    entry: ProofAssignment, fence: Fence, previous_fingerprint: int | None, key: bytes | None
+    entry: ProofAssignment, fence: Fence, previous_fingerprint: int | None, keys: Sequence[bytes]
 ) -> None:
     activate_at = None if entry.activate_at is None else int(entry.activate_at.timestamp())
     move = Assignment(entry.version, fence, activate_at, previous_fingerprint=previous_fingerprint)
     for receipt in entry.receipts:
         assignment = move if receipt.has_handover else move.remove_handover()
-        if key is None:
+        if not keys:
             raise InvalidProofError(f"no key was given for collar {entry.dev_eui}")
-        tag = bytes.fromhex(receipt.tag)
-        if not verify_receipt_tag(ReceiptKind(receipt.kind), key, entry.dev_eui, assignment, tag):
+        kind, tag = ReceiptKind(receipt.kind), bytes.fromhex(receipt.tag)
+        if not any(verify_receipt_tag(kind, key, entry.dev_eui, assignment, tag) for key in keys):
             raise InvalidProofError(
                 f"the {receipt.kind} tag of collar {entry.dev_eui} for version {entry.version} "
                 "does not match its key and fence"

@@ -137,3 +137,4 @@ class TransferredCollar(ChangedCollar):
 class CollarKey(ResponseModel):
     dev_eui: str
     key: str = Field(repr=False)
+    former_keys: list[str] = Field(default=[], repr=False, description="They verify earlier receipts.")

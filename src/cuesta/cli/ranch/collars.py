@@ -139,7 +139,10 @@ async def transfer_collar(
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
 ) -> None:
-    """Move a collar to another ranch. Requires the administrator."""
+    """Move a collar to another ranch. Requires the administrator.
+
+    If another animal there has its ear tag, the former ranch's id is appended to the tag.
+    """
     transfer = CollarTransfer(ranch_id=new_ranch_id, herd_id=new_herd_id, confirm_fence_removal=confirm)
     summary = f"Collar {dev_eui} belongs to ranch {new_ranch_id}."
     await run_change(
@@ -163,6 +166,9 @@ async def export_keys(
     session: Session, file: Annotated[Path, typer.Argument(help="The JSON to write.")]
 ) -> None:
     """Write the collars' secret keys, for `cuesta proof verify`. Requires the administrator."""
-    keys = {entry.dev_eui: entry.key async for entry in (await session.select_ranch()).list_collar_keys()}
+    keys = {
+        entry.dev_eui: [entry.key, *entry.former_keys] if entry.former_keys else entry.key
+        async for entry in (await session.select_ranch()).list_collar_keys()
+    }
     write_output(file, to_json(keys, indent=2), is_secret=True)
     session.print_result({"path": file}, f"Wrote {len(keys)} keys to {file}.")

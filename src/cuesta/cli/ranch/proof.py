@@ -123,10 +123,13 @@ def _get_saved_public_keys() -> list[str]:
     raise CommandError("no trusted key: pass --public-key with the issuer's output of `cuesta proof key`")
 
 
-def _read_collar_keys(path: Path) -> dict[str, bytes]:
+def _read_collar_keys(path: Path) -> dict[str, list[bytes]]:
     return {
-        dev_eui.upper(): _parse_key(key, KEY_BYTES, f"{path}: the key of {dev_eui!r}")
-        for dev_eui, key in read_json_object(path).items()
+        dev_eui.upper(): [
+            _parse_key(key, KEY_BYTES, f"{path}: the key of {dev_eui!r}")
+            for key in (keys if isinstance(keys, list) else [keys])
+        ]
+        for dev_eui, keys in read_json_object(path).items()
     }
 
 

@@ -5,11 +5,9 @@ from typing import Annotated
 
 from fastapi import Query
 
+from cuesta.domain.timelines import Step
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, CollarName, Name, Page, RanchId, ResourceId
-from cuesta.schema.collars import (
-    Collar,
-    CollarKey,
-)
+from cuesta.schema.collars import Collar, CollarKey
 from cuesta.schema.herds import CollarMove, CollarPlan
 from cuesta.server.api.access import ADMINISTRATOR_ONLY
 from cuesta.server.api.collar_views import convert_collar
@@ -17,9 +15,9 @@ from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_saved_edit
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import create_router
-from cuesta.storage.collars import collar_states
+from cuesta.storage.collars import collar_states, keys
 from cuesta.storage.collars.ear_tags import resolve_collar
-from cuesta.storage.edits.edit_records import fetch_edits
+from cuesta.storage.edits.edit_records import Edit, fetch_edits
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
 
 router = create_router("collars")
@@ -70,21 +68,7 @@ async def get_collar_plan(context: Context, ranch_id: RanchId, dev_eui: CollarNa
         state = await load_collar_plans(ranch, [dev_eui])
         steps = next(state.list_steps(cohort) for cohort in state.cohorts if dev_eui in cohort.dev_euis)
         edits = await fetch_edits(ranch, {step.move.edit_id for step in steps})
-    current, *moves = (
-        CollarMove.model_validate(
-            {
-                "starts_at": starts_at
-                if starts_at > state.now
-                else max(edit.activate_at or 0, edit.saved_at)
-                if edit
-                else 0,
-                "is_individual": is_individual,
-                "edit": edit and convert_saved_edit(edit),
-            }
-        )
-        for starts_at, move, is_individual in steps
-        for edit in [edits.get(move.edit_id)]
-    )
+    current, *moves = (_convert_step(step, edits.get(step.move.edit_id), state.now) for step in steps)
     return CollarPlan(dev_eui=dev_eui, current=current if current.edit else None, moves=moves)
 
 
@@ -94,10 +78,24 @@ async def list_collar_keys(
 ) -> Page[CollarKey]:
     """List the secret keys, of retired collars too. Whoever holds a key can forge that collar's receipts."""
     async with context.read_ranch(ranch_id) as ranch:
-        keys = await collar_states.list_collar_keys(
-            ranch, context.settings.fleet_key, cursor or "", limit + 1
-        )
+        key_lists = await keys.list_collar_keys(ranch, context.settings.fleet_key, cursor or "", limit + 1)
     items = await asyncio.to_thread(
-        lambda: [CollarKey(dev_eui=dev_eui, key=key.hex()) for dev_eui, key in keys.items()]
+        lambda: [
+            CollarKey(dev_eui=dev_eui, key=key.hex(), former_keys=[each.hex() for each in former_keys])
+            for dev_eui, (key, *former_keys) in key_lists.items()
+        ]
     )
     return build_page(items, limit, lambda item: item.dev_eui)
+
+
+def _convert_step(step: Step, edit: Edit | None, now: float) -> CollarMove:
+    starts_at = step.starts_at
+    if starts_at <= now:
+        starts_at = max(edit.activate_at or 0, edit.saved_at) if edit else 0
+    return CollarMove.model_validate(
+        {
+            "starts_at": starts_at,
+            "is_individual": step.is_individual,
+            "edit": edit and convert_saved_edit(edit),
+        }
+    )

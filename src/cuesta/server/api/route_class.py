@@ -5,10 +5,12 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Any
 
 from fastapi import APIRouter, Request, Response
+from fastapi.dependencies.utils import get_flat_params
 from fastapi.routing import APIRoute
 from pydantic_core import from_json
 from starlette.types import Message, Receive
 
+from cuesta.geometry.errors import quote_value
 from cuesta.schema.base import MAX_JSON_BYTES, MAX_JSON_DELIMITER_COUNT, MAX_UPLOAD_BYTES
 from cuesta.server import overload
 from cuesta.server.api.access import authorize_request
@@ -39,17 +41,28 @@ class _StrictJsonRequest(Request):
             raise ProblemError(422, "invalid_json", f"the body is not valid JSON: {error}") from None
 
 
+def _refuse_ignored_safeguards(unknown_parameter_names: set[str]) -> None:
+    """Ignoring a misspelled or unsupported `dry_run` or `expected_changes` would save the write."""
+    for name in unknown_parameter_names:
+        if name.lower().startswith(("dry", "expect")):
+            detail = f"this operation has no query parameter {quote_value(name)}"
+            raise ProblemError(422, "invalid_request", detail)
+
+
 class GuardedRoute(APIRoute):
     max_body_bytes = MAX_JSON_BYTES
 
     def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
         handle_request = super().get_route_handler()
+        parameter_names = {field.alias for field in get_flat_params(self.dependant)}
 
         async def guard_request(request: Request) -> Response:
             await authorize_request(request)
             self._check_body_size(int(request.headers.get("Content-Length", 0)))
             if self.body_field and "json" not in request.headers.get("Content-Type", "json").lower():
                 raise ProblemError(415, "unsupported_media_type", "Content-Type must be application/json")
+            if request.method != "GET":
+                _refuse_ignored_safeguards(request.query_params.keys() - parameter_names)
             async with self._acquire_slot(request):
                 request = _StrictJsonRequest(request.scope, self._limit_body(request.receive))
                 return await run_attempt((await get_context(request)).database, request, handle_request)

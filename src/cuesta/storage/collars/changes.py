@@ -18,7 +18,8 @@ from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans, resolve_key
+from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans
+from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.versions import fetch_assignments

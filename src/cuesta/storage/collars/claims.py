@@ -9,7 +9,7 @@ from cuesta.domain.status import EARLY_ACTIVATION_S
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.records import ClaimResult, ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
-from cuesta.storage.collars.collar_states import resolve_key
+from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.collars.repairs import record_wrong_clocks
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.versions import fetch_assignments

@@ -8,7 +8,6 @@ from msgspec import Struct
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.domain.status import SILENCE_S, CollarFacts, get_collar_readiness
 from cuesta.protocol.fence import Point
-from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.collars.ear_tags import resolve_collar
 from cuesta.storage.connection.batches import BATCH_SIZE, iterate_batches
 from cuesta.storage.connection.database import Connection, Database
@@ -29,7 +28,8 @@ FACT_COLUMNS = f"""
     coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,
-    (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version
+    (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version,
+    false AS awaits_report
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
@@ -160,23 +160,6 @@ async def list_positions(
         *(ranch.ranch_id, herd_id, dev_euis),
     )
     return {dev_eui: (longitude, latitude) for dev_eui, longitude, latitude in rows}
-
-
-def resolve_key(stored_key: bytes | None, fleet_key: bytes, dev_eui: str) -> bytes:
-    return stored_key or derive_collar_key(fleet_key, dev_eui)
-
-
-async def list_collar_keys(
-    ranch: RanchSnapshot, fleet_key: bytes, after: str, limit: int
-) -> dict[str, bytes]:
-    """Return the keys that verify receipt tags, of retired collars too, in DevEUI order."""
-    query = "SELECT dev_eui, key FROM collars WHERE ranch_id = $1 AND dev_eui > $2 ORDER BY dev_eui LIMIT $3"
-    rows = await ranch.connection.fetch(query, ranch.ranch_id, after, limit)
-    return {
-        dev_eui: resolve_key(key, fleet_key, dev_eui)
-        async for batch in iterate_batches(rows)
-        for dev_eui, key in batch
-    }
 
 
 async def find_ranch_ids(database: Database, dev_euis: Sequence[str]) -> dict[str, str]:

@@ -46,6 +46,11 @@ async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration])
                 AS new (dev_eui, herd_id, key, animal_id)
             ON CONFLICT (dev_eui) DO UPDATE SET revision = $3, retired_at = NULL, replaced_by = NULL,
                 key = coalesce(excluded.key, c.key),
+                former_keys = CASE
+                    WHEN excluded.key <> coalesce(c.key, '')
+                        AND greatest(c.confirmed_version, c.stored_version) > 0
+                    THEN c.former_keys || coalesce(c.key, '') ELSE c.former_keys
+                END,
                 animal_id = CASE WHEN c.dev_eui <> ALL ($4) THEN coalesce(excluded.animal_id, c.animal_id) END
             WHERE c.ranch_id = $1
             RETURNING dev_eui

@@ -66,8 +66,9 @@ async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, he
     animal_id = row["animal_id"]
     try:
         await check_ear_tags(new_ranch, {dev_eui: animal_id})
-    except ConflictError:
-        animal_id = ""  # In the new ranch, it names another animal.
+    except ConflictError:  # Ranches number their animals independently.
+        animal_id = f"{animal_id} ({ranch.ranch_id})"
+        await check_ear_tags(new_ranch, {dev_eui: animal_id})
     await erase_position(ranch.connection, ranch.ranch_id, dev_eui)
     await ranch.connection.execute(
         """

@@ -34,6 +34,7 @@ ALTER TABLE herds ALTER herd_key DROP DEFAULT;
 ALTER TABLE collars
     DROP CONSTRAINT collars_ranch_id_herd_id_fkey,
     ADD cohort_id text COLLATE "C",  -- NULL if retired.
+    ADD former_keys bytea[],  -- They verify earlier receipts. An empty one was derived from the fleet key.
     ADD has_wrong_clock boolean NOT NULL DEFAULT false;
 
 -- Equal ear tags have equal keys in any locale. domain.ear_tags decides which are equal.

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import replace
-from typing import Any, get_args
+from typing import get_args
 
 from msgspec import structs
 
@@ -13,7 +13,7 @@ from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
-from cuesta.storage.edits.edit_records import Edit, copy_edits, fetch_edits, insert_edits
+from cuesta.storage.edits.edit_records import Edit, append_warning, copy_edits, fetch_edits, insert_edits
 from cuesta.storage.plans.activation import start_rollouts
 from cuesta.storage.plans.change_records import (
     ChangeHeader,
@@ -23,7 +23,9 @@ from cuesta.storage.plans.change_records import (
     build_conflict,
     insert_change,
 )
+from cuesta.storage.plans.edit_warnings import find_handover_warning, list_loss_warnings
 from cuesta.storage.plans.queue import check_queue
+from cuesta.storage.plans.restored_fences import check_restored_fences
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
 from cuesta.storage.plans.versions import allocate_versions
 from cuesta.storage.plans.writing import write_plans
@@ -46,12 +48,13 @@ async def save_change(
         message = "the result is no longer that of expected_changes"
         raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
     await copy_edits(ranch, after)
-    issue = await _issue_versions(ranch, before, after)
+    issue = issue_versions(before, after, ranch.version_floor)
+    await check_restored_fences(ranch, before, issue, change_set)
     edit_ids = change_set.list_edit_ids()
     known_edits = await fetch_edits(ranch, edit_ids | {edit.source_edit_id for edit in issue.edits})
     edits = _build_edits(after, issue, submission.author, known_edits)
     if kind in ("edit", "transit"):
-        edits[0] = replace(edits[0], warnings=[*edits[0].warnings, *_list_warnings(change_set)])
+        edits[0] = replace(edits[0], warnings=[*edits[0].warnings, *list_loss_warnings(change_set)])
     known_edits |= {edit.edit_id: edit for edit in edits}
     if not edit_ids <= known_edits.keys():
         raise HistoryUnavailableError
@@ -62,6 +65,10 @@ async def save_change(
     dropped_ids = {move.edit_id for move in change_set.dropped_moves}
     previous_fences = await _write_issue(ranch, before, issue, edits, dropped_ids)
     edits = [replace(edit, previous_fence=previous_fences.get(edit.version)) for edit in edits]
+    # A plan gets this warning once, and not for each of its moves.
+    index = next((index for index, edit in enumerate(edits) if edit.previous_fence), None)
+    if index is not None and (warning := await find_handover_warning(ranch, before, after, edits[index])):
+        edits[index] = await append_warning(ranch, edits[index], warning)
     summary = structs.replace(
         details or ChangeSummary(),
         change_set=change_set,
@@ -78,14 +85,8 @@ async def save_change(
 
 async def save_reissue(ranch: LockedRanch, before: PlanState, after: PlanState) -> None:
     """Save a state that differs from `before` only in the versions that collars need."""
-    issue = await _issue_versions(ranch, before, after)
+    issue = issue_versions(before, after, ranch.version_floor)
     await _write_issue(ranch, before, issue, _build_edits(after, issue, SYSTEM_AUTHOR, {}), set())
-
-
-async def _issue_versions(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
-    return issue_versions(
-        before, after, await ranch.connection.fetchval("SELECT version_floor FROM installation")
-    )
 
 
 async def _write_issue(
@@ -139,18 +140,3 @@ def _needs_admission(kind: ChangeKind, change_set: ChangeSet) -> bool:
 
 def _summarize_edit(edit: Edit) -> EditSummary:
     return EditSummary(edit.kind, edit.paddock_name, edit.fence.to_bytes())
-
-
-def _list_warnings(change_set: ChangeSet) -> list[dict[str, Any]]:
-    """Repeat the losses in `change_set` for clients that read only an edit's warnings."""
-    replaced, kept = change_set.unpenned_dev_euis, change_set.penned_dev_euis
-    warnings = [
-        ("drops_moves", "This edit drops {} scheduled moves.", len(change_set.dropped_moves), []),
-        ("replaces_individual_fences", "This edit replaces {} individual fences.", len(replaced), replaced),
-        ("keeps_individual_fences", "{} collars keep their individual fence.", len(kept), kept),
-    ]
-    return [
-        {"code": code, "message": text.format(count), "parameters": {"count": count}, "dev_euis": dev_euis}
-        for code, text, count, dev_euis in warnings
-        if count
-    ]

@@ -25,6 +25,7 @@ class LockedRanch(RanchSnapshot):
 
     revision: int
     queue_limit: int
+    version_floor: int  # The highest version that can have been issued before a restore.
 
 
 @asynccontextmanager
@@ -57,8 +58,8 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
     row = await connection.fetchrow(
         """
         UPDATE ranches SET revision = revision + 1, plan_time = greatest(plan_time, $2) WHERE ranch_id = $1
-        RETURNING plan_time, revision, queue_limit, next_due_at <= plan_time AS has_due_moves,
-            pg_notify($3, $1)
+        RETURNING plan_time, revision, queue_limit, (SELECT version_floor FROM installation),
+            next_due_at <= plan_time AS has_due_moves, pg_notify($3, $1)
         """,
         *(ranch_id, now, CHANGE_CHANNEL),
     )
@@ -66,7 +67,7 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
         raise RanchNotFoundError(ranch_id)
     if row["has_due_moves"]:
         await activate_due_moves(connection, ranch_id, row["plan_time"], row["revision"])
-    return LockedRanch(connection, ranch_id, now, row["plan_time"], row["revision"], row["queue_limit"])
+    return LockedRanch(connection, ranch_id, now, *row[:4])
 
 
 @asynccontextmanager

@@ -38,6 +38,9 @@ const PROBLEMS = {
     ),
   superseded: () => translate("There is nothing to undo: a later change has replaced this one."),
   history_unavailable: () => translate("That is too long ago: the server no longer has it."),
+  unknown_version: () =>
+    translate("Some collars hold a fence that the server has lost. First send the fence where they are."),
+  already_applied: () => translate("This was saved earlier, and has been removed since."),
   not_released: () => translate("No herd is released any more."),
   not_penned: () => translate("The animal already follows its herd."),
   herd_exists: (parameters) => translate("A herd called {herd_id} already exists.", parameters),
@@ -90,6 +93,11 @@ const WARNINGS = {
   hazard_overlap: ({ parameters }) =>
     translate("The fence touches a hazard: {names}.", { names: formatNames(parameters.names) }),
   replaces_individual_fences: () => translate("This ends the separate fence of penned animals."),
+  no_handover: ({ parameters }) =>
+    translate(
+      "{count} animal has no fence until it has walked in.|{count} animals have no fence until they have walked in.",
+      parameters,
+    ),
   no_water: () => translate("None of the ranch's water points is inside this fence."),
   acute_corner: () => translate("An animal can be trapped in the sharp corner at the red circle."),
   narrow_corridor: () => translate("The fence is too narrow for animals at the red circle."),

@@ -12,7 +12,7 @@ DEV_EUI_DIGIT_COUNT = 16
 _HEX_DECORATION = re.compile(r"""^(?:0X|'|=")|"$|[\s:-]""")
 _HEX_DIGITS = re.compile(r"[0-9A-F]+")
 _SCIENTIFIC_NOTATION = re.compile(r"\d([.,]\d+E\+?|E\+)\d+")
-_SPREADSHEET_ADVICE = "format the column as text and enter the values again"
+SPREADSHEET_ADVICE = "format the column as text and enter the values again"
 
 
 def parse_dev_eui(text: str) -> str:
@@ -21,9 +21,9 @@ def parse_dev_eui(text: str) -> str:
         return digits
     cause = f"is not {DEV_EUI_DIGIT_COUNT} hexadecimal digits"
     if _SCIENTIFIC_NOTATION.fullmatch(digits):
-        cause = f"was converted to a number by a spreadsheet, which loses digits; {_SPREADSHEET_ADVICE}"
+        cause = f"was converted to a number by a spreadsheet, which loses digits; {SPREADSHEET_ADVICE}"
     elif digits.isdecimal() and len(digits) < DEV_EUI_DIGIT_COUNT:
-        cause += f"; if a spreadsheet removed its leading zeros, {_SPREADSHEET_ADVICE}"
+        cause += f"; if a spreadsheet removed its leading zeros, {SPREADSHEET_ADVICE}"
     raise InputError("invalid_dev_eui", f"dev_eui {quote_value(text)} {cause}", value=text)
 
 
@@ -37,6 +37,6 @@ def parse_key(text: str) -> str:
 
 def parse_ear_tag(text: str) -> str:
     if "+" in text and _SCIENTIFIC_NOTATION.fullmatch(text.upper()):
-        message = f"ear tag {quote_value(text)} was rounded by a spreadsheet; {_SPREADSHEET_ADVICE}"
+        message = f"ear tag {quote_value(text)} was rounded by a spreadsheet; {SPREADSHEET_ADVICE}"
         raise InputError("invalid_ear_tag", message, value=text)
     return unescape_formula(text)

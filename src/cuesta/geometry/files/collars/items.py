@@ -1,6 +1,6 @@
 """The request and the result of reading a collar list, and the call of the subprocess that reads it."""
 
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 
@@ -23,6 +23,7 @@ class CollarRow(Struct, gc=False):
     key: bytes | None = None
     status: Status = "new"
     notes: tuple[Note, ...] = ()
+    has_numeric_dev_eui: bool = False  # The cell has only decimal digits.
 
     @property
     def is_left_out(self) -> bool:
@@ -30,6 +31,15 @@ class CollarRow(Struct, gc=False):
 
     def leave_out(self, status: Literal["skipped", "unusable"], note: Note) -> None:
         self.status, self.notes = status, (note,)
+
+
+class RegisteredCollar(NamedTuple):
+    dev_eui: str
+    ranch_id: str
+    herd_id: str
+    animal_id: str | None
+    key: bytes | None
+    is_retired: bool
 
 
 class CollarFile(Struct, frozen=True):

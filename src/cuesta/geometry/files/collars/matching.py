@@ -3,22 +3,13 @@
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
-from typing import NamedTuple
 
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.geometry.errors import quote_value
-from cuesta.geometry.files.collars.items import CollarRow
+from cuesta.geometry.files.collars import spreadsheet_numbers
+from cuesta.geometry.files.collars.items import CollarRow, RegisteredCollar
 from cuesta.geometry.files.notes import create_note, fold_name
 from cuesta.geometry.files.tables.rows import format_location
-
-
-class RegisteredCollar(NamedTuple):
-    dev_eui: str
-    ranch_id: str
-    herd_id: str
-    animal_id: str | None
-    key: bytes | None
-    is_retired: bool
 
 
 def match_rows(
@@ -30,6 +21,8 @@ def match_rows(
     reactivate: bool,
 ) -> None:
     """Set each row's status and notes. `herds` are the pairs of ranch id and herd id that exist."""
+    spreadsheet_numbers.refuse_rounded_dev_euis(rows, registered)
+    spreadsheet_numbers.restore_ear_tags(rows, registered)
     collars = {collar.dev_eui: collar for collar in registered}
     wearers = defaultdict(list)
     for each in registered:
@@ -45,6 +38,7 @@ def match_rows(
         _check_collar(row, collar, reactivate)
     _refuse_duplicates(rows, _compute_tag_key, "duplicate_ear_tag", "ear tag")
     _refuse_tags_in_use(rows, wearers, collars)
+    spreadsheet_numbers.refuse_similar_ear_tags(rows, registered)
     _unify_herd_ids(rows, herds)
     for row in _iterate_included(rows):
         if collar := collars.get(row.dev_eui or ""):

@@ -75,6 +75,7 @@ def _parse_row(number: int, row: Row) -> CollarRow:
     try:
         if "dev_eui" in row.values:
             collar.dev_eui = parse_dev_eui(row.values["dev_eui"])
+            collar.has_numeric_dev_eui = row.values["dev_eui"].isdecimal()
         if "animal_id" in values:
             collar.animal_id = parse_ear_tag(values["animal_id"]) or None
             if _FORMATTED_NUMBER.fullmatch(values["animal_id"]):

@@ -9,8 +9,8 @@ from fastapi import Query, Request
 from pydantic import ValidationError
 
 from cuesta.domain.regrouping import FenceRemovalError
-from cuesta.geometry.files.collars.items import CollarFile, CollarRow, import_collar_list
-from cuesta.geometry.files.collars.matching import RegisteredCollar, match_rows
+from cuesta.geometry.files.collars.items import CollarFile, CollarRow, RegisteredCollar, import_collar_list
+from cuesta.geometry.files.collars.matching import match_rows
 from cuesta.geometry.files.collars.ranches import assign_ranches
 from cuesta.geometry.files.notes import LEFT_OUT, Note, create_note
 from cuesta.geometry.files.tables.rows import format_location

@@ -53,6 +53,7 @@ const NOTES = {
   ear_tag_changed: (parameters) =>
     parameters.name ? translate("Its ear tag was {name}.", parameters) : translate("It had no ear tag."),
   formatted_ear_tag: () => translate("Check the ear tag: it looks like a formatted number."),
+  restored_ear_tag: (parameters) => translate("A spreadsheet saved this ear tag as {value}.", parameters),
   fence_removed: () => translate("Its fence is removed: that herd has none."),
   fence_changed: ({ name }) => joinDetails(translate("It gets that herd's fence"), name),
   penned: () => translate("It keeps its own fence."),

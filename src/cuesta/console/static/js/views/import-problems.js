@@ -29,6 +29,13 @@ export const IMPORT_PROBLEMS = {
     translate("“{value}” is not a DevEUI. In a spreadsheet, format the column as text.", parameters),
   invalid_ear_tag: (parameters) =>
     translate("A spreadsheet rounded the ear tag to {value}. Format the column as text.", parameters),
+  rounded_dev_eui: (parameters) =>
+    translate(
+      "A spreadsheet seems to have rounded the DevEUI {value}. If it is right, write it with hyphens.",
+      parameters,
+    ),
+  similar_ear_tag: (parameters) =>
+    translate("Another animal has the same number, written {value}. Format the column as text.", parameters),
   invalid_key: () => translate("The key does not have 32 hexadecimal digits."),
   invalid_request: () => translate("A name is too long, or has a character such as / that is not allowed."),
   plans_differ: (parameters) =>

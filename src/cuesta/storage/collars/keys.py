@@ -1,0 +1,29 @@
+"""The keys that verify collars' receipt tags."""
+
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+_SELECT_KEYS = """
+    SELECT dev_eui, key, former_keys FROM collars WHERE ranch_id = $1 AND dev_eui > $2
+    UNION
+    SELECT dev_eui, key, former_keys FROM departures d JOIN collars USING (dev_eui)
+    WHERE d.ranch_id = $1 AND dev_eui > $2
+    ORDER BY dev_eui LIMIT $3
+"""
+
+
+def resolve_key(stored_key: bytes | None, fleet_key: bytes, dev_eui: str) -> bytes:
+    return stored_key or derive_collar_key(fleet_key, dev_eui)
+
+
+async def list_collar_keys(
+    ranch: RanchSnapshot, fleet_key: bytes, after: str, limit: int
+) -> dict[str, list[bytes]]:
+    """Return the present and then the former keys of each collar that the ranch has had, in DevEUI order."""
+    rows = await ranch.connection.fetch(_SELECT_KEYS, ranch.ranch_id, after, limit)
+    return {
+        dev_eui: [resolve_key(each, fleet_key, dev_eui) for each in (key, *(former_keys or ()))]
+        async for batch in iterate_batches(rows)
+        for dev_eui, key, former_keys in batch
+    }
