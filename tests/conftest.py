@@ -23,7 +23,7 @@ def pytest_collection_modifyitems(items):
 
 @pytest.fixture(scope="session")
 def postgres(tmp_path_factory):
-    """A cluster.database.Database with one server, shared by the tests of a worker process."""
+    """A LocalDatabase with one server, shared by the tests of a worker process."""
     config = ClusterConfig(tmp_path_factory.mktemp("postgres"), node_count=0, database_node_count=1)
     with run_cluster_in_thread(config) as cluster:
         # No test cuts this server's power, and its checkpoints would sync every test database.

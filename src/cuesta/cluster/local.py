@@ -19,7 +19,7 @@ from typing import Self
 from cuesta.cluster.context import ClusterContext, open_context
 from cuesta.cluster.faults import Fault, FaultAction, FaultTarget, apply_fault, revert_fault
 from cuesta.cluster.services.backend import BackendNode
-from cuesta.cluster.services.database import Database, create_database
+from cuesta.cluster.services.database import LocalDatabase, create_database
 from cuesta.cluster.services.load_balancer import LoadBalancer, Upstreams
 from cuesta.cluster.services.service import MANIFEST_NAME, Service
 from cuesta.cluster.tasks import run_concurrently
@@ -66,7 +66,7 @@ class LocalCluster:
 
     context: ClusterContext
     secrets: Secrets
-    database: Database
+    database: LocalDatabase
     nodes: list[BackendNode]
     load_balancers: list[LoadBalancer]
 

@@ -30,6 +30,7 @@ POSTGRESQL_PARAMETERS = {
     "tcp_keepalives_interval": "2",
     "tcp_keepalives_count": "3",
 }
+_templates.globals.update(parameters=POSTGRESQL_PARAMETERS, synchronous_node_count=SYNCHRONOUS_NODE_COUNT)
 
 
 def build_tls_parameters(directory: str) -> dict[str, str]:

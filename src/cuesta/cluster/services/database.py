@@ -15,7 +15,7 @@ from cuesta.deploy.files import load_state
 from cuesta.deploy.programs import find_program
 
 
-class Database:
+class LocalDatabase:
     """A store with one node. ReplicatedDatabase has the same interface."""
 
     def __init__(self, context: ClusterContext, nodes: Sequence[DatabaseNode]) -> None:
@@ -46,7 +46,7 @@ class Database:
         await wait_until("PostgreSQL is ready", self.nodes[0].is_ready)
 
 
-class ReplicatedDatabase(Database):
+class ReplicatedDatabase(LocalDatabase):
     nodes: Sequence[PatroniNode]
 
     def __init__(self, context: ClusterContext) -> None:
@@ -102,7 +102,7 @@ class ReplicatedDatabase(Database):
             await asyncio.gather(*tasks, return_exceptions=True)
 
 
-def create_database(context: ClusterContext, node_count: int) -> Database:
+def create_database(context: ClusterContext, node_count: int) -> LocalDatabase:
     """Return the store of a data directory, whose node count is fixed by its first start."""
     initial_count = load_state(context.data_directory / "database-nodes.json", int, lambda: node_count)
     if node_count != initial_count:
@@ -112,4 +112,4 @@ def create_database(context: ClusterContext, node_count: int) -> Database:
         )
     if node_count == REPLICATED_NODE_COUNT:
         return ReplicatedDatabase(context)
-    return Database(context, [StandalonePostgres("database-0", context)])
+    return LocalDatabase(context, [StandalonePostgres("database-0", context)])

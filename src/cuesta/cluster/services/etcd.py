@@ -41,14 +41,13 @@ class EtcdMember(Service):
     async def prepare_command(self) -> Command:
         program = await find_program("etcd")
         write_service_files(self.directory, self._context.identity.to_files())
+        start_config = self.build_start_config()
         with self.log_path.open("a") as log:
-            cluster_state = await prepare_etcd_start(self.build_start_config(), log)
+            cluster_state = await prepare_etcd_start(start_config, log)
         config = render_template(
             "etcd.yml",
-            name=self.name,
-            peer_addresses={member.name: member.peer_endpoint.address for member in self.members},
-            peer=self.peer_endpoint,
-            client=self.endpoint,
+            member=start_config,
+            client_listen_address=self.endpoint.listen_address,
             config_directory=".",
             data_directory="data",
             cluster_state=cluster_state,

@@ -7,21 +7,15 @@ from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.services.postgres import DatabaseNode
 from cuesta.cluster.tasks import run_concurrently
-from cuesta.deploy.configuration import (
-    POSTGRESQL_PARAMETERS,
-    SYNCHRONOUS_NODE_COUNT,
-    build_tls_parameters,
-    format_database_url,
-    render_template,
-)
+from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_template
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
 from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
+from cuesta.deploy.recovery.peer import Peer
 from cuesta.deploy.recovery.standby_repair import repair_standby_forever
-from cuesta.deploy.recovery.wal_position import Peer
 
 # Patroni and its subprocesses need absolute paths, but the service account may be unable to traverse the
 # ancestors of the service directory. The shell opens the directory as descriptor 9 and execs Patroni ($1),
@@ -97,11 +91,9 @@ class PatroniNode(DatabaseNode):
             etcd_addresses=self._etcd_addresses,
             client_hosts=[LOOPBACK_HOST],
             secrets=self._context.secrets,
-            parameters=POSTGRESQL_PARAMETERS,
             local_parameters=build_tls_parameters(DIRECTORY_PLACEHOLDER)
             if self._context.is_encrypted
             else {},
-            synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
             bin_directory=(await find_program("postgres")).parent,
             config_directory=DIRECTORY_PLACEHOLDER,
             state_directory=DIRECTORY_PLACEHOLDER,

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from cuesta.deploy.probes import query_condition, query_value
+from cuesta.deploy.probes import query_value
 from cuesta.deploy.process import Command, run_command
 
 SERVER_NAME = "cuesta"
@@ -92,5 +92,5 @@ async def limit_pending_segments(superuser_url: str) -> None:
         """,
     )
     if statement:
-        await query_condition(superuser_url, f"ALTER SYSTEM {statement}")
-        await query_condition(superuser_url, "SELECT pg_reload_conf()")
+        await query_value(superuser_url, f"ALTER SYSTEM {statement}")
+        await query_value(superuser_url, "SELECT pg_reload_conf()")

@@ -10,20 +10,14 @@ from typing import get_args
 import msgspec
 
 from cuesta.deploy.archive.barman import Archive
-from cuesta.deploy.configuration import (
-    POSTGRESQL_PARAMETERS,
-    SYNCHRONOUS_NODE_COUNT,
-    build_tls_parameters,
-    format_database_url,
-    render_template,
-)
+from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_template
 from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE, Secrets, TlsIdentity
 from cuesta.deploy.endpoint import Endpoint
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, PORTS, STATE_ROOT
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.etcd_start import ClusterState, EtcdAddresses, EtcdStartConfig
-from cuesta.deploy.recovery.wal_position import Peer
+from cuesta.deploy.recovery.peer import Peer
 
 DATABASE_AUTHORITY_PATH = CONFIG_ROOT / "backend/database-authority.crt"
 NODE_AUTHORITY_PATH = CONFIG_ROOT / "nginx/node-authority.crt"
@@ -88,12 +82,11 @@ class Deployment:
 
     def _build_etcd_unit(self, index: int) -> Unit:
         addresses = map(EtcdAddresses, self._list_addresses("etcd_peer"), self._list_addresses("etcd_client"))
-        peer = self._get_endpoint(index, "etcd_peer")
         start_config = EtcdStartConfig(
             name=f"etcd-{index}",
             data_directory=f"{STATE_ROOT}/etcd/data",
             config_directory=f"{CONFIG_ROOT}/etcd",
-            peer_listen_address=peer.listen_address,
+            peer_listen_address=self._get_endpoint(index, "etcd_peer").listen_address,
             members={f"etcd-{member_index}": member for member_index, member in enumerate(addresses)},
         )
         etcdctl_variables = {
@@ -110,10 +103,8 @@ class Deployment:
         for cluster_state in get_args(ClusterState):
             files[f"etcd-{cluster_state}.yml"] = render_template(
                 "etcd.yml",
-                name=start_config.name,
-                peer_addresses={name: member.peer for name, member in start_config.members.items()},
-                peer=peer,
-                client=self._get_endpoint(index, "etcd_client"),
+                member=start_config,
+                client_listen_address=self._get_endpoint(index, "etcd_client").listen_address,
                 config_directory=start_config.config_directory,
                 data_directory=start_config.data_directory,
                 cluster_state=cluster_state,
@@ -133,9 +124,7 @@ class Deployment:
             etcd_addresses=self._list_addresses("etcd_client"),
             client_hosts=self.hosts,
             secrets=self.secrets,
-            parameters=POSTGRESQL_PARAMETERS,
             local_parameters=TLS_PARAMETERS | (archive.build_parameters() if archive else {}),
-            synchronous_node_count=SYNCHRONOUS_NODE_COUNT,
             bin_directory=BIN_DIRECTORY,
             config_directory=f"{CONFIG_ROOT}/database",
             state_directory=f"{STATE_ROOT}/database",

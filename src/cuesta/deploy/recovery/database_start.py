@@ -18,15 +18,11 @@ import msgspec
 
 from cuesta.deploy.configuration import SYNCHRONOUS_NODE_COUNT
 from cuesta.deploy.credentials import TlsIdentity
-from cuesta.deploy.probes import Client, create_client, fetch_json
+from cuesta.deploy.probes import Client, create_client
 from cuesta.deploy.recovery.blocking import StartBlockedError, retry_while_blocked
 from cuesta.deploy.recovery.leader_state import Changes, LeaderState, fetch_leader_state
-from cuesta.deploy.recovery.wal_position import (
-    EMPTY_DISK,
-    Peer,
-    fetch_final_positions,
-    read_last_record_position,
-)
+from cuesta.deploy.recovery.peer import Peer
+from cuesta.deploy.recovery.wal_position import EMPTY_DISK, fetch_final_positions, read_last_record_position
 
 # A name with this prefix matches no Patroni member, but still records which standby was synchronous.
 RESTARTED_PREFIX = "restarted:"
@@ -102,7 +98,7 @@ async def _request_failover(client: Client, config: DatabaseStartConfig, state: 
     failover = state.get_object("failover")
     if "member" not in failover or "leader" in failover:
         for name in config.peers.keys() & state.list_synchronous_standbys():
-            if await fetch_json(client, f"https://{config.peers[name].api_address}/health"):
+            if await config.peers[name].fetch_status(client, "health"):
                 return "a synchronous standby"  # Patroni selects the one with more WAL.
         failover = {"member": await _select_successor(client, config, state)}
         await _apply_changes(client, state, {"failover": failover})

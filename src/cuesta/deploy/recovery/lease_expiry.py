@@ -11,6 +11,7 @@ import structlog
 from cuesta.deploy.probes import Client, create_client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.leader_state import encode_key
+from cuesta.deploy.recovery.peer import is_disconnected_standby
 
 CHECK_INTERVAL_S = 1
 RENEWAL_TIMEOUT_S = 10  # Patroni renews every second, and within about 6 s if its etcd member fails.
@@ -27,13 +28,11 @@ async def expire_leases_forever(config: DatabaseStartConfig) -> None:
 
 async def _revoke_overdue_lease(client: Client, config: DatabaseStartConfig) -> None:
     api_url = f"https://{config.local_etcd_address}/v3"
-    for entry in (await fetch_json(client, f"{api_url}/kv/range", {"key": encode_key("leader")})).get(
-        "kvs", []
-    ):
+    leader = await fetch_json(client, f"{api_url}/kv/range", {"key": encode_key("leader")})
+    for entry in leader.get("kvs", []):
         lease = await fetch_json(client, f"{api_url}/lease/timetolive", {"ID": entry["lease"]})
         if int(lease.get("grantedTTL", 0)) - int(lease.get("TTL", 0)) <= RENEWAL_TIMEOUT_S:
             continue
-        status = await fetch_json(client, f"https://{config.local_node.api_address}/patroni")
-        if status.get("role") == "replica" and status.get("replication_state") != "streaming":
+        if is_disconnected_standby(await config.local_node.fetch_status(client)):
             logger.warning("leader_lease_revoked", node=config.name)
             await fetch_json(client, f"{api_url}/lease/revoke", {"ID": entry["lease"]})

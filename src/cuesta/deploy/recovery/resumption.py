@@ -6,13 +6,14 @@ Two current disks hold every acknowledged commit between them. Only an operator 
 import asyncio
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import Client, create_client, fetch_body
+from cuesta.deploy.probes import Client, create_client
 from cuesta.deploy.recovery.blocking import RETRY_INTERVAL_S
 from cuesta.deploy.recovery.database_start import RESTARTED_PREFIX, DatabaseStartConfig
 from cuesta.deploy.recovery.etcd_exchange import confirm_disk, is_member_reachable
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
 from cuesta.deploy.recovery.leader_state import Changes, fetch_leader_state
-from cuesta.deploy.recovery.wal_position import EMPTY_DISK, Peer, fetch_final_positions
+from cuesta.deploy.recovery.peer import Peer
+from cuesta.deploy.recovery.wal_position import EMPTY_DISK, fetch_final_positions
 
 RESUMPTION_TIMEOUT_S = 120  # Covers the expiry of the leader lease, and crash recovery.
 
@@ -50,7 +51,7 @@ async def _attempt_promotion(
     if state is None:
         return "etcd has no quorum"
     if leader := state.values["leader"]:
-        if leader in nodes and await fetch_body(client, f"https://{nodes[leader].api_address}/primary"):
+        if leader in nodes and await nodes[leader].fetch_status(client, "primary"):
             return None
         return f"{leader} holds the lease, but is not running as the primary"
     sync = state.get_object("sync")

@@ -6,8 +6,9 @@ from pathlib import Path
 import structlog
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import Client, create_client, fetch_body, fetch_json, query_value
+from cuesta.deploy.probes import Client, create_client, fetch_body, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.peer import is_disconnected_standby
 from cuesta.deploy.recovery.wal_position import WalPosition, read_last_record_position
 
 CHECK_INTERVAL_S = 5
@@ -40,9 +41,8 @@ async def repair_standby_forever(config: DatabaseStartConfig) -> None:
 
 async def _find_unrecoverable_position(client: Client, config: DatabaseStartConfig) -> WalPosition | None:
     """Return this standby's position if it is not streaming, and all of the primary's WAL is later."""
-    status = await fetch_json(client, f"https://{config.local_node.api_address}/patroni")
-    is_standby = status.get("role") == "replica" and status.get("state") in ("starting", "running")
-    if not is_standby or status.get("replication_state") == "streaming":
+    status = await config.local_node.fetch_status(client)
+    if not is_disconnected_standby(status) or status.get("state") not in ("starting", "running"):
         return None
     try:
         position = await asyncio.to_thread(

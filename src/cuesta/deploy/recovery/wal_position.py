@@ -6,10 +6,9 @@ import subprocess
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import Client, fetch_json, query_condition
+from cuesta.deploy.probes import Client, query_condition
+from cuesta.deploy.recovery.peer import Peer
 
 SEGMENT_NAME_PATTERN = "[0-9A-F]" * 24  # The first 8 digits are the timeline.
 RECORD_LSN_PATTERN = re.compile(rb"^rmgr: .*? lsn: (\w+)/(\w+),", re.MULTILINE)
@@ -23,13 +22,6 @@ class WalPosition(NamedTuple):
 
 
 EMPTY_DISK = WalPosition(0, 0)
-
-
-class Peer(msgspec.Struct, frozen=True):
-    """Another database node."""
-
-    api_address: str
-    superuser_url: str
 
 
 def read_last_record_position(pg_waldump: str, data_directory: Path) -> WalPosition:
@@ -57,7 +49,7 @@ async def fetch_final_positions(client: Client, peers: dict[str, Peer]) -> dict[
 
 async def _fetch_final_position(client: Client, peer: Peer) -> WalPosition | None:
     is_replayed = await query_condition(peer.superuser_url, HAS_REPLAYED_ALL_WAL)
-    status = await fetch_json(client, f"https://{peer.api_address}/patroni")
+    status = await peer.fetch_status(client)
     if status.get("role") == "uninitialized":
         return EMPTY_DISK
     timeline, lsn = status.get("timeline"), status.get("xlog", {}).get("replayed_location")

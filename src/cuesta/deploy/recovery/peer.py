@@ -1,0 +1,20 @@
+"""A database node, as the recovery code reaches it."""
+
+from typing import Any
+
+import msgspec
+
+from cuesta.deploy.probes import Client, fetch_json
+
+
+class Peer(msgspec.Struct, frozen=True):
+    api_address: str
+    superuser_url: str
+
+    async def fetch_status(self, client: Client, check: str = "patroni") -> dict[str, Any]:
+        """Return Patroni's status, which is empty unless the node passes the health check `check`."""
+        return await fetch_json(client, f"https://{self.api_address}/{check}")
+
+
+def is_disconnected_standby(status: dict[str, Any]) -> bool:
+    return bool(status.get("role") == "replica" and status.get("replication_state") != "streaming")
