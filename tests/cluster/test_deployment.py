@@ -13,7 +13,7 @@ from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, write_service_files
 from cuesta.deploy.hosts.checks import list_untested_packages
-from cuesta.deploy.hosts.installation import validate_host_directory
+from cuesta.deploy.hosts.installation import remove_other_releases, validate_host_directory
 from cuesta.deploy.hosts.rendering import write_deployment
 from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
@@ -104,6 +104,14 @@ def test_installation_refuses_a_directory_that_is_not_for_the_host(tmp_path):
     ]:
         with pytest.raises(ClusterError, match=expected_message):
             validate_host_directory(directory, root=installed)
+
+
+def test_installation_removes_only_the_environments_of_other_releases(tmp_path):
+    for path in ("current/pyvenv.cfg", "previous/pyvenv.cfg", "notes/file"):
+        (tmp_path / path).parent.mkdir()
+        (tmp_path / path).touch()
+    remove_other_releases(tmp_path, tmp_path / "current")
+    assert {path.name for path in tmp_path.iterdir()} == {"current", "notes"}
 
 
 def test_package_with_an_untested_version_is_reported(tmp_path, monkeypatch):

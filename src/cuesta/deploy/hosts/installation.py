@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -58,6 +59,15 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
     os.sync()
     if restarted_units:
         _verify_running(restarted_units)
+    remove_other_releases(layout.RELEASE_ROOT, Path(sys.prefix))
+
+
+def remove_other_releases(release_root: Path, current_environment: Path) -> None:
+    """Each takes about 600 MB of the disk that the database also uses."""
+    for environment in (path.parent for path in release_root.glob("*/pyvenv.cfg")):
+        if not environment.samefile(current_environment):
+            (environment / "installed").unlink(missing_ok=True)  # install.sh then repairs a partial removal.
+            shutil.rmtree(environment)
 
 
 def validate_host_directory(directory: Path, root: Path) -> HostManifest:

@@ -6,6 +6,7 @@ import msgspec
 
 BIN_DIRECTORY = Path("/opt/cuesta/bin")
 PROGRAM_DIRECTORY = Path("/opt/cuesta/programs")
+RELEASE_ROOT = Path("/opt/cuesta/releases")  # install.sh creates an environment in it for each release.
 CONFIG_ROOT = Path("/etc/cuesta")
 STATE_ROOT = Path("/var/lib/cuesta")
 UNIT_DIRECTORY = Path("/etc/systemd/system")
