@@ -12,6 +12,7 @@ from cuesta.client.transport import Request, RetryPolicy, Transport
 from cuesta.cluster.local import LocalCluster
 from cuesta.deploy.configuration import render_template
 from cuesta.server.http.protocol import WEBHOOK_HEAD
+from cuesta.server.overload import MAX_QUEUE_LENGTH
 from tests.support.cluster import send_request
 
 WEBHOOK_PATH = "/v1/webhooks/tts/north"
@@ -105,17 +106,29 @@ async def test_outage_is_a_problem_response_and_ends_with_the_first_recovered_no
     assert await find_serving_index(cluster, cluster.url + WEBHOOK_PATH) == 1
 
 
-def test_every_upstream_can_keep_a_connection_for_each_concurrent_webhook():
+def render_config(node_count, load_balancer_count):
+    """Return the configuration, and its limit on concurrent webhooks."""
     config = render_template(
         "nginx.conf",
         listen_address="127.0.0.1:8480",
-        node_addresses=["127.0.0.1:8000"],
+        node_addresses=[f"127.0.0.1:{8000 + index}" for index in range(node_count)],
         drained_addresses=(),
         worker_count=1,
-        load_balancer_count=1,
+        load_balancer_count=load_balancer_count,
         tls_directory=None,
     )
-    max_webhook_count = int(re.search(r"limit_conn webhooks (\d+);", config)[1])
+    return config, int(re.search(r"limit_conn webhooks (\d+);", config)[1])
+
+
+@pytest.mark.parametrize("node_count", [3, 8, 16])
+def test_one_node_with_a_full_queue_leaves_capacity_for_the_other_nodes(node_count):
+    _, max_webhook_count = render_config(node_count, load_balancer_count=3)
+    assert 1.5 * MAX_QUEUE_LENGTH <= 3 * max_webhook_count < node_count * MAX_QUEUE_LENGTH
+
+
+@pytest.mark.parametrize("node_count", [1, 16])
+def test_every_upstream_can_keep_a_connection_for_each_concurrent_webhook(node_count):
+    config, max_webhook_count = render_config(node_count, load_balancer_count=1)
     pool_sizes = [int(size) for size in re.findall(r"keepalive (\d+);", config)]
     assert len(pool_sizes) == len(re.findall(r"upstream \w+ {", config))
     assert min(pool_sizes) >= max_webhook_count

@@ -68,7 +68,7 @@ async def list_workers(node):
 
 
 async def test_webhooks_that_stall_in_their_body_use_no_capacity(harness, collar, start_request):
-    for _ in range(3200):  # The load balancer admits 3,072.
+    for _ in range(3200):  # The load balancer admits 3,072 for up to two nodes.
         await start_request(harness.cluster.url, collar.path, 100, "wrong")
     await asyncio.sleep(0.2)
     assert await collar.send_uplink() == 204

@@ -1,8 +1,7 @@
 """The node's overload policy: each limit on queued and concurrent work, and what is refused beyond it.
 
 Other modules count their work and ask here. docs/operations.md states the policy, and journal/overload.md and
-journal/api-isolation.md have the measurements. The load balancers admit 3,072 webhooks in all
-(nginx.conf.j2), which is below the limits of one node.
+journal/api-isolation.md have the measurements.
 """
 
 import asyncio
@@ -20,7 +19,9 @@ LISTEN_QUEUE_LENGTH = 4096
 
 # Webhooks.
 MAX_BATCH_SIZE = 64  # Per iteration of the event loop; about 3 ms of work.
-MAX_QUEUE_LENGTH = 4096
+# Twice a node's share of what the load balancers admit (nginx.conf.j2). It must fit in the listen queue, or a
+# connection times out, the node is marked as failed, and its peers forward all its webhooks.
+MAX_QUEUE_LENGTH = 3072
 MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 30 ms.
 OVERLOAD_QUEUE_LENGTH = 256  # A mean delay of about 20 ms. ChirpStack waits 100 ms for an enqueue.
 # After this wait, an uplink without a new acknowledgement is refused. A refusal also costs CPU time, so this
