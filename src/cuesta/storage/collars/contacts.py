@@ -10,24 +10,30 @@ from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
-_COLUMNS = """
-    dev_eui, seen_at, containment, longitude, latitude, battery_percent, reported_version, gateway_id,
-    rssi_dbm, received_fragment_count, fragment_count, condition, reported_stored_version, position_at,
-    uplink_order, capabilities, has_valid_time, handover
+_COPIED_COLUMNS = """
+    dev_eui, seen_at, containment, position_at, battery_percent, reported_version, reported_stored_version,
+    gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, capabilities, has_valid_time,
+    handover
 """
+# The parameter is a list of `Contact`s. As JSON, it costs a node a third as much as an array per column.
 _UPSERT_CONTACTS = f"""
-    WITH written AS (
-        INSERT INTO contacts AS stored ({_COLUMNS}, escaped_at, straggling_at)
-        SELECT *, CASE WHEN containment = {Containment.ESCAPED} THEN seen_at END,
+    WITH batch AS (
+        SELECT * FROM json_to_recordset($1) AS batch (
+            dev_eui text, ranch_id text, seen_at float8, containment int2, position int4[],
+            battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
+            rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
+            uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8
+        )
+    ), written AS (
+        INSERT INTO contacts AS stored (
+            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, escaped_at, straggling_at
+        )
+        SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
+            CASE WHEN containment = {Containment.ESCAPED} THEN seen_at END,
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END
-        FROM unnest(
-            $1::text[], $2::float8[], $3::int2[], $4::int4[], $5::int4[], $6::int2[], $7::int4[], $8::text[],
-            $9::float8[], $10::int2[], $11::int2[], $12::text[], $13::int4[], $14::float8[], $15::bytea[],
-            $16::int4[], $17::bool[], $18::int2[]
-        ) AS batch ({_COLUMNS})
+        FROM batch
         WHERE dev_eui NOT IN (
-            SELECT dev_eui FROM unnest($1::text[], $19::text[]) AS source (dev_eui, ranch_id)
-            JOIN departures d USING (dev_eui, ranch_id)
+            SELECT dev_eui FROM batch AS source JOIN departures d USING (dev_eui, ranch_id)
             WHERE d.ranch_id <> (SELECT ranch_id FROM collars WHERE dev_eui = source.dev_eui)
         )
         ON CONFLICT (dev_eui) DO UPDATE SET
@@ -83,16 +89,14 @@ async def write_contacts(
     latest = {each.dev_eui: each for each in sorted(contacts, key=attrgetter("dev_eui", "seen_at"))}
     if not latest:
         return
-    columns = list(zip(*map(_build_row, latest.values()), strict=True))
-    ranch_ids = [contact.ranch_id for contact in latest.values()]
     async with database.write(lock_timeout_s=lock_timeout_s) as connection:
         # A separate statement, so that the snapshot of the upsert includes a transfer that held the lock.
         await connection.execute(
             """SELECT pg_advisory_xact_lock_shared(hashtext('contacts'), hashtext(ranch_id))
             FROM unnest($1::text[]) AS ranch_id""",
-            sorted(set(ranch_ids)),
+            sorted({contact.ranch_id for contact in latest.values()}),
         )
-        rows = await connection.fetch(_UPSERT_CONTACTS, *columns, ranch_ids)
+        rows = await connection.fetch(_UPSERT_CONTACTS, list(latest.values()))
         await append_events(connection, [_build_event(*row) for row in rows])
 
 
@@ -111,25 +115,3 @@ def _build_event(
 ) -> NewEvent:
     details = {} if longitude is None else {"position": convert_to_degrees((longitude, latitude))}
     return NewEvent(ranch_id, event_type, time, dev_eui, details=details)
-
-
-def _build_row(contact: Contact) -> tuple[object, ...]:
-    return (
-        contact.dev_eui,
-        contact.seen_at,
-        contact.containment,
-        *(contact.position or (None, None)),
-        contact.battery_percent,
-        contact.reported_version,
-        contact.gateway_id,
-        contact.rssi_dbm,
-        contact.received_fragment_count,
-        contact.fragment_count,
-        contact.condition and contact.condition.value,
-        contact.reported_stored_version,
-        contact.position_at,
-        contact.uplink_order,
-        contact.capabilities,
-        contact.has_valid_time,
-        contact.handover,
-    )
