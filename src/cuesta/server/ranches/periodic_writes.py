@@ -4,6 +4,7 @@ A write that fails is repeated by the next call. A reconciler keeps only each co
 backlog during an outage or an overload is bounded by the number of collars.
 """
 
+import asyncio
 import time
 from itertools import islice
 
@@ -24,7 +25,8 @@ from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
-CONDITION_INTERVAL_S = 60.0
+CONDITION_PASS_DURATION_S = 59.0
+CONDITION_INTERVAL_S = 1.0  # Between passes.
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
 
 
@@ -76,7 +78,12 @@ class PeriodicWrites:
             self._checked_ranch_ids.remove(ranch_id)
 
     async def write_condition_events(self) -> None:
-        for ranch in self._ranches.list_owned():
+        """A pass reads every collar. In one burst, it would delay the commits of all nodes."""
+        ranches = self._ranches.list_owned()
+        for ranch in ranches:
+            await asyncio.sleep(CONDITION_PASS_DURATION_S / len(ranches))
+            if not ranch.is_active:
+                continue
             now = self._clock.get_time(ranch.ranch_id)
             try:
                 await announce_conditions(self._database, ranch.ranch_id, now)
