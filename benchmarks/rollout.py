@@ -67,6 +67,12 @@ VARIATIONS = {
     "no-rate-limit": {"radio.max_downlinks_per_minute": 0},
     "off-time": {"radio.duty_cycle_model": "off_time"},
     "slow-rx2": {"radio.rx2_spreading_factor": 12, "radio.min_spreading_factor": 9},
+    "us915": {"radio.region": "US915"},
+    "au915": {"radio.region": "AU915"},
+    **{
+        f"chirpstack-{region.lower()}": {"network_server.dialect": "chirpstack", "radio.region": region}
+        for region in ("EU868", "US915", "AU915")
+    },
 }
 STEPS = ("baseline", "greedy-compact", "greedy", "window", "no-hints", "default", "large")
 PROTOCOL_1 = {"collar.protocol_1_fraction": 1}
@@ -133,6 +139,10 @@ SUITES = {
         }.items()
         for queue, is_exclusive in (("shared", "false"), ("exclusive", "true"))
     ],
+    "no-limit": [
+        Case(f"{name}-no-limit", name, VARIATIONS["no-rate-limit"], ("default",))
+        for name in ("dawn", "storm", "field", "rotation")
+    ],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],
     "steps": [
@@ -180,7 +190,7 @@ def format_figures(report):
         f"downlinks {report['downlinks_per_confirmation'] or 0:.2f}, "
         f"uplinks {report['uplinks_per_confirmation'] or 0:.1f}, "
         f"per minute {report['confirmations_per_minute'] or 0:.0f}, "
-        f"estimates {report['completion_estimates']['within_25_percent_ratio']:.2f}, "
+        f"estimates {report['completion_estimates']['p90_within_25_percent_ratio']:.2f}, "
         f"on time {report['scheduled_moves']['within_5_s_ratio']}, "
         f"unconfirmed {report['unconfirmed_count']}, violations {len(report['violations'])}"
     )

@@ -7,7 +7,6 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.forecast import build_input, observe_and_deliver
 from cuesta.forecast.link_model import estimate_loss
 from cuesta.forecast.prediction import predict_cell
 from cuesta.reconciler.link_survey import LinkCounts
@@ -18,6 +17,7 @@ from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.scenario import RadioSettings
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
+from tests.forecast.observation import build_input, observe_and_deliver
 from tests.support.api import WEST_PADDOCK, expect_refusal
 from tests.support.node_harness import start_harness
 from tests.support.world import load_small_scenario

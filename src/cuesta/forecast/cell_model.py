@@ -78,11 +78,10 @@ class CellModel:
         self, seed: int, *, new_gateway: Point | None = None, is_planned: bool = False
     ) -> dict[tuple[str, str], list[float]]:
         """Return each collar's time until it has acknowledged its move, by ranch id and herd id."""
-        moves = []
+        moves, start_times_s = [], self._draw_start_times(seed)
         for (ranch_id, herd_id), herd in self.herds.items():
             if move := herd.move:
-                stream = create_stream(seed, "start", ranch_id, herd_id)
-                start_s = stream.uniform(0, self._spread_s) if move.start_s is None else move.start_s
+                start_s = start_times_s.pop() if move.start_s is None else move.start_s
                 moves.append((_WARM_UP_S + start_s, ranch_id, herd_id, move.fence or _draw_fence(herd, seed)))
         end_s = max(move[0] for move in moves) + MAX_LATENCY_S
         edits = {
@@ -106,6 +105,16 @@ class CellModel:
             ]
             for result in run.cell.get_result().edits
         }
+
+    def _draw_start_times(self, seed: int) -> list[float]:
+        """Return the expected order statistics of the unknown times, shuffled. An odd `seed` reverses them.
+
+        Random times would add the variance of a few runs to that of the real dawn.
+        """
+        move_count = sum(herd.move.start_s is None for herd in self.herds.values() if herd.move)
+        times_s = [self._spread_s * (index + 1) / (move_count + 1) for index in range(move_count)]
+        create_stream(seed // 2, "start").shuffle(times_s)
+        return times_s[::-1] if seed % 2 else times_s
 
     def _fit_path_loss(self) -> RadioSettings:
         samples = [

@@ -24,6 +24,8 @@ DailyRate = Annotated[float, Meta(ge=0, le=1440)]
 SpreadingFactor = Annotated[int, Meta(ge=7, le=12)]
 CornerCount = Annotated[int, Meta(ge=3, le=32)]
 Hectares = Annotated[float, Meta(ge=0.1, le=100_000)]
+Longitude = Annotated[float, Meta(ge=-180, le=180)]
+Latitude = Annotated[float, Meta(ge=-90, le=90)]
 GatewayRole = Literal["own", "prefer_other", "receive_only", "packet_broker", "relay"]
 FaultAction = Literal["kill", "pause", "partition", "wipe"]
 FaultTarget = Literal[
@@ -50,6 +52,7 @@ class FleetSettings(_Table, frozen=True):
     herd_size: Annotated[int, Meta(ge=1)] = 110
     herd_radius_m: Annotated[float, Meta(gt=0, le=10_000)] = 300.0
     extra_gateways: dict[str, Annotated[int, Meta(ge=0, le=100)]] = field(default_factory=dict)
+    gateway_sites: dict[str, tuple[Longitude, Latitude]] = field(default_factory=dict)
     only_ranches: tuple[str, ...] = ()
     unregistered_devices_per_ranch: Annotated[int, Meta(ge=0, le=10_000)] = 0
 
@@ -58,7 +61,9 @@ class FleetSettings(_Table, frozen=True):
             if count < self.ranch_count:
                 raise ValueError(f"{key} ({count}) must be at least ranch_count ({self.ranch_count})")
         ranch_ids = self.list_ranch_ids()
-        if unknown_ids := {*self.extra_gateways, *self.only_ranches}.difference(ranch_ids):
+        if unknown_ids := {*self.extra_gateways, *self.gateway_sites, *self.only_ranches}.difference(
+            ranch_ids
+        ):
             raise ValueError(f"unknown ranch {min(unknown_ids)!r}; ids are {ranch_ids[0]} to {ranch_ids[-1]}")
 
     def list_ranch_ids(self) -> list[str]:

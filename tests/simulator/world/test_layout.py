@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cuesta.protocol.fence import snap_point
+from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.custom_layout import build_custom_cell
 from cuesta.simulator.world.layout import apportion_count, build_layout
@@ -53,6 +53,15 @@ def test_extra_gateway_in_a_selected_cell_changes_nothing_else():
     assert neighbour == expected[0]
     assert (ranch.herds, ranch.gateways[:-1]) == (expected[1].herds, expected[1].gateways)
     assert ranch.gateways[-1].position in [herd.center for herd in ranch.herds]
+
+
+def test_gateway_site_adds_a_gateway_at_its_coordinates():
+    cell = build_layout(load_scenario("chaos"))[0]
+    position = cell.ranches[0].herds[0].center
+    site = list(convert_to_degrees(cell.projection.to_point(position)))
+    *gateways, added = list_ranches(f"fleet.gateway_sites.ranch-001={site}")[0].gateways
+    assert gateways == cell.ranches[0].gateways
+    assert dist(added.position, position) < 2
 
 
 def test_custom_cell_has_a_gateway_near_each_herd():

@@ -31,6 +31,7 @@ def summarize_estimates(cells: Sequence[CellResult]) -> EstimateAccuracy:
         compute_ratio(sum(error <= TOLERANCE for error in last_errors), len(last_errors)),
         compute_ratio(sum(p90_hits), len(p90_hits)),
         compute_ratio(sum(range_hits), len(range_hits)),
+        len(p90_hits),
     )
 
 

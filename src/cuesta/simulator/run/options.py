@@ -1,10 +1,11 @@
 """What the caller of a run chooses besides the scenario, and how it learns of the run's progress."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.world.cell import RadioCell
 from cuesta.simulator.world.context import CellContext
 
@@ -35,6 +36,8 @@ class RunOptions:
     """Replaces `cuesta serve` in real time, and `cuesta.cli.simulation.node` otherwise."""
     real_server: RealServer | None = None
     """Replaces the simulated network server. Requires `is_accelerated` to be False."""
+    pause: tuple[float, Callable[[BackendAccess], Awaitable[None]]] | None = None
+    """A simulated time before the first fault, and a callback for which all cells stop at that time."""
 
 
 def list_default_overrides(policy: Mapping[str, str | bool]) -> list[str]:

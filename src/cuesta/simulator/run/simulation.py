@@ -126,6 +126,10 @@ class _Simulation:
         await workers.call_all(Worker.create_cells, access, epoch=epoch)
         if not self._options.is_accelerated:
             await asyncio.sleep(epoch - time.time())  # The cells then agree with the nodes' system clock.
+        if self._options.pause:
+            pause_s, callback = self._options.pause
+            await workers.call_all(Worker.run_until, pause_s, is_accelerated=self._options.is_accelerated)
+            await callback(access)
         timeline = Timeline(
             scenario, self._options.is_accelerated, access, workers, injector, self._probes, self._observer
         )

@@ -51,7 +51,7 @@ class _HerdPlan:
 
 def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
     """Return the edits in order of time. Raise ScenarioError if a wave has no eligible herd."""
-    whole_fleet = replace(scenario.fleet, only_ranches=(), extra_gateways={})
+    whole_fleet = replace(scenario.fleet, only_ranches=(), extra_gateways={}, gateway_sites={})
     all_cells = build_layout(replace(scenario, fleet=whole_fleet))
     herds = [
         _HerdPlan(ranch.ranch_id, herd, cell.projection, _find_center(ranch))

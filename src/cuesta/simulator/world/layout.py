@@ -13,6 +13,7 @@ from typing import Literal
 from msgspec import Struct
 
 from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import snap_point
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream
@@ -179,7 +180,7 @@ def _build_cell(index: int, builders: list["_RanchBuilder"], stream: Random) -> 
     west_m = -sum(builder.side_m for builder in builders) / 2
     ranches = []
     for builder in builders:
-        ranches.append(builder.build_ranch(area_name, west_m))
+        ranches.append(builder.build_ranch(area_name, west_m, projection))
         west_m += builder.side_m
     return CellLayout(index, projection, ranches)
 
@@ -203,7 +204,7 @@ class _RanchBuilder:
         self._stream = create_stream(scenario.seed, "ranch", ranch_id)
         self._replacements: list[Replacement] = []
 
-    def build_ranch(self, area_name: str, west_m: float) -> RanchLayout:
+    def build_ranch(self, area_name: str, west_m: float, projection: Projection) -> RanchLayout:
         collar_count = len(self._defects)
         herd_count = max(1, round(collar_count / self._fleet.herd_size))
         serials = iter(range(collar_count))
@@ -221,7 +222,7 @@ class _RanchBuilder:
             )
             for serial in range(self._fleet.unregistered_devices_per_ranch)
         ]
-        gateways = self._build_gateways(west_m, herds)
+        gateways = self._build_gateways(west_m, herds, projection)
         name = f"{area_name} {self._number}"
         return RanchLayout(self._ranch_id, name, herds, gateways, self._replacements, unregistered_devices)
 
@@ -246,13 +247,17 @@ class _RanchBuilder:
             )
         return collar
 
-    def _build_gateways(self, west_m: float, herds: list[HerdLayout]) -> list[GatewayLayout]:
+    def _build_gateways(
+        self, west_m: float, herds: list[HerdLayout], projection: Projection
+    ) -> list[GatewayLayout]:
         positions: list[Position] = []
         for row_size in apportion_count(self._gateway_count, [1] * round(sqrt(self._gateway_count))):
             north_m = self.side_m * ((len(positions) + row_size / 2) / self._gateway_count - 0.5)
             positions += [
                 (west_m + self.side_m * (column + 0.5) / row_size, north_m) for column in range(row_size)
             ]
+        if site := self._fleet.gateway_sites.get(self._ranch_id):
+            positions.append(projection.to_position(snap_point(*site)))
         # Each extra gateway is installed at the herd that is farthest from any gateway.
         for _ in range(self._fleet.extra_gateways.get(self._ranch_id, 0)):
             farthest_herd = max(herds, key=lambda herd: min(dist(herd.center, other) for other in positions))
