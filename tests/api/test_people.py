@@ -4,6 +4,7 @@ import asyncio
 from datetime import UTC, datetime, timedelta
 
 from cuesta.client.api import CuestaClient
+from cuesta.storage.ranches.tokens import NewToken, save_token
 from tests.support.api import assert_problem, collect_items, expect_refusal
 
 TOMORROW = datetime.now(UTC) + timedelta(days=1)
@@ -76,3 +77,31 @@ async def test_only_a_retry_returns_the_same_token(server, ranch):
 
     assert await create_token({"Idempotency-Key": "a"}) == await create_token({"Idempotency-Key": "a"})
     assert await create_token(None) != await create_token(None)
+
+
+async def create_as(server, ranch, creator, name, method_name="create_token"):
+    async with CuestaClient(server.url, creator.token) as client:
+        return await getattr(client.select_ranch(ranch.id), method_name)(name, "owner")
+
+
+async def list_active_names(ranch):
+    return {token.name async for token in ranch.admin.list_tokens() if token.status != "revoked"}
+
+
+async def test_revoking_an_owner_revokes_every_secret_that_they_were_shown(server, ranch):
+    owner = await ranch.admin.create_token("Eva", "owner")
+    await create_as(server, ranch, await create_as(server, ranch, owner, "Program"), "Nested")
+    await create_as(server, ranch, owner, "Open", "create_invitation")
+    await accept_invitation(server, await create_as(server, ranch, owner, "Luis", "create_invitation"), "a")
+    await ranch.admin.revoke_token(owner.id)
+    assert await list_active_names(ranch) == {"Ana", "Luis"}
+
+    authenticated_earlier = NewToken(ranch.id, "Late", "owner", None, ranch.id.encode(), owner.id)
+    assert (await save_token(ranch.database, authenticated_earlier)).status == "revoked"
+
+
+async def test_an_owner_replaces_their_own_token(server, ranch):
+    old = await ranch.admin.create_token("Old", "owner")
+    async with CuestaClient(server.url, (await create_as(server, ranch, old, "New")).token) as client:
+        await client.select_ranch(ranch.id).revoke_token(old.id)
+    assert await list_active_names(ranch) == {"Ana", "New"}

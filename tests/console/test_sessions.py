@@ -68,3 +68,20 @@ def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, p
         guest.goto(link)
         click_button(guest, "Accept invitation")
         expect(guest.get_by_role("alert")).to_contain_text("not valid")
+
+
+def test_revocation_names_the_access_that_ends_and_the_access_that_stays(ranch, phone):
+    token = ranch.call_api("POST", "/tokens", name="Eva", role="owner")["token"]
+    ranch.call_api("POST", "/tokens", token, name="Feeder")
+    code = ranch.call_api("POST", "/invitations", token, name="Luis")["code"]
+    accept_url = f"{ranch.console_url}../v1/invitation/accept"
+    assert phone.request.post(accept_url, headers={"Authorization": f"Bearer {code}"}).ok
+    ranch.sign_in(phone, role="owner")
+    follow_link(phone, "More", "People")
+    click_button(phone.locator(".row", has_text="Eva"), "Revoke")
+    expect(phone.get_by_role("dialog")).to_contain_text("also stop working: Feeder.")
+    expect(phone.get_by_role("dialog")).to_contain_text("keep their access: Luis.")
+    check_screen(phone, "revoke")
+    confirm_dialog(phone, "Revoke")
+    expect(phone.locator(".row")).to_contain_text(["Ana", "Luis"])
+    expect(phone.locator(".row")).to_have_count(2)

@@ -32,6 +32,7 @@ class Token(ResponseModel):
     role: RanchRole
     status: Literal["active", "invited", "expired", "revoked"]
     created_at: datetime
+    created_by: str | None = Field(description="The id of the creating token; null for the administrator.")
     expires_at: datetime | None
     invitation_expires_at: datetime | None
     revoked_at: datetime | None

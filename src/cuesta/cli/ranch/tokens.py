@@ -62,7 +62,7 @@ async def list_tokens(session: Session) -> None:
 @app.command("revoke")
 @api_command
 async def revoke_token(session: Session, token_id: str) -> None:
-    """Revoke a token or an invitation, with immediate effect on every node."""
+    """Revoke a token or an invitation, and the tokens and open invitations that it created."""
     await (await session.select_ranch()).revoke_token(token_id)
     session.print_result({"revoked": token_id}, f"Revoked token {token_id}.")
 

@@ -73,8 +73,9 @@ async def list_tokens(
 
 
 @router.delete("/tokens/{token_id}", status_code=204, dependencies=OWNER_ONLY)
-async def revoke_token(context: Context, ranch_id: RanchId, token_id: ResourceId) -> None:
-    await tokens.revoke_token(context.database, ranch_id, token_id)
+async def revoke_token(context: Context, caller: Caller, ranch_id: RanchId, token_id: ResourceId) -> None:
+    """Revoke a token, with the tokens and open invitations that it created."""
+    await tokens.revoke_token(context.database, ranch_id, token_id, caller.token_id)
 
 
 async def _save_token(
@@ -83,7 +84,9 @@ async def _save_token(
     secret = _derive_secret(context, prefix, key, caller.token_id, ranch_id, request.model_dump_json())
     # An owner cannot extend their own access by creating a token.
     expires_at = min(filter(None, (request.expires_at, caller.expires_at)), default=None)
-    token = tokens.NewToken(ranch_id, request.name, request.role, expires_at, hash_token(secret))
+    token = tokens.NewToken(
+        ranch_id, request.name, request.role, expires_at, hash_token(secret), caller.token_id
+    )
     record = await tokens.save_token(context.database, token, is_invitation=prefix == _INVITATION_PREFIX)
     return Token.model_validate(record), secret
 

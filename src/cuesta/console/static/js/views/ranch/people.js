@@ -35,7 +35,7 @@ export function createPeopleView(context) {
     const rows = poller.data
       .filter((token) => token.status === "active" || token.status === "invited")
       .sort((left, right) => compareText(left.name, right.name))
-      .map((token) => createPersonRow(context, token));
+      .map((token) => createPersonRow(context, token, poller.data));
     patchChildren(
       content,
       rows.length ? createList(rows) : createEmptyState(translate("Nobody has access yet.")),
@@ -50,7 +50,8 @@ export function createPeopleView(context) {
   return { element, update };
 }
 
-function createPersonRow(context, token) {
+function createPersonRow(context, token, allTokens) {
+  const created = allTokens.filter((other) => other.created_by === token.id && other.status === "active");
   const isOwnToken = token.id === context.session.identity.token_id;
   const formatTime = (timestamp) => ({ time: formatDateTime(timestamp, context.store.state.ranch) });
   return createRow({
@@ -61,15 +62,29 @@ function createPersonRow(context, token) {
         translate("Invited. The link works until {time}", formatTime(token.invitation_expires_at)),
       token.expires_at && translate("Access until {time}", formatTime(token.expires_at)),
     ],
-    trailing: !isOwnToken && createButton(translate("Revoke"), () => confirmRevocation(context, token)),
+    trailing:
+      !isOwnToken && createButton(translate("Revoke"), () => confirmRevocation(context, token, created)),
   });
 }
 
-function confirmRevocation({ api, refreshData }, token) {
+/** `created` are the active tokens that `token` created. */
+function confirmRevocation({ api, refreshData, session }, token, created) {
   const title = translate("Revoke the access of {name}", token);
+  const listNames = (isInvited) =>
+    created
+      .filter((other) => other.id !== session.identity.token_id)
+      .filter((other) => Boolean(other.invitation_expires_at) === isInvited)
+      .map((other) => other.name)
+      .join(", ");
+  const [programs, people] = [false, true].map(listNames);
+  const sentences = [
+    translate("{name} is signed out at once, and their open invitations stop working.", token),
+    programs && translate("The tokens that they created also stop working: {programs}.", { programs }),
+    people && translate("The people whom they invited keep their access: {people}.", { people }),
+  ];
   confirmAction({
     title,
-    explanation: translate("{name} is signed out at once, and their link or token stops working.", token),
+    explanation: sentences.join(" "),
     submitLabel: translate("Revoke"),
     onConfirm: async (_, saveOnce) => {
       await saveOnce(api, { method: "DELETE", path: ["tokens", token.id] }, title);
