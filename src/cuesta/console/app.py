@@ -20,6 +20,7 @@ from cuesta.console.assets import (
     STATIC_DIRECTORY,
     compute_asset_digest,
     list_imported_modules,
+    map_view_imports,
 )
 
 _TILE_URL = re.compile(r"(?P<origin>https?://(\{s\}\.)?[A-Za-z0-9.-]+(:\d+)?)/\S*")
@@ -61,6 +62,7 @@ def _render_index_page(asset_path: str, tile_url: str | None, tile_attribution: 
         asset_path=asset_path,
         module_paths=list_imported_modules("js/main.js"),
         prefetch_module_paths=list_imported_modules("js/prefetch.js"),
+        view_imports=map_view_imports(),
     )
 
 

@@ -1,5 +1,6 @@
 """The console's static files."""
 
+import functools
 import hashlib
 import re
 from importlib.metadata import distribution
@@ -20,12 +21,27 @@ def compute_asset_digest() -> str:
     return digest.hexdigest()[:12]
 
 
-def list_imported_modules(entry_path: str) -> list[Path]:
+def list_imported_modules(entry_path: str) -> list[str]:
     """Return the module `entry_path` and all that it imports statically, relative to STATIC_DIRECTORY."""
-    modules = [STATIC_DIRECTORY / entry_path]
+    modules = [entry_path]
     for module in modules:
-        imported = [
-            (module.parent / path).resolve() for path in _STATIC_IMPORT.findall(module.read_text("utf-8"))
-        ]
-        modules += [path for path in imported if path not in modules]
-    return [module.relative_to(STATIC_DIRECTORY) for module in modules]
+        modules += [path for path in _list_direct_imports(module) if path not in modules]
+    return modules
+
+
+def map_view_imports() -> dict[str, list[str]]:
+    """Return the modules that each view needs in addition to those of the index page."""
+    loaded = set(list_imported_modules("js/main.js"))
+    views = map(_get_relative_path, STATIC_DIRECTORY.glob("js/views/**/*.js"))
+    return {view: [path for path in list_imported_modules(view) if path not in loaded] for view in views}
+
+
+@functools.cache
+def _list_direct_imports(module_path: str) -> list[str]:
+    module = STATIC_DIRECTORY / module_path
+    specifiers = _STATIC_IMPORT.findall(module.read_text("utf-8"))
+    return [_get_relative_path(module.parent / specifier) for specifier in specifiers]
+
+
+def _get_relative_path(path: Path) -> str:
+    return path.resolve().relative_to(STATIC_DIRECTORY).as_posix()

@@ -8,6 +8,7 @@ import { outbox } from "./outbox.js";
 import { createCooperativePage } from "./pages/cooperative.js";
 import { createRanchPage } from "./pages/ranch.js";
 import { createFailurePage, createInvitationPage, createSignInPage } from "./pages/sign-in.js";
+import { takePrefetchedResponse } from "./prefetch.js";
 import { buildHref, parseRoute } from "./router.js";
 import * as tokens from "./session.js";
 
@@ -42,7 +43,8 @@ async function openSession(token) {
     showSignedOutPage(() => createSignInPage(showLocation, error));
   }
   const api = new ApiClient({ getToken: () => (tokens.getToken() === token ? token : ""), onUnauthorized });
-  return { token, api, identity: await api.get(["identity"]), signOut };
+  const identity = (await takePrefetchedResponse("identity")) ?? (await api.get(["identity"]));
+  return { token, api, identity, signOut };
 }
 
 /** Follow a sign-in or a sign-out in another tab. */

@@ -1,23 +1,33 @@
-// Sends a page's slowest request while the other modules are still loading: the first page of a ranch's
-// change feed, or the cooperative's dawn.
+// Sends a page's first requests while the other modules are still loading: the identity, and the first page of
+// a ranch's change feed or the cooperative's dawn.
 
 import { parseRoute } from "./router.js";
 import { createClient, getToken } from "./session.js";
 
-let prefetched = prefetchResponse().catch(() => null); // The page repeats a failed request, and shows why.
+const token = getToken();
+const responses = new Map();
 
-async function prefetchResponse() {
-  if (!getToken()) return null;
-  const api = createClient(getToken());
+function prefetchResponse(...path) {
+  const response = createClient(token)
+    .get(path)
+    .catch(() => null); // The page repeats a failed request, and shows why.
+  responses.set(path.join("/"), response);
+  return response;
+}
+
+async function prefetchPage() {
+  const identity = prefetchResponse("identity");
   const [section, routeRanchId] = parseRoute();
-  const ranchId = section === "ranches" ? routeRanchId : (await api.get(["identity"])).ranch_id;
-  return { ranchId, response: await api.get(ranchId ? ["ranches", ranchId, "collar-changes"] : ["dawn"]) };
+  const ranchId = section === "ranches" ? routeRanchId : (await identity)?.ranch_id;
+  if (ranchId) prefetchResponse("ranches", ranchId, "collar-changes");
+  else if (ranchId === null) prefetchResponse("dawn");
 }
 
-/** Return the response for `ranchId`, which is null for the cooperative. Only the first call can return one. */
-export async function takePrefetchedResponse(ranchId) {
-  const request = prefetched;
-  prefetched = null;
-  const result = await request;
-  return result?.ranchId === ranchId ? result.response : null;
+/** Return the response for `path` once, if it was prefetched with the current token. */
+export async function takePrefetchedResponse(...path) {
+  const response = responses.get(path.join("/"));
+  responses.delete(path.join("/"));
+  return token === getToken() ? response : null;
 }
+
+if (token) prefetchPage();

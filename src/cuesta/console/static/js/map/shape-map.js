@@ -1,6 +1,6 @@
 // A map of shapes. A shape is { geometry, style, label?, onTap? }, where `style` is a key of SHAPE_STYLES.
 
-import { createElement } from "../dom.js";
+import { coalesceCalls, createElement } from "../dom.js";
 import { translate } from "../i18n.js";
 import { CoordinateFrame, createPoint } from "./coordinates.js";
 import { LabelLayer } from "./label-layer.js";
@@ -23,7 +23,13 @@ export class ShapeMap {
   element = createElement("div.map", { role: "region", "aria-label": translate("Map") });
   frame = new CoordinateFrame();
   #groups = new Map();
+  #pendingGroups = new Set();
   #labelLayer;
+  // A view moves the map after it has set the shapes, which Leaflet would then project again.
+  #scheduleDraw = coalesceCalls(() => {
+    for (const group of this.#pendingGroups) group.addTo(this.leaflet);
+    this.#pendingGroups.clear();
+  });
 
   /** `signal` releases the map. A prompt with `promptOptions` covers it until it is positioned. */
   constructor(signal, promptOptions) {
@@ -103,11 +109,13 @@ export class ShapeMap {
     const serialized = JSON.stringify(shapes);
     const previous = this.#groups.get(groupName);
     if (serialized === previous?.serialized) return;
-    previous?.group.remove();
+    this.#pendingGroups.delete(previous?.group.remove());
     const located = shapes
       .filter((shape) => shape.geometry)
       .map((shape) => ({ ...shape, latLngs: this.frame.toLatLngs(shape.geometry.coordinates) }));
-    const group = L.layerGroup(located.map(createLayer).reverse()).addTo(this.leaflet);
+    const group = L.layerGroup(located.map(createLayer).reverse());
+    this.#pendingGroups.add(group);
+    this.#scheduleDraw();
     this.#groups.set(groupName, { serialized, group });
     const labels = located
       .filter((shape) => shape.label)

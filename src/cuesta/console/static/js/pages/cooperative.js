@@ -55,7 +55,7 @@ class CooperativeStore {
 
 async function loadState(api) {
   const [dawn, nodes] = await Promise.all([
-    takePrefetchedResponse(null).then((response) => response ?? api.get(["dawn"])),
+    takePrefetchedResponse("dawn").then((response) => response ?? api.get(["dawn"])),
     api.listAll(["nodes"]),
   ]);
   return { ...dawn, gateways: mergeGateways(dawn.gateways), nodes };

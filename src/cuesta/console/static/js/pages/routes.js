@@ -3,6 +3,8 @@
 // `view` names a module in views/ and its function that creates the view. `layout` divides a phone's screen
 // between the map and the panel: "editor" enlarges the map and "list" hides it. The first route is the default.
 
+import { createElement } from "../dom.js";
+
 const EDITOR = { layout: "editor", role: "farmer", handlesMapTaps: true };
 const LIST = { layout: "list" };
 
@@ -50,6 +52,18 @@ export const COOPERATIVE_ROUTES = {
   nodes: { tab: "nodes", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
 };
 
+const VIEW_IMPORTS = JSON.parse(document.documentElement.dataset.viewImports);
+const preloadedPaths = new Set();
+
 export async function importView({ view: [path, functionName] }) {
+  VIEW_IMPORTS[`js/views/${path}`].forEach(preloadModule);
   return (await import(`../views/${path}`))[functionName];
+}
+
+/** Without preloading, each level of imports costs a round trip. */
+function preloadModule(path) {
+  if (preloadedPaths.has(path)) return;
+  preloadedPaths.add(path);
+  const href = import.meta.resolve(`../../${path}`);
+  document.head.append(createElement("link", { rel: "modulepreload", href }));
 }
