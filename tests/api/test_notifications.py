@@ -103,3 +103,13 @@ async def test_prune_keeps_the_events_that_a_destination_has_not_received(ranch)
     await ranch.admin.notifications.delete_destination("ana")
     await prune_history(ranch.database, 3600)
     assert await collect_items(ranch.client.list_events()) == []
+
+
+async def test_a_url_is_replaced_only_on_request_and_the_subscription_is_kept(ranch):
+    put_destination = ranch.admin.notifications.put_destination
+    await put_destination("ana", DestinationRequest(url=EMAIL_URL, language="es", event_types=["herd_ready"]))
+    with expect_refusal(409, "destination_exists"):
+        await put_destination("ana", DestinationRequest(url="http://127.0.0.1/a"))
+    saved = await put_destination("ana", DestinationRequest(url="http://127.0.0.1/a", replace=True))
+    assert (saved.language, saved.event_types) == ("es", ["herd_ready"])
+    assert saved.webhook_secret

@@ -105,3 +105,11 @@ async def test_an_owner_replaces_their_own_token(server, ranch):
     async with CuestaClient(server.url, (await create_as(server, ranch, old, "New")).token) as client:
         await client.select_ranch(ranch.id).revoke_token(old.id)
     assert await list_active_names(ranch) == {"Ana", "New"}
+
+
+async def test_a_blank_name_is_refused(server, ranch):
+    owner = await ranch.admin.create_token("Eva", "owner")
+    reply = await server.send_request(
+        "POST", f"/v1/ranches/{ranch.id}/tokens", {"name": "  "}, token=owner.token
+    )
+    assert_problem(reply, 422, "invalid_request", "must not be blank")

@@ -23,7 +23,9 @@ async def write_gateway_contact(ranch, seen_at):
 
 
 async def put_destination(ranch, destination_id, url):
-    destination = destinations.NewDestination(ranch.id, destination_id, url, "", None, "en", ["battery_low"])
+    destination = destinations.NewDestination(
+        ranch.id, destination_id, url, "", None, "en", ["battery_low"], True
+    )
     await destinations.put_destination(ranch.database, destination)
 
 

@@ -35,13 +35,13 @@ _MAX_LOCATION_PART_LENGTH = 64
 _CONTROL_CHARACTERS = r"\x00-\x1f\x7f-\x9f"
 _RANCH_ID_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]*$"
 _RESOURCE_ID_PATTERN = rf"^[^{_CONTROL_CHARACTERS}/. ][^{_CONTROL_CHARACTERS}/]*$"
-_NAME_PATTERN = rf"^[^{_CONTROL_CHARACTERS}]*$"
+_NAME_PATTERN = rf"^ *[^{_CONTROL_CHARACTERS} ][^{_CONTROL_CHARACTERS}]*$"
 _DEV_EUI_PATTERN = r"^[0-9A-Fa-f]{16}$"
 _KEY_PATTERN = r"^[0-9A-Fa-f]{32}$"
 _PATTERN_MESSAGES = {
     _RANCH_ID_PATTERN: "must be ASCII letters, digits, '.', '_' and '-', and start with a letter or digit",
     _RESOURCE_ID_PATTERN: "must not be empty, contain '/' or control characters, or start with '.' or ' '",
-    _NAME_PATTERN: "must not contain a control character",
+    _NAME_PATTERN: "must not be blank, and must not contain a control character",
     _DEV_EUI_PATTERN: "must be 16 hexadecimal digits",
     _KEY_PATTERN: "must be 32 hexadecimal digits",
 }

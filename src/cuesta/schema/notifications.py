@@ -10,17 +10,7 @@ from cuesta.schema.base import RequestModel, ResponseModel
 
 Language = Literal["en", "es"]
 
-# The events about single edits are for programs: `herd_ready` tells a person the same.
-_DEFAULT_EVENT_TYPES = [name for name in get_args(EventType) if not name.startswith("edit_")]
 _EventTypes = Annotated[list[EventType], Field(max_length=len(get_args(EventType)))]
-
-
-class DestinationRequest(RequestModel):
-    url: Annotated[str, StringConstraints(max_length=2000, pattern=r"^[^\x00-\x1f]+$")] = Field(
-        description="An Apprise URL, or the HTTP URL of a signed webhook. No response contains it."
-    )
-    language: Language = "en"
-    event_types: _EventTypes = _DEFAULT_EVENT_TYPES
 
 
 class Subscription(RequestModel):
@@ -28,6 +18,13 @@ class Subscription(RequestModel):
 
     language: Language | None = None
     event_types: _EventTypes | None = None
+
+
+class DestinationRequest(Subscription):
+    url: Annotated[str, StringConstraints(max_length=2000, pattern=r"^[^\x00-\x1f]+$")] = Field(
+        description="An Apprise URL, or the HTTP URL of a signed webhook. No response contains it."
+    )
+    replace: bool = Field(default=False, description="Permits changing an existing destination's URL.")
 
 
 class Destination(ResponseModel):

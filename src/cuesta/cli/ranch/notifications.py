@@ -44,12 +44,13 @@ async def add_destination(
     ],
     language: _LanguageOption = None,
     event_types: _EventsOption = None,
+    replace: Annotated[bool, typer.Option("--replace", help="Change an existing destination's URL.")] = False,
 ) -> None:
-    """Send the ranch's events to a destination, or replace its URL. Requires the administrator."""
+    """Send the ranch's events to a destination. Requires the administrator."""
     options = _build_subscription(language, event_types).model_dump(exclude_none=True)
     notifications = (await session.select_ranch()).notifications
     saved = await notifications.put_destination(
-        destination_id, DestinationRequest(url=destination_url, **options)
+        destination_id, DestinationRequest(url=destination_url, replace=replace, **options)
     )
     secret_text = f" Its signing secret is {saved.webhook_secret}" if saved.webhook_secret else ""
     session.print_result(saved, f"Saved destination {saved.id} ({saved.service}).{secret_text}")

@@ -42,7 +42,14 @@ async def put_destination(
     except InvalidDestinationError as error:
         raise ProblemError(422, "invalid_destination", str(error)) from None
     destination = destinations.NewDestination(
-        ranch_id, destination_id, request.url, service, secret, request.language, request.event_types
+        ranch_id,
+        destination_id,
+        request.url,
+        service,
+        secret,
+        request.language,
+        request.event_types,
+        request.replace,
     )
     return SavedDestination.model_validate(
         await destinations.put_destination(context.database, destination, attempt)

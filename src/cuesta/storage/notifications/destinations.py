@@ -2,16 +2,18 @@
 
 from dataclasses import dataclass
 from datetime import datetime
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import asyncpg
 
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import NotFoundError
+from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
+# The events about single edits are for programs: `herd_ready` tells a person the same.
+_DEFAULT_EVENT_TYPES = [name for name in get_args(EventType) if not name.startswith("edit_")]
 _COLUMNS = """destination_id, service, webhook_secret, language, event_types, is_test_pending,
     last_delivered_at, failure_count, is_suspended"""
 
@@ -22,8 +24,9 @@ class NewDestination(NamedTuple):
     url: str
     service: str
     webhook_secret: str | None
-    language: str
-    event_types: list[EventType]
+    language: str | None
+    event_types: list[EventType] | None
+    may_replace: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,30 +45,39 @@ class DestinationRecord:
 async def put_destination(
     database: Database, destination: NewDestination, attempt: Attempt | None = None
 ) -> DestinationRecord:
-    """An existing destination keeps its undelivered events and, if its URL is unchanged, its secret."""
+    """An existing destination keeps its undelivered events, omitted fields and, for the same URL, secret."""
     async with database.write() as connection:
         await fetch_ranch(connection, destination.ranch_id)
         if not await claim_request(connection, attempt):
             return await _fetch_destination(connection, destination.ranch_id, destination.destination_id)
-        (row,) = await connection.fetch(
+        rows = await connection.fetch(
             f"""
             INSERT INTO destinations AS d (
                 ranch_id, destination_id, url, service, webhook_secret, language, event_types,
                 delivered_sequence
             )
-            SELECT $1, $2, $3, $4, $5, $6, $7, coalesce(max(last_sequence), 0)
+            SELECT $1, $2, $3, $4, $5, coalesce($6, 'en'), coalesce($7, $9::text[]),
+                coalesce(max(last_sequence), 0)
             FROM event_counters WHERE ranch_id = $1
             ON CONFLICT (ranch_id, destination_id) DO UPDATE SET
-                url = $3, service = $4, language = $6, event_types = $7, failure_count = 0,
+                url = $3, service = $4, failure_count = 0,
+                language = CASE WHEN d.url IS NULL THEN excluded.language ELSE coalesce($6, d.language) END,
+                event_types = CASE WHEN d.url IS NULL
+                    THEN excluded.event_types ELSE coalesce($7, d.event_types) END,
                 webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
                 delivered_sequence = CASE WHEN d.url IS NULL
                     THEN excluded.delivered_sequence ELSE d.delivered_sequence END,
                 next_attempt_at = now(), is_suspended = false
+            WHERE $8 OR d.url IS NULL OR d.url = $3
             RETURNING {_COLUMNS}
             """,
             *destination,
+            _DEFAULT_EVENT_TYPES,
         )
-    return DestinationRecord(*row)
+        if not rows:
+            message = f"destination {destination.destination_id!r} has another URL, and replace is not set"
+            raise ConflictError(message, "destination_exists", name=destination.destination_id)
+    return DestinationRecord(*rows[0])
 
 
 async def update_destination(

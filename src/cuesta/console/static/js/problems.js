@@ -43,6 +43,7 @@ const PROBLEMS = {
   already_applied: () => translate("This was saved earlier, and has been removed since."),
   not_released: () => translate("No herd is released any more."),
   not_penned: () => translate("The animal already follows its herd."),
+  destination_exists: (parameters) => translate("A destination called {name} already exists.", parameters),
   herd_exists: (parameters) => translate("A herd called {herd_id} already exists.", parameters),
   herd_not_empty: () => translate("The herd still has animals."),
   collar_in_use: () => translate("Another animal wears that collar. Retire it there first."),

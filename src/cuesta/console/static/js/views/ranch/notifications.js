@@ -153,9 +153,7 @@ function promptForDestination({ api, refreshData }) {
   confirmAction(
     {
       title,
-      explanation: translate(
-        "It receives every alert of this ranch, and replaces a destination of the same name.",
-      ),
+      explanation: translate("It receives every alert of this ranch."),
       submitLabel: translate("Save"),
       variant: "primary",
       onConfirm: saveDestination,
