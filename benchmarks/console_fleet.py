@@ -18,6 +18,7 @@ from cuesta.protocol.fence import snap_point
 from cuesta.protocol.report import Containment
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.features import FeatureRequest
+from cuesta.schema.forecasts import ForecastRequest
 from cuesta.schema.herds import PlanMove, PlanRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.storage.collars.contacts import write_contacts
@@ -50,6 +51,8 @@ async def create_fleet(cluster, history_day_count):
         await create_large_ranch(ranch, database, history_day_count)
         for index in range(1, RANCH_COUNT):
             await create_small_ranch(client, database, index)
+        forecast = await client.wait_for_forecast((await client.start_forecast(ForecastRequest())).id)
+        print(f"The forecast is {forecast.status}, with {len(forecast.ranches)} ranches")
         return (await ranch.create_token("Benchmark", role="owner")).token
 
 
