@@ -8,6 +8,8 @@ import sys
 
 import pytest
 
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.operations.deploy import render_configuration
 from cuesta.cluster.network.ports import PortAllocator
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
@@ -36,6 +38,34 @@ def test_second_render_keeps_the_secrets(tmp_path):
     with pytest.raises(ClusterError, match="holds the certificate of hosts"):
         write_deployment(HOSTS[::-1], tmp_path, 443)
     assert read_files(tmp_path) == initial_files
+
+
+def test_settings_in_shell_syntax_are_rendered_for_systemd(tmp_path):
+    lines = ["\ufeffexport CUESTA_REGION=US915  # Comment", r"""CUESTA_TILE_ATTRIBUTION='A "b" \c #d'"""]
+    (tmp_path / "settings.env").write_text("\r\n".join(lines))
+    render_configuration(HOSTS, tmp_path)
+    rendered = tmp_path / HOSTS[0] / "etc/cuesta/backend/settings.env"
+    assert rendered.read_text().splitlines() == [
+        "CUESTA_REGION=US915",
+        r'CUESTA_TILE_ATTRIBUTION="A \"b\" \\c #d"',
+    ]
+    assert read_environment(rendered) == read_environment(tmp_path / "settings.env")
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_message"),
+    [
+        ("CUESTA_BAND=US915", "CUESTA_BAND is not a setting"),
+        ("CUESTA_NETWORK_SERVER_URL=ftp://server", "'ftp://server' is not of the form"),
+        ("A=1\n\nCUESTA_REGION US915", "line 3 of"),
+        ("export CUESTA_NETWORK_SERVER_KEY=a CUESTA_REGION=US915", "line 1 of"),
+    ],
+)
+def test_invalid_settings_are_not_rendered(tmp_path, settings, expected_message):
+    (tmp_path / "settings.env").write_text(settings)
+    with pytest.raises(CommandError, match=expected_message):
+        render_configuration(HOSTS, tmp_path)
+    assert list(read_files(tmp_path)) == [tmp_path / "settings.env"]
 
 
 def test_each_secret_is_only_in_private_files_of_the_services_that_use_it(tmp_path):

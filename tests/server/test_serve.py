@@ -33,6 +33,8 @@ def environment():
         ("CUESTA_NODE_ADDRESS", "http://node:8000", "CUESTA_NODE_ADDRESS must be a HOST:PORT"),
         ("CUESTA_ADMIN_TOKEN", "short", "CUESTA_ADMIN_TOKEN must have at least 16"),
         ("CUESTA_NODE_TOKEN", "w" * 16, "must differ"),
+        ("CUESTA_REGON", "US915", "the closest is CUESTA_REGION"),
+        ("CUESTA_TOKEN", "of a client", "Address already in use"),
         ("CUESTA_FLEET_KEY", "xyz", "CUESTA_FLEET_KEY must be 64 hexadecimal digits"),
         ("CUESTA_DATABASE_URL", "mysql://database", "must start with postgresql://"),
         ("CUESTA_NETWORK_SERVER_URL", "ftp://server", "'ftp://server' is not of the form"),

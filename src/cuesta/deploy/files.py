@@ -3,15 +3,17 @@
 PostgreSQL refuses to run as root. Under root, it and the other third-party programs run as `nobody`.
 """
 
+import io
 import os
 import pwd
+import re
 import tempfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from dotenv import dotenv_values
+from dotenv.parser import parse_stream
 
 from cuesta.deploy.errors import ClusterError
 
@@ -66,9 +68,32 @@ def write_state(path: Path, state: object) -> None:
 
 
 def read_environment(path: Path) -> dict[str, str]:
-    """Read a systemd environment file. A missing file has no variables."""
-    variables = dotenv_values(path, interpolate=False, encoding="utf-8-sig")
-    return {name: value or "" for name, value in variables.items()}
+    """Read NAME=VALUE lines, with or without `export`. A missing file has no variables."""
+    try:
+        text = path.read_text("utf-8-sig") if path.exists() else ""
+    except UnicodeDecodeError:
+        raise ClusterError(f"{path} is not UTF-8") from None
+    variables = {}
+    for name, value, original, is_invalid in parse_stream(io.StringIO(text)):
+        if name and value is not None and not re.search(r"\s(AWS|CUESTA)_\w+=", value):
+            variables[name] = value
+        elif name or is_invalid:
+            line_number = original.line + original.string.rstrip().count("\n")
+            raise ClusterError(f"line {line_number} of {path} is not a single NAME=VALUE")
+    return variables
+
+
+def format_environment(variables: Mapping[str, str]) -> str:
+    """Return a file in which systemd and `read_environment` find the same values."""
+
+    def quote_value(value: str) -> str:
+        return (
+            '"{}"'.format(re.sub(r'["\\]', r"\\\g<0>", value))
+            if re.search(r"""[\s"'\\#]""", value)
+            else value
+        )
+
+    return "".join(f"{name}={quote_value(value)}\n" for name, value in variables.items())
 
 
 def read_state(path: Path, state_type: type[State]) -> State:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import sys
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
@@ -14,12 +15,14 @@ from cuesta.cli.operations import deploy_services
 from cuesta.cli.operations.deploy_checks import run_checks
 from cuesta.cli.operations.deploy_services import translate_cluster_errors
 from cuesta.deploy.archive.bootstrap import RecoveryTarget
-from cuesta.deploy.files import read_state
+from cuesta.deploy.credentials import Secrets
+from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts.installation import install_host
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH, MANIFEST_PATH
-from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, write_deployment
+from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, SETTINGS_FILE, write_deployment
 from cuesta.deploy.hosts.reset import reset_host
 from cuesta.deploy.hosts.rotation import RotatableSecret, advance_rotation
+from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import link_programs
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig
@@ -41,9 +44,12 @@ def render_configuration(
     https_port: Annotated[int, typer.Option(min=1, max=65535, help="The public port of each host.")] = 443,
 ) -> None:
     """Write the configuration files and systemd units of each host."""
+    settings = _read_valid_settings(output_directory / SETTINGS_FILE)
     print(*write_deployment(hosts, output_directory, https_port), sep="\n")
     if not (output_directory / ARCHIVE_FILE).exists():
         stderr.print(f"warning: without {output_directory / ARCHIVE_FILE}, the hosts take no backups")
+    if not settings.get("CUESTA_NETWORK_SERVER_URL") and not settings.get("CUESTA_NETWORK_SERVER_URLS"):
+        stderr.print(f"warning: without CUESTA_NETWORK_SERVER_URL in {SETTINGS_FILE}, no fence is delivered")
 
 
 @app.command("install")
@@ -129,6 +135,14 @@ def install_programs(
     with stderr.status("Installing programs"):
         asyncio.run(link_programs(bin_directory))
     print(f"The programs are linked into {bin_directory}.")
+
+
+def _read_valid_settings(path: Path) -> dict[str, str]:
+    if settings := read_environment(path):
+        generated = Secrets.generate().to_environment() | {"CUESTA_DATABASE_URL": "postgresql://"}
+        command = Command([sys.executable, "-P", "-m", "cuesta", "serve", "--check"], generated | settings)
+        asyncio.run(run_command(f"the validation of {path}", command))
+    return settings
 
 
 def _require_installed_host() -> None:

@@ -1,5 +1,7 @@
 """`cuesta serve`: runs one backend node. Each option can also be given as a `CUESTA_*` variable."""
 
+import difflib
+import os
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -25,6 +27,7 @@ from cuesta.server.settings import (
 from cuesta.storage.errors import SchemaError
 
 _DEFAULTS = DeliverySettings()
+_MIN_TYPO_SIMILARITY = 0.88  # The variables of other commands, such as CUESTA_TOKEN, are less similar.
 _ALTERNATE_HELP = "Also accepted, during a rotation."
 
 
@@ -100,11 +103,13 @@ def serve(
     tile_url: Annotated[str | None, _option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")] = None,
     tile_attribution: Annotated[str, _option("TILE_ATTRIBUTION", "The credit shown on the map.")] = "",
     log_level: Annotated[LogLevel, _option("LOG_LEVEL", "The lowest level to log.")] = LogLevel.INFO,
+    check: Annotated[bool, typer.Option("--check", help="Only validate the settings.")] = False,
 ) -> None:
     """Run one backend node against any PostgreSQL.
 
     Give secrets as variables: other users of the machine can read a command line.
     """
+    _refuse_misspelled_variables(context, min_similarity=0 if check else _MIN_TYPO_SIMILARITY)
     delivery = DeliverySettings(
         network_server=network_server.value,
         region=region,
@@ -144,7 +149,10 @@ def serve(
             tile_url=tile_url,
             tile_attribution=tile_attribution,
         )
-        server = NodeServer(Node(settings, context.obj or SystemClock()))
+        node = Node(settings, context.obj or SystemClock())
+        if check:
+            return
+        server = NodeServer(node)
     except ValueError as error:
         raise CommandError(str(error)) from None
     except OSError as error:
@@ -154,6 +162,16 @@ def serve(
         server.run_node()
     except SchemaError as error:
         raise CommandError(str(error)) from None
+
+
+def _refuse_misspelled_variables(context: typer.Context, min_similarity: float) -> None:
+    known_names, given_names = (
+        {variable.removeprefix("CUESTA_") for variable in variables if variable.startswith("CUESTA_")}
+        for variables in ([str(parameter.envvar) for parameter in context.command.params], os.environ)
+    )
+    for name in sorted(given_names - known_names):
+        if matches := difflib.get_close_matches(name, known_names, cutoff=min_similarity):
+            raise CommandError(f"CUESTA_{name} is not a setting; the closest is CUESTA_{matches[0]}")
 
 
 def _parse_ranch_urls(text: str) -> dict[str, str]:

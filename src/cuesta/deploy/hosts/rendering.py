@@ -10,17 +10,18 @@ import msgspec
 from cuesta.deploy.configuration import REPLICATED_NODE_COUNT, render_template
 from cuesta.deploy.credentials import TlsIdentity, load_credentials
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import load_state, read_environment, write_private_file
+from cuesta.deploy.files import format_environment, load_state, read_environment, write_private_file
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.units import NODE_AUTHORITY_PATH, Deployment, Unit
 
 # A network server takes a single webhook URL, so its host gets a load balancer of its own.
 NETWORK_SERVER_DIRECTORY = "network-server"
 NETWORK_SERVER_LISTEN_ADDRESS = "127.0.0.1:8480"
+SETTINGS_FILE = layout.BACKEND_ENVIRONMENT_PATHS[1].name
 ARCHIVE_FILE = layout.ARCHIVE_ENVIRONMENT_PATH.name
 # The operator writes these into the output directory. Each is copied to the service that reads it.
 OPERATOR_FILES = {
-    "settings.env": "backend",
+    SETTINGS_FILE: "backend",
     ARCHIVE_FILE: "database",
     "public.crt": "nginx",
     "public.key": "nginx",
@@ -75,6 +76,13 @@ def _read_archive_url(path: Path) -> str | None:
     return url
 
 
+def _read_operator_file(path: Path) -> str:
+    """systemd ignores a line that starts with `export`, and takes a trailing comment as part of the value."""
+    return (
+        format_environment(read_environment(path)) if path.suffix == ".env" else path.read_text("utf-8-sig")
+    )
+
+
 def _write_host_directory(
     output_directory: Path, hosts: Sequence[str], address: str | None, units: Sequence[Unit]
 ) -> Path:
@@ -87,7 +95,7 @@ def _write_host_directory(
         layout.TMPFILES_PATH: render_template("tmpfiles.conf", units=owners, config_root=layout.CONFIG_ROOT),
     }
     private_files = {
-        layout.CONFIG_ROOT / account / name: (output_directory / name).read_text("utf-8-sig")
+        layout.CONFIG_ROOT / account / name: _read_operator_file(output_directory / name)
         for name, account in OPERATOR_FILES.items()
         if address and (output_directory / name).exists()
     }

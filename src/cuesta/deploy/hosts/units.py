@@ -13,6 +13,7 @@ from cuesta.deploy.archive.barman import Archive
 from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_template
 from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE, Secrets, TlsIdentity
 from cuesta.deploy.endpoint import Endpoint
+from cuesta.deploy.files import format_environment
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, PORTS, STATE_ROOT
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
@@ -97,7 +98,7 @@ class Deployment:
         }
         files = {
             layout.ETCD_START_PATH.name: msgspec.json.encode(start_config).decode(),
-            "etcdctl.env": _format_environment(etcdctl_variables),
+            "etcdctl.env": format_environment(etcdctl_variables),
             **self.identity.to_files(),
         }
         for cluster_state in get_args(ClusterState):
@@ -178,7 +179,7 @@ class Deployment:
         }
         generated_path, settings_path = layout.BACKEND_ENVIRONMENT_PATHS
         files = {
-            generated_path.name: _format_environment(variables),
+            generated_path.name: format_environment(variables),
             DATABASE_AUTHORITY_PATH.name: self.identity.authority,
             **self.node_identity.to_files(),
         }
@@ -191,7 +192,3 @@ class Deployment:
     def _get_endpoint(self, index: int, port_name: str) -> Endpoint:
         address = self._list_addresses(port_name)[index]
         return Endpoint(address, listen_address=address)
-
-
-def _format_environment(variables: Mapping[str, str]) -> str:
-    return "".join(f"{name}={value}\n" for name, value in variables.items())
