@@ -21,6 +21,7 @@ print(json.dumps([[probe.save_times, probe.read_count, probe.violations] for pro
 """
 OUTAGE_DURATION_S = 35  # Above a failover.
 PARTITION_DURATION_S = 50
+STEP_INTERVAL_S = 3
 
 
 async def upgrade_two_hosts(operator):
@@ -34,7 +35,7 @@ async def partition_the_host_of_the_previous_release(operator):
     report = await operator.hosts[0].run("cuesta deploy check --json", check=False)
     assert f"the migration waits for the previous release on {host.address}:8000;" in report, report
     run_shell(f"ip link set vb-{host.name} master {BRIDGE}")
-    await asyncio.sleep(10)  # Keeps this write gap out of the next step's.
+    await asyncio.sleep(35)  # A client skips a URL for 30 s after a timeout.
 
 
 async def upgrade_the_last_hosts(operator):
@@ -95,7 +96,7 @@ async def cut_all_power_and_resume_without_the_primary(operator):
 
 async def run_outages(operator, bench_options):
     steps = [upgrade_two_hosts, partition_the_host_of_the_previous_release, upgrade_the_last_hosts]
-    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 240, steps)
+    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 270, steps)
     steps = [
         cut_power_of_the_primary,
         cut_all_power_and_return_one_old_disk,
@@ -125,7 +126,7 @@ async def _run_under_load(operator, client_release, bench_options, duration_s, s
             await step(operator)
             if client_release == "current":
                 await operator.wait_until_checks_pass()
-            await asyncio.sleep(3)
+            await asyncio.sleep(STEP_INTERVAL_S)
             intervals[step.__name__] = started_at, time.time()
             await run_concurrently(host.save_journal() for host in operator.hosts)
             assert not probing.done(), f"the load ended during {step.__name__}"
@@ -137,7 +138,9 @@ def _report_probes(intervals, save_times, read_counts, violations):
     """The last three arguments have one item for each probe."""
     gaps = [pair for times in save_times for pair in itertools.pairwise(times)]
     for name, (started_at, ended_at) in intervals.items():
-        gap_s = max(later - earlier for earlier, later in gaps if later > started_at and earlier < ended_at)
+        gap_s = max(
+            later - earlier for earlier, later in gaps if started_at <= earlier + STEP_INTERVAL_S < ended_at
+        )
         print(f"{name}: finished after {ended_at - started_at:.0f} s, longest write gap {gap_s:.1f} s")
     assert not any(violations), [found[:10] for found in violations]
     print(f"P1 and P3 held for {sum(map(len, save_times))} edits and {sum(read_counts)} reads", flush=True)
