@@ -46,7 +46,7 @@ async def test_later_move_follows_and_a_move_at_the_same_time_replaces(database,
 
     ranch.now = NOON
     [herd] = await ranch.read(fetch_herds, ["cows"])
-    assert [each.edit_id for each, _ in herd.moves] == [move.edit_id, redraw.edit_id]
+    assert [each.edit_id for each in (herd.due_move, *herd.pending_moves)] == [move.edit_id, redraw.edit_id]
 
 
 async def test_move_does_not_displace_an_undelivered_fence(ranch):

@@ -25,6 +25,8 @@ POSTGRESQL_PARAMETERS = {
     "shared_buffers": "256MB",
     "jit": "off",  # Compilation takes longer than the backend's queries do.
     "random_page_cost": "1.1",  # Solid-state storage.
+    "wal_init_zero": "off",  # Filling a new 16 MiB segment stalls all commits (journal/plan-model.md).
+    "default_toast_compression": "lz4",  # A long plan is rewritten by each edit.
     # The locks of a client that lost power or its network are released after about 10 s.
     "tcp_keepalives_idle": "4",
     "tcp_keepalives_interval": "2",

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.domain.state import Herd, PlanState
-from cuesta.domain.timelines import Move, Step, list_live_keys, list_steps
+from cuesta.domain.timelines import Move, Step, list_live_keys
 
 UndoableKind = Literal["edit", "transit", "plan", "cancellation", "rejoin", "release", "undo"]
 ChangeKind = Literal[
@@ -110,9 +110,9 @@ def compare_states(before: PlanState, after: PlanState) -> ChangeSet:
 
 def _list_subjects(before: PlanState, after: PlanState) -> Iterator[_Subject]:
     for key, herd in before.herds.items():
-        steps = list_steps(herd.moves, (), before.now)
+        steps = before.list_herd_steps(herd)
         if key in after.herds:
-            new_steps = list_steps(after.herds[key].moves, (), after.now)
+            new_steps = after.list_herd_steps(after.herds[key])
         else:  # A merge loses no move of which the remaining herd has a copy.
             keys = {move.key for each in after.herds.values() for move in each.moves}
             new_steps = [steps[0], *(step for step in steps[1:] if step.move.key in keys)]

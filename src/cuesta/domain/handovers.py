@@ -74,6 +74,13 @@ def has_walkable_opening(previous: Fence, following: Fence) -> bool:
     first, second = (_project_fence(fence, previous.rings[0][0]) for fence in (previous, following))
     if not first.dwithin(second, MAX_GAP_M):
         return False
+    center = second.centroid
+    if (
+        first.contains(center)
+        and second.contains(center)
+        and second.boundary.distance(center) > ENTRY_DEPTH_M
+    ):
+        return True  # This point meets the conditions below, as in most redrawn fences.
     entry_area = second - (first - second).buffer(ENTRY_DEPTH_M)
     passable_area = (first | second).buffer(MAX_GAP_M / 2).buffer(-(MAX_GAP_M + MIN_OPENING_WIDTH_M) / 2)
     return any(

@@ -110,9 +110,12 @@ class PlanState:
         return self._cohorts_by_id[later_cohort.cohort_id]
 
     def list_steps(self, cohort: Cohort) -> list[Step]:
-        key = cohort.herd_key, cohort.individual_moves
+        return self.list_herd_steps(self.get_herd_of(cohort), cohort.individual_moves)
+
+    def list_herd_steps(self, herd: Herd, individual_moves: Timeline = ()) -> list[Step]:
+        key = herd.key, individual_moves
         if key not in self._step_cache:
-            self._step_cache[key] = list_steps(self.get_herd_of(cohort).moves, key[1], self.now)
+            self._step_cache[key] = list_steps(herd.moves, individual_moves, self.now)
         return self._step_cache[key]
 
     def derive_id(self, name: str) -> str:

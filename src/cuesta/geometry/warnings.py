@@ -79,8 +79,12 @@ def _check_herd_distance(
         return None
     degrees = np.array(list(positions.values()))
     # The median ignores stray animals and collars in storage.
-    points = shapely.points(projection.project_coordinates(degrees))
-    if np.median(shapely.distance(polygon, points)) <= MAX_HERD_DISTANCE_M:
+    metres = projection.project_coordinates(degrees)
+    corner_distances_m = np.linalg.norm(metres - polygon.exterior.coords[0], axis=1)  # A cheap upper bound.
+    if (
+        np.median(corner_distances_m) <= MAX_HERD_DISTANCE_M
+        or np.median(shapely.distance(polygon, shapely.points(metres))) <= MAX_HERD_DISTANCE_M
+    ):
         return None
     distance_km = np.median(measure_distances_m(projection.origin, degrees)) / 1000
     return FenceWarning(

@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Sequence
 from functools import cache
 
-from cuesta.domain.timelines import list_steps
 from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.warnings import list_nearby_hazards
 from cuesta.schema.changes import HazardConflict
@@ -28,7 +27,7 @@ async def find_hazard_conflicts(
         return [], []
     async with context.read_ranch(ranch_id) as ranch:
         state = await load_plans(ranch)
-        plans = [(herd, list_steps(herd.moves, (), state.now), 0) for herd in state.herds.values()]
+        plans = [(herd, state.list_herd_steps(herd), 0) for herd in state.herds.values()]
         plans += [
             (state.get_herd_of(each), state.list_steps(each), len(each.dev_euis)) for each in state.cohorts
         ]

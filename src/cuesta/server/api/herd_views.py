@@ -42,7 +42,13 @@ async def read_herds(
 async def fetch_herd_records(
     ranch: RanchSnapshot, statuses: Sequence[HerdStatus], move_limit: int | None = None
 ) -> list[HerdRecord]:
-    move_lists = [status.moves[: None if move_limit is None else move_limit + 1] for status in statuses]
+    move_lists = [
+        [
+            (move, status.count_progress(move))
+            for move in (status.due_move, *status.pending_moves[:move_limit])
+        ]
+        for status in statuses
+    ]
     edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
     changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
     edit_statuses = await update_previous_fences(
@@ -97,7 +103,7 @@ def _convert_herd(record: HerdRecord, view: RanchView | None) -> Herd:
             "version": status.herd.version,
             "last_change": last_change and last_change._asdict(),
             "current_edit": current_edit,
-            "scheduled_count": len(status.moves) - 1,
+            "scheduled_count": len(status.pending_moves),
             "scheduled_edits": scheduled_edits,
             "stored_until": status.stored_until,
         }

@@ -1,6 +1,7 @@
 """Routes for herds and their plans."""
 
 from contextlib import suppress
+from dataclasses import replace
 from typing import Annotated
 
 from fastapi import Query
@@ -39,6 +40,8 @@ from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
 
 router = create_router("herds")
+
+_TIMEOUT_PER_MOVE_S = 0.02  # Deciding a handover takes up to 5 ms.
 
 MoveLimit = Annotated[int | None, Query(ge=0, description="The most `scheduled_edits` to return for a herd.")]
 
@@ -107,6 +110,7 @@ async def get_plan(context: Context, ranch_id: RanchId, herd_id: ResourceId) -> 
 async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanRequest) -> SavedPlan:
     """Replace all of the herd's pending moves atomically."""
     context, ranch_id = operation.context, operation.ranch_id
+    operation = replace(operation, timeout_s=operation.timeout_s + len(request.moves) * _TIMEOUT_PER_MOVE_S)
     records: list[HerdRecord] = []
 
     async def save_and_read(ranch: LockedRanch, submission: Submission, drafts: list[EditDraft]) -> Outcome:

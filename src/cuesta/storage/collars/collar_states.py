@@ -155,7 +155,6 @@ async def list_positions(
         SELECT dev_eui, longitude, latitude FROM collars c JOIN contacts USING (dev_eui)
         WHERE c.ranch_id = $1 AND (herd_id = $2 OR dev_eui = ANY ($3))
             AND retired_at IS NULL AND longitude IS NOT NULL
-        ORDER BY dev_eui
         """,
         *(ranch.ranch_id, herd_id, dev_euis),
     )

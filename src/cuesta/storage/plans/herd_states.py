@@ -4,20 +4,27 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
+from typing import NamedTuple
 
 from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.status import Readiness, get_collar_readiness, get_delivery_state, get_herd_readiness
-from cuesta.domain.timelines import Move, list_live_moves
+from cuesta.domain.timelines import Move, Timeline, get_due_move, list_pending_moves
 from cuesta.storage.collars.groups import CollarGroup, fetch_collar_groups
 from cuesta.storage.edits.progress import Progress
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 
+class _CohortPlan(NamedTuple):
+    versions: Mapping[tuple[float, int], int]  # By the start time and the move key of each step.
+    groups: Sequence[CollarGroup]
+
+
 @dataclass(frozen=True, slots=True)
 class HerdStatus:
     herd: Herd
-    moves: list[tuple[Move, Progress]]  # The due one, which may be `NO_MOVE`, and then the pending ones.
+    now: float
+    cohort_plans: Sequence[_CohortPlan]
     readiness_counts: Counter[Readiness]
     synced_count: int
     penned_count: int
@@ -26,7 +33,11 @@ class HerdStatus:
 
     @property
     def due_move(self) -> Move:
-        return self.moves[0][0]
+        return get_due_move(self.herd.moves, self.now)
+
+    @property
+    def pending_moves(self) -> Timeline:
+        return list_pending_moves(self.herd.moves, self.now)
 
     @property
     def readiness(self) -> Readiness:
@@ -34,8 +45,20 @@ class HerdStatus:
 
     @property
     def stored_until(self) -> float | None:
-        stored = takewhile(lambda entry: entry[1].counts.keys() == {"stored"}, self.moves[1:])
-        return max((move.starts_at for move, _ in stored), default=None)
+        stored = takewhile(
+            lambda move: self.count_progress(move).counts.keys() == {"stored"}, self.pending_moves
+        )
+        return max((move.starts_at for move in stored), default=None)
+
+    def count_progress(self, move: Move) -> Progress:
+        """Count the collars to which the herd's due or pending `move` applies."""
+        progress, step = Progress(), (max(move.starts_at, self.now), move.key)
+        for versions, groups in self.cohort_plans:
+            if (version := versions.get(step)) is not None:
+                for group in groups:
+                    state = get_delivery_state(group.facts, version, move.starts_at <= self.now)
+                    progress.add(state, version, group.collar_count)
+        return progress
 
 
 async def list_herds(ranch: RanchSnapshot, *, after: str | None = None, limit: int) -> list[HerdStatus]:
@@ -48,15 +71,23 @@ async def fetch_herds(ranch: RanchSnapshot, herd_ids: Collection[str] | None) ->
     """Return the herds of `herd_ids` that exist, or all herds, in the order of their ids."""
     state = await load_plans(ranch, herd_ids, with_collars=False)
     cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
-    members = defaultdict(list)
+    members: defaultdict[str, dict[str, list[CollarGroup]]] = defaultdict(dict)
     withdrawn_versions = set()
     for group in await fetch_collar_groups(ranch.connection, ranch.ranch_id, ranch.now, herd_ids):
         cohort, facts = cohorts[group.cohort_id], group.facts
-        members[cohort.herd_key].append((cohort, group))
+        members[cohort.herd_key].setdefault(group.cohort_id, []).append(group)
         if facts.confirmed_version < facts.stored_version not in cohort.schedule.versions:
             withdrawn_versions.add(facts.stored_version)
     withdrawn_edits = await _fetch_edit_ids(ranch, withdrawn_versions) if withdrawn_versions else {}
-    return [_summarize_herd(state, herd, members[key], withdrawn_edits) for key, herd in state.herds.items()]
+    return [
+        _summarize_herd(
+            state,
+            herd,
+            [(cohorts[key], groups) for key, groups in members[herd.key].items()],
+            withdrawn_edits,
+        )
+        for herd in state.herds.values()
+    ]
 
 
 async def _fetch_edit_ids(ranch: RanchSnapshot, versions: Collection[int]) -> dict[int, set[str]]:
@@ -71,23 +102,25 @@ async def _fetch_edit_ids(ranch: RanchSnapshot, versions: Collection[int]) -> di
 def _summarize_herd(
     state: PlanState,
     herd: Herd,
-    members: Sequence[tuple[Cohort, CollarGroup]],
+    members: Sequence[tuple[Cohort, Sequence[CollarGroup]]],
     withdrawn_edits: Mapping[int, set[str]],
 ) -> HerdStatus:
-    moves = [(move, Progress()) for move in list_live_moves(herd.moves, state.now)]
-    progress_by_step = {(max(move.starts_at, state.now), move.key): progress for move, progress in moves}
+    plans = []
     readiness_counts: Counter[Readiness] = Counter()
-    synced_count = penned_count = switch_count = 0
-    for cohort, (_, count, _, _, facts) in members:
+    synced_count = penned_count = escaped_count = switch_count = 0
+    for cohort, groups in members:
         steps, versions = state.list_steps(cohort), cohort.schedule.versions
-        for step, version in zip(steps, versions, strict=True):
-            if progress := progress_by_step.get((step.starts_at, step.move.key)):
-                progress.add(get_delivery_state(facts, version, step is steps[0]), version, count)
-        readiness_counts[get_collar_readiness(facts, versions[0])] += count
-        synced_count += count * facts.is_synced
-        penned_count += count * steps[0].is_individual
-        if facts.stored_version > facts.confirmed_version and facts.stored_version in withdrawn_edits:
-            edit_ids = withdrawn_edits[facts.stored_version]
-            switch_count += count * edit_ids.isdisjoint(step.move.edit_id for step in steps)
-    escaped_count = sum(group.escaped_count for _, group in members)
-    return HerdStatus(herd, moves, readiness_counts, synced_count, penned_count, escaped_count, switch_count)
+        step_keys = ((step.starts_at, step.move.key) for step in steps)
+        plans.append(_CohortPlan(dict(zip(step_keys, versions, strict=True)), groups))
+        for group in groups:
+            count, facts = group.collar_count, group.facts
+            readiness_counts[get_collar_readiness(facts, versions[0])] += count
+            synced_count += count * facts.is_synced
+            penned_count += count * steps[0].is_individual
+            escaped_count += group.escaped_count
+            if facts.stored_version > facts.confirmed_version and facts.stored_version in withdrawn_edits:
+                edit_ids = withdrawn_edits[facts.stored_version]
+                switch_count += count * edit_ids.isdisjoint(step.move.edit_id for step in steps)
+    return HerdStatus(
+        herd, state.now, plans, readiness_counts, synced_count, penned_count, escaped_count, switch_count
+    )
