@@ -5,7 +5,6 @@ import pytest
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.storage.collars.collar_states import find_ranch_ids
 from cuesta.storage.collars.contacts import write_contacts
-from cuesta.storage.collars.groups import list_ranch_summaries
 from cuesta.storage.collars.registration import (
     Registration,
     register_collars,
@@ -24,6 +23,7 @@ from cuesta.storage.plans.herd_states import list_herds
 from cuesta.storage.plans.reverting import undo_edit
 from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.ranch_records import get_ranch, put_ranch
+from cuesta.storage.ranches.summaries import list_ranch_summaries
 from cuesta.storage.ranches.transactions import lock_ranch
 from tests.support.storage import (
     BULL_1,

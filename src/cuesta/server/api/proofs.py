@@ -25,6 +25,7 @@ from cuesta.server.api.local_times import localize_time
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.proof_views import build_statement
 from cuesta.server.api.route_class import RANCH_PATH, create_router
+from cuesta.storage.collars.history import find_periods
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.edits import proofs
 from cuesta.storage.maintenance.keys import list_public_keys
@@ -78,7 +79,7 @@ async def _build_proof(
             evidence = await proofs.fetch_edit_evidence(ranch, subject.edit_id)
         else:
             start, end = _resolve_times(record, subject, now)
-            periods = await proofs.find_periods(
+            periods = await find_periods(
                 ranch, dev_eui=subject.dev_eui, animal_id=subject.animal_id, herd_id=subject.herd_id
             )
             evidence = await proofs.fetch_period_evidence(ranch, periods, start, end)

@@ -13,8 +13,8 @@ from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import RANCH_PATH, create_router
-from cuesta.storage.collars.groups import RanchSummary, get_ranch_summary, list_ranch_summaries
 from cuesta.storage.ranches import ranch_records
+from cuesta.storage.ranches.summaries import RanchSummary, get_ranch_summary, list_ranch_summaries
 
 router = create_router("ranches", prefix="")
 

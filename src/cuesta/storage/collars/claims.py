@@ -11,6 +11,7 @@ from cuesta.protocol.records import ClaimResult, ReceiptClaim
 from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.collars.repairs import record_wrong_clocks
+from cuesta.storage.collars.rows import lock_collars
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.transactions import lock_ranch
@@ -77,10 +78,7 @@ async def record_claims(
             await lock_ranch(connection, ranch_id, max(claim.received_at for claim in ranch_claims))
             for ranch_id, ranch_claims in sorted(early_claims.items())
         ]
-        await connection.execute(
-            "SELECT FROM collars WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE",
-            [claim.dev_eui for claim in valid],
-        )
+        await lock_collars(connection, [claim.dev_eui for claim in valid])
         await connection.execute(_INSERT_RECEIPTS, valid)
         for ranch in ranches:
             versions = {claim.dev_eui: claim.version - 1 for claim in early_claims[ranch.ranch_id]}

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.connection.batches import BATCH_SIZE
+from cuesta.storage.connection.database import Connection
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -19,6 +20,13 @@ class Registration(Struct, frozen=True, gc=False):
     herd_id: str
     key: bytes | None = None
     animal_id: str | None = None
+
+
+async def lock_collars(connection: Connection, dev_euis: Sequence[str]) -> None:
+    """All transactions lock collars in this order, so they cannot deadlock."""
+    await connection.execute(
+        "SELECT FROM collars WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE", dev_euis
+    )
 
 
 async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Record]:

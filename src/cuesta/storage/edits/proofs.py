@@ -1,4 +1,4 @@
-"""Reads the periods, assignments and receipts that a proof of arrival states."""
+"""Reads the assignments and receipts that a proof of arrival states."""
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
@@ -6,22 +6,20 @@ from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
 
-from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.domain.history import (
     CohortVersion,
-    EndReason,
     Interval,
     Membership,
     Period,
     list_enforced_versions,
     list_intervals,
-    merge_periods,
 )
 from cuesta.protocol.fence import Fence
+from cuesta.storage.collars.history import fetch_periods
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
-from cuesta.storage.errors import InvalidInputError, NotFoundError
+from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.plans.handovers import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
@@ -71,30 +69,6 @@ class Evidence:
     periods: list[Period]
     edits: list[Edit]
     assignments: list[AssignmentEvidence]
-
-
-async def find_periods(
-    ranch: RanchSnapshot, *, dev_eui: str | None, animal_id: str | None, herd_id: str | None
-) -> list[Period]:
-    """Return all periods of a collar, an animal or a herd. `dev_eui` may be an ear tag."""
-    if dev_eui is not None and (periods := await _fetch_periods(ranch, "dev_eui = $2", dev_eui.upper())):
-        return periods
-    if tag := animal_id or dev_eui:
-        periods = await _fetch_periods(ranch, "build_ear_tag_key(animal_id) = build_ear_tag_key($2)", tag)
-        key = normalize_ear_tag(tag)
-        if not (
-            periods := [
-                each for each in periods if each.animal_id and normalize_ear_tag(each.animal_id) == key
-            ]
-        ):
-            raise NotFoundError(f"ranch {ranch.ranch_id!r} has never had a collar or an ear tag {tag}")
-        return periods
-    query = "SELECT herd_key FROM herds WHERE ranch_id = $1 AND herd_id = $2"
-    herd_key = await ranch.connection.fetchval(query, ranch.ranch_id, herd_id) or ""
-    periods = await _fetch_periods(ranch, "(herd_id = $2 OR herd_key = $3)", herd_id, herd_key)
-    if not herd_key and not periods:
-        raise NotFoundError(f"ranch {ranch.ranch_id!r} has never had a herd {herd_id!r}")
-    return [period for period in periods if period.herd_id == herd_id or period.herd_key == herd_key]
 
 
 async def fetch_period_evidence(
@@ -150,7 +124,7 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
     edit = await fetch_edit(ranch, edit_id)
     groups = await fetch_assignment_groups(ranch, [edit_id], with_dev_euis=True)
     versions = {dev_eui: group.version for group in groups for dev_eui in group.dev_euis}
-    periods = await _fetch_periods(ranch, "dev_eui = ANY ($2)", list(versions), ignored_reasons=["regrouped"])
+    periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(versions), ignored_reasons=["regrouped"])
     query = "SELECT ARRAY(SELECT DISTINCT version FROM versions WHERE edit_id = $1 ORDER BY 1)"
     edit_versions = await ranch.connection.fetchval(query, edit_id)
     get_intervals = await _load_intervals(ranch, periods, edit_versions)
@@ -168,22 +142,6 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
             assignments[key] = each
     periods = list(dict.fromkeys(each.period for each in assignments.values()))
     return Evidence(periods, [edit], list(assignments.values()))
-
-
-async def _fetch_periods(
-    ranch: RanchSnapshot, condition: str, *arguments: object, ignored_reasons: Sequence[EndReason] = ()
-) -> list[Period]:
-    """Return the ranch's periods of each collar that has one that meets `condition`."""
-    rows = await ranch.connection.fetch(
-        f"""
-        SELECT dev_eui, animal_id, herd_key, herd_id, end_reason, {", ".join(Membership._fields)} FROM periods
-        WHERE dev_eui = ANY (ARRAY(SELECT dev_eui FROM periods WHERE ranch_id = $1 AND {condition}))
-            AND ranch_id || '' = $1  -- Only the index on dev_eui is selective.
-        ORDER BY dev_eui, index
-        """,
-        *(ranch.ranch_id, *arguments),
-    )
-    return merge_periods((Period._make([*row[:5], (Membership(*row[5:]),)]) for row in rows), ignored_reasons)
 
 
 async def _load_intervals(

@@ -7,6 +7,7 @@ from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import list_pending_moves
 from cuesta.protocol.fence import Fence
 from cuesta.storage.collars.periods import update_periods
+from cuesta.storage.collars.rows import lock_collars
 from cuesta.storage.plans.handovers import write_handovers
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -123,9 +124,8 @@ async def _write_cohorts(ranch: LockedRanch, before: PlanState, issue: Issue) ->
 async def _write_collars(
     ranch: LockedRanch, before: PlanState, issue: Issue, cohorts: Sequence[IssuedCohort]
 ) -> None:
-    await ranch.connection.execute(
-        "SELECT FROM collars WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE",
-        [dev_eui for cohort in cohorts for dev_eui in cohort.changed_dev_euis],
+    await lock_collars(
+        ranch.connection, [dev_eui for cohort in cohorts for dev_eui in cohort.changed_dev_euis]
     )
     herds = {herd.key: herd for herd in issue.herds}
     members = {cohort.cohort_id: cohort.dev_euis for cohort in before.cohorts}
