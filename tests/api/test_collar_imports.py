@@ -203,3 +203,9 @@ async def test_a_dev_eui_that_a_spreadsheet_rounded_is_refused(ranch):
     assert await list_statuses("30", "40", "50") == rounded * 2 + new
     assert await list_statuses("30", "31") == new * 2
     assert await list_statuses("-30") == new
+
+
+async def test_a_failed_formula_is_not_an_ear_tag(ranch):
+    content = make_csv("dev_eui,tag", *zip(allocate_dev_euis(3), ["#N/A", "#¡VALOR!", "#12"], strict=True))
+    result = await ranch.client.import_collars(content, herd_id=HERD_ID, dry_run=True)
+    assert summarize_rows(result) == [("unusable", "formula_error")] * 2 + [("new",)]

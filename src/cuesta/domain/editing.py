@@ -1,7 +1,9 @@
 """Operations that add moves: edits, transit moves, whole plans and the emergency release."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import replace
+from datetime import UTC, datetime
 from typing import Literal
 
 from msgspec import structs
@@ -90,9 +92,11 @@ def replace_plan(
     state: PlanState, herd: Herd, drafts: Sequence[EditDraft], pending_edits: Mapping[str, EditDraft]
 ) -> PlanState:
     """Make `drafts` the herd's pending moves. `pending_edits` has the edits of the present ones, by id."""
-    times = {draft.activate_at or 0 for draft in drafts}
+    times = Counter(draft.activate_at or 0 for draft in drafts)
     if len(times) < len(drafts):
-        raise InvalidInputError("two moves of the plan have the same time", "duplicate_move_time")
+        time = datetime.fromtimestamp(times.most_common(1)[0][0], UTC)
+        message = f"two moves of the plan have the same time, {time:%Y-%m-%d %H:%M %Z}"
+        raise InvalidInputError(message, "duplicate_move_time")
     if times and min(times) <= state.now:
         raise InvalidInputError("every move of a plan must be in the future", "activation_in_past")
     pending = {

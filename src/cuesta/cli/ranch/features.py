@@ -1,5 +1,6 @@
 """``cuesta paddocks``, ``cuesta hazards`` and ``cuesta water-points``."""
 
+from difflib import get_close_matches
 from pathlib import Path
 from typing import Annotated
 
@@ -36,10 +37,12 @@ async def find_feature(ranch: RanchClient, kind: FeatureKind, name: str) -> Feat
 
 
 async def get_feature_id(ranch: RanchClient, kind: FeatureKind, name: str) -> str:
-    feature = await find_feature(ranch, kind, name)
-    if feature is None:
-        raise CommandError(f"the ranch has no {kind.replace('_', ' ')} named {name!r}")
-    return feature.id
+    if feature := await find_feature(ranch, kind, name):
+        return feature.id
+    names = {each.name.casefold(): each.name async for each in ranch.list_features(kind)}
+    closest = ", ".join(repr(names[each]) for each in get_close_matches(name.casefold(), names, cutoff=0))
+    message = f"the ranch has no {kind.replace('_', ' ')} named {name!r}"
+    raise CommandError(f"{message}; the closest names: {closest}" if closest else message)
 
 
 def _create_app(kind: FeatureKind) -> typer.Typer:

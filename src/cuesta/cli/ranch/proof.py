@@ -15,7 +15,7 @@ from cuesta.cli.common.session import Session, api_command, parse_time
 from cuesta.proof.page import render_page
 from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
 from cuesta.protocol.tags import KEY_BYTES
-from cuesta.schema.proof import ProofSubject, Statement
+from cuesta.schema.proof import ProofEdit, ProofSubject, Statement
 
 app = typer.Typer()
 
@@ -98,14 +98,21 @@ def verify_proof(
         _print_statement(proof.statement, tag_count)
 
 
+def _describe_edit(edit: ProofEdit, issued_at: datetime) -> str:
+    herd = f" of herd {edit.herd_id}" if edit.herd_id else ""
+    result = f"{edit.confirmed_count} of {edit.collar_count} collars confirmed"
+    if edit.is_cancelled:
+        result += " (cancelled)"
+    elif edit.activate_at and edit.activate_at > issued_at:
+        result = f"not due until {edit.activate_at:%Y-%m-%d %H:%M %Z}, {result}"
+    origin = f"saved by {edit.author} at {edit.created_at:%Y-%m-%d %H:%M %Z}"
+    return f"Version {edit.version}{herd}, {origin}: {result}."
+
+
 def _print_statement(statement: Statement, tag_count: int | None) -> None:
     print(f"Valid signature: ranch {statement.ranch_id}, issued {statement.issued_at:%Y-%m-%d %H:%M %Z}.")
     for edit in statement.edits:
-        print(
-            f"Version {edit.version}, saved by {edit.author} at {edit.created_at:%Y-%m-%d %H:%M %Z}: "
-            f"{edit.confirmed_count} of {edit.collar_count} collars confirmed"
-            f"{' (cancelled)' if edit.is_cancelled else ''}."
-        )
+        print(_describe_edit(edit, statement.issued_at))
     for period in statement.periods:
         if period.ended_at is not None:
             print(f"Collar {period.dev_eui} was {period.end_reason} at {period.ended_at:%Y-%m-%d %H:%M %Z}.")

@@ -7,7 +7,7 @@ import itertools
 import re
 import unicodedata
 
-from cuesta.geometry.errors import InputError
+from cuesta.geometry.errors import InputError, quote_value
 from cuesta.geometry.files.collars.formats import read_sheets
 from cuesta.geometry.files.collars.identifiers import parse_dev_eui, parse_ear_tag, parse_key
 from cuesta.geometry.files.collars.items import CollarFile, CollarRow
@@ -51,6 +51,8 @@ LAYOUT = TableLayout(
 )
 
 _FORMATTED_NUMBER = re.compile(r"\d+[.,]0+|\d{1,3}([., ]\d{3})+")
+# Such as #N/A, #REF!, #¡VALOR!, #NAME? and Err:502, but not the ear tags #12 and #A.
+_FORMULA_ERROR = re.compile(r"#N/[AD]|#NV|#[¡¿]?[A-ZÀ-Ý/0]+[!?]|Err:[57]\d\d")
 
 
 def read_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFile:
@@ -73,6 +75,7 @@ def _parse_row(number: int, row: Row) -> CollarRow:
     collar.herd_id = unescape_formula(values.get("herd_id", "")) or None
     collar.ranch_id = values.get("ranch_id")
     try:
+        _refuse_formula_errors(values)
         if "dev_eui" in row.values:
             collar.dev_eui = parse_dev_eui(row.values["dev_eui"])
             collar.has_numeric_dev_eui = row.values["dev_eui"].isdecimal()
@@ -86,6 +89,12 @@ def _parse_row(number: int, row: Row) -> CollarRow:
     except InputError as error:
         collar.leave_out("unusable", convert_error(error))
     return collar
+
+
+def _refuse_formula_errors(values: dict[str, str]) -> None:
+    for field, text in values.items():
+        if _FORMULA_ERROR.fullmatch(text):
+            raise InputError("formula_error", f"{field} is {quote_value(text)}: a formula failed", value=text)
 
 
 if __name__ == "__main__":

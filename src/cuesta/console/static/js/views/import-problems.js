@@ -36,6 +36,7 @@ export const IMPORT_PROBLEMS = {
     ),
   similar_ear_tag: (parameters) =>
     translate("Another animal has the same number, written {value}. Format the column as text.", parameters),
+  formula_error: (parameters) => translate("A formula failed: the cell shows {value}.", parameters),
   invalid_key: () => translate("The key does not have 32 hexadecimal digits."),
   invalid_request: () => translate("A name is too long, or has a character such as / that is not allowed."),
   plans_differ: (parameters) =>
