@@ -99,3 +99,13 @@ async def test_a_due_move_stays_due_when_the_servers_clock_steps_back(farmer):
     await farmer.move("C")
     farmer.set_day(2)
     assert await farmer.deliver() == ["C"] * 3
+
+
+async def test_a_herd_lists_the_same_moves_as_its_plan(farmer):
+    for day, paddock in enumerate("BCD", 1):
+        await farmer.move(paddock, day=day)
+    for _ in range(2):
+        [herd] = (await farmer.get("/herds"))["items"]
+        # The first move has an estimate, which depends on the time.
+        assert herd["scheduled_edits"][1:] == (await farmer.get(f"/herds/{herd['id']}/plan"))["moves"][1:]
+        await farmer.move("C", scheduled_moves="keep")

@@ -197,13 +197,19 @@ class Progress(ResponseModel):
         return self.delivered + self.superseded + self.pending + self.unreachable
 
 
-class Edit(SavedEdit):
+class Rollout(ResponseModel):
+    """The fields of an edit that change."""
+
     versions: list[int] = Field(description="`version`, then the others under which collars have it now.")
     progress: Progress
     estimated_completion_at: datetime | None = Field(
         description="When the pending collars should hold the fence; null if none or unknown."
     )
     estimated_remaining_s: float | None = Field(description="The same estimate, in seconds from now.")
+
+
+class Edit(Rollout, SavedEdit):
+    pass
 
 
 class TransitMove(ChangeResult):

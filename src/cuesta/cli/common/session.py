@@ -12,6 +12,7 @@ from typing import Annotated, Any, TypeVar
 from zoneinfo import ZoneInfo
 
 import typer
+from msgspec import DecodeError
 from pydantic import ValidationError
 
 from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
@@ -123,7 +124,7 @@ def api_command(function: Callable[..., Awaitable[None]]) -> Callable[..., None]
             raise CommandError(f"the API is unavailable ({error}).{outcome}", EXIT_FAILURE) from None
         except ValidationError as error:
             raise CommandError(summarize_errors(convert_validation_errors(error.errors()))) from None
-        except InvalidArgumentError as error:
+        except (InvalidArgumentError, DecodeError) as error:
             raise CommandError(str(error)) from None
 
     parameters = [*own, *shared.values()]

@@ -1,12 +1,12 @@
 """Reads herds in their public form."""
 
-import asyncio
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from cuesta.schema.herds import Herd
+from cuesta.domain.state import HerdNotFoundError
+from cuesta.schema.herds import Herd, Plan
 from cuesta.server.api.context import ApiContext
-from cuesta.server.api.edit_views import convert_edit, fetch_estimates
+from cuesta.server.api.edit_views import convert_edit, encode_edit, fetch_estimates
 from cuesta.server.ranches.live_view import RanchView
 from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import EditStatus, update_previous_fences
@@ -29,14 +29,16 @@ async def read_herds(
     herd_id: str | None = None,
     after: str | None = None,
     limit: int = 1,
-) -> list[Herd]:
-    """Return the herd `herd_id`, or a page of herds."""
+) -> tuple[list[HerdRecord], RanchView | None]:
+    """Return the herd `herd_id`, or a page of herds, and their estimates."""
     async with context.read_ranch(ranch_id) as ranch:
         statuses = await (
             fetch_herds(ranch, [herd_id]) if herd_id else list_herds(ranch, after=after, limit=limit)
         )
         records = await fetch_herd_records(ranch, statuses, move_limit)
-    return await convert_herds(records, await fetch_herd_estimates(context, ranch_id, records))
+    if herd_id and not records:
+        raise HerdNotFoundError(herd_id)
+    return records, await fetch_herd_estimates(context, ranch_id, records)
 
 
 async def fetch_herd_records(
@@ -79,15 +81,25 @@ async def fetch_herd_estimates(
     return await fetch_estimates(context.live_view, ranch_id, delivered)
 
 
-async def convert_herds(records: Sequence[HerdRecord], view: RanchView | None) -> list[Herd]:
-    return await asyncio.to_thread(lambda: [_convert_herd(record, view) for record in records])
+def convert_plan(record: HerdRecord, view: RanchView | None) -> Plan:
+    herd = record.status.herd
+    current_edit, *moves = (edit and convert_edit(edit, view) for edit in record.edits)
+    return Plan.model_validate(
+        {
+            "herd_id": herd.herd_id,
+            "version": herd.version,
+            "current_edit": current_edit,
+            "moves": moves,
+            "stored_until": record.status.stored_until,
+        }
+    )
 
 
-def _convert_herd(record: HerdRecord, view: RanchView | None) -> Herd:
-    status, edits, last_change = record
-    current_edit, *scheduled_edits = (edit and convert_edit(edit, view) for edit in edits)
+def describe_herd(record: HerdRecord, view: RanchView | None) -> dict[str, Any]:
+    """Return a `Herd` as a value for `msgspec.json`, which can embed the edits that are already encoded."""
+    status, (current_edit, *scheduled_edits), last_change = record
     counts = status.readiness_counts
-    return Herd.model_validate(
+    herd = Herd.model_validate(
         {
             "id": status.herd.herd_id,
             "readiness": status.readiness,
@@ -102,9 +114,11 @@ def _convert_herd(record: HerdRecord, view: RanchView | None) -> Herd:
             "is_released": status.due_move.release_id is not None,
             "version": status.herd.version,
             "last_change": last_change and last_change._asdict(),
-            "current_edit": current_edit,
+            "current_edit": current_edit and convert_edit(current_edit, view),
             "scheduled_count": len(status.pending_moves),
-            "scheduled_edits": scheduled_edits,
+            "scheduled_edits": [],
             "stored_until": status.stored_until,
         }
     )
+    encoded_edits = [encode_edit(edit, view) for edit in scheduled_edits if edit]
+    return herd.model_dump(mode="json") | {"scheduled_edits": encoded_edits}

@@ -1,10 +1,13 @@
 """Routes for herds and their plans."""
 
+import asyncio
 from contextlib import suppress
 from dataclasses import replace
+from operator import itemgetter
 from typing import Annotated
 
-from fastapi import Query
+import msgspec
+from fastapi import Query, Response
 
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import EditDraft, HerdNotFoundError
@@ -25,7 +28,8 @@ from cuesta.server.api.context import Context
 from cuesta.server.api.drafts import prepare_plan
 from cuesta.server.api.herd_views import (
     HerdRecord,
-    convert_herds,
+    convert_plan,
+    describe_herd,
     fetch_herd_estimates,
     fetch_herd_records,
     read_herds,
@@ -46,26 +50,26 @@ _TIMEOUT_PER_MOVE_S = 0.02  # Deciding a handover takes up to 5 ms.
 MoveLimit = Annotated[int | None, Query(ge=0, description="The most `scheduled_edits` to return for a herd.")]
 
 
-@router.get("/herds")
+@router.get("/herds", response_model=Page[Herd])
 async def list_herds(
     context: Context,
     ranch_id: RanchId,
     move_limit: MoveLimit = None,
     cursor: Cursor = None,
     limit: Limit = DEFAULT_PAGE_SIZE,
-) -> Page[Herd]:
+) -> Response:
     limit = min(limit, MAX_EDIT_PAGE_SIZE)
-    items = await read_herds(context, ranch_id, move_limit, after=cursor, limit=limit + 1)
-    return build_page(items, limit, lambda herd: herd.id)
+    records, view = await read_herds(context, ranch_id, move_limit, after=cursor, limit=limit + 1)
+    items = await asyncio.to_thread(lambda: [describe_herd(record, view) for record in records])
+    return _encode_response(dict(build_page(items, limit, itemgetter("id"))))
 
 
-@router.get("/herds/{herd_id}")
+@router.get("/herds/{herd_id}", response_model=Herd)
 async def get_herd(
     context: Context, ranch_id: RanchId, herd_id: ResourceId, move_limit: MoveLimit = None
-) -> Herd:
-    if not (items := await read_herds(context, ranch_id, move_limit, herd_id=herd_id)):
-        raise HerdNotFoundError(herd_id)
-    return items[0]
+) -> Response:
+    [record], view = await read_herds(context, ranch_id, move_limit, herd_id=herd_id)
+    return _encode_response(await asyncio.to_thread(describe_herd, record, view))
 
 
 @router.post("/herds", status_code=201, responses={200: {"model": ChangeResult}})
@@ -103,7 +107,8 @@ async def merge_herds(operation: Operation, herd_id: ResourceId, request: HerdMe
 
 @router.get("/herds/{herd_id}/plan")
 async def get_plan(context: Context, ranch_id: RanchId, herd_id: ResourceId) -> Plan:
-    return _convert_plan(await get_herd(context, ranch_id, herd_id))
+    [record], view = await read_herds(context, ranch_id, None, herd_id=herd_id)
+    return await asyncio.to_thread(convert_plan, record, view)
 
 
 @router.put("/herds/{herd_id}/plan")
@@ -128,8 +133,8 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
     if records:
         is_saved = not operation.submission.is_dry_run
         view = await fetch_herd_estimates(context, ranch_id, records) if is_saved else None
-        [herd] = await convert_herds(records, view)
-        return SavedPlan(**dict(_convert_plan(herd)), changes=changes)
+        plan = await asyncio.to_thread(convert_plan, records[0], view)
+        return SavedPlan(**dict(plan), changes=changes)
     # The herd can have been renamed or deleted since an earlier attempt saved the plan.
     present_id = await find_changed_herd_id(context.database, changes.id) or herd_id
     with suppress(HerdNotFoundError):
@@ -139,8 +144,8 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
     )
 
 
-def _convert_plan(herd: Herd) -> Plan:
-    return Plan(**dict(herd), herd_id=herd.id, moves=herd.scheduled_edits)
+def _encode_response(value: object) -> Response:
+    return Response(msgspec.json.encode(value), media_type="application/json")
 
 
 def _convert_outcome(outcome: Outcome) -> ChangeResult:

@@ -27,6 +27,9 @@ class Edit(EditDraft):
     is_copy: bool = False
     previous_fence: Fence | None = None  # Of the handover of `version`.
 
+    def __hash__(self) -> int:
+        return hash(self.edit_id)
+
 
 _FIELD_NAMES = [field.name for field in fields(Edit) if field.name != "previous_fence"]
 EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name != "submitted_geometry") + (
@@ -50,8 +53,10 @@ decode_fence = lru_cache(maxsize=2048)(Fence.from_bytes)
 
 def parse_edit(row: Record) -> Edit:
     """Convert a row of `EDIT_COLUMNS`."""
-    previous_fence = row["previous_fence"] and decode_fence(row["previous_fence"])
-    return Edit(**{**row, "fence": decode_fence(row["fence"]), "previous_fence": previous_fence})
+    values = dict(row.items())
+    values["fence"] = decode_fence(row["fence"])
+    values["previous_fence"] = row["previous_fence"] and decode_fence(row["previous_fence"])
+    return Edit(**values)
 
 
 async def fetch_edits(ranch: RanchSnapshot, edit_ids: Collection[str]) -> dict[str, Edit]:
