@@ -1,6 +1,7 @@
 """Lets the collars communicate until they have what the model expects."""
 
 import asyncio
+from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
 from tests.model.invariants import CONTACT_WRITE_DELAY_S, VERSION_FIELDS, check_ranch, get_readiness
@@ -10,20 +11,22 @@ from tests.model.world import SHAPES
 # Each round is one uplink of every collar that has not converged. The total exceeds 12 hours.
 CONVERGENCE_INTERVALS_S = [30] * 12 + [300] * 30 + [1200] * 40
 _ROUNDS_PER_READ = 3
+_REPAIRED_FLAGS = {"storage_lost", "unknown_version", "key_mismatch"}
 
 
 def _check_convergence(world, ranch, name):
     model, collar, device = ranch.model, ranch.collars[name], world.devices[name]
-    is_flagged = not {"unknown_version", "not_receiving"}.isdisjoint(collar["flags"])
-    if name in world.stranded_names and is_flagged and not collar["has_due_fence"]:
-        return  # After a restore, such a collar waits for a farmer's edit.
     flash = device.firmware.flash
     versions = [move.version for move in (flash.active, *flash.stored_moves)]
+    holds_lost_version = max(versions) > world.backup_versions.get(name, inf)
+    if holds_lost_version and "unknown_version" in collar["flags"] and not collar["has_due_fence"]:
+        return  # After a restore, such a collar keeps what it holds until a farmer chooses a fence.
     shown = {key: collar[key] for key in ("status", "flags", *VERSION_FIELDS)}
     owner = f"{name}, which holds versions {versions} and is shown as {shown},"
     require_fence("final fence", owner, device.geometry, model.get_due_fence(name), SHAPES)
     require_equal("final readiness", owner, get_readiness(collar), "ready")
     require_equal("final confirmed_version", owner, collar["confirmed_version"], flash.active.version)
+    require_equal("final flags", owner, _REPAIRED_FLAGS.intersection(collar["flags"]), set())
     if device.firmware.clock_offset_s == 0:
         times_s = [move.activate_at - world.epoch for move in flash.stored_moves]
         if "wrong_clock" not in collar["flags"]:

@@ -24,6 +24,7 @@ class Device:
         self.dev_eui, self.key = dev_eui, key
         self.geometries = {0: None}  # Of all versions that it has enforced.
         self.delivered_frames = []
+        self.max_report_bytes = 51
         self.faults = set()  # The flags that its faults so far can cause.
         self.has_undetected_fault = False  # The backend cannot know yet what this collar enforces.
         self._queue = []
@@ -50,7 +51,7 @@ class Device:
         [corners] = self.firmware.flash.active.fence.rings[:1] or [[CENTER]]
         position = tuple(sum(values) // len(corners) for values in zip(*corners, strict=True))
         self._frame_counter += 1
-        payload = ApplicationPayload(PORT, self.firmware.build_report(position, 90))
+        payload = ApplicationPayload(PORT, self.firmware.build_report(position, 90, self.max_report_bytes))
         return DataFrame(self._session_number, self._frame_counter, payload)
 
     def encode_uplink(self, ranch_id, frame, timestamp):

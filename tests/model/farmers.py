@@ -86,10 +86,11 @@ class Farmers:
         review = await self.send_request(reviewed, add_query(request, dry_run="true"))
         if review.refusal:
             return self.record_replies([(reviewed, review)])
+        before = ranch.model
         herd_id = isinstance(reviewed.operation, operations.SaveEdit) and reviewed.operation.herd_id
         if herd_id and step.uses_expected_version:
             version = (await self.world.require_success(ranch, "GET", f"/herds/{herd_id}"))["version"]
-            key, before = ranch.model.get_herd_key(herd_id), ranch.model
+            key = before.get_herd_key(herd_id)
             await perform_step(step.other)
             body = json.dumps(json.loads(request.body) | {"expected_version": version}).encode()
             reply = await self.send_request(reviewed, replace(request, body=body))
@@ -102,7 +103,7 @@ class Farmers:
             await perform_step(step.other)
             predict_model(ranch.model, reviewed)
             reply = await self._save_reviewed(reviewed, request, review)
-        is_conflict = reply.refusal in ("plan_changed", "stale_version")
+        is_conflict = reply.refusal in ("plan_changed", "stale_version") and ranch.model is not before
         return None if is_conflict else self.record_replies([(reviewed, reply)])
 
     def build_request(self, step):
@@ -155,11 +156,9 @@ class Farmers:
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
             if "changes" in reply.json:
                 ranch.translator.record_ids(step.operation.label, reply.json)
-            world.stranded_names -= {
-                name
-                for name, collar in model.collars.items()
-                if model.get_due_move(collar, model.now_s).name == step.operation.label
-            }
+            for name, collar in model.collars.items():
+                if model.get_due_move(collar, model.now_s).name == step.operation.label:
+                    world.backup_versions.pop(name, None)
 
     def _check_reply(self, ranch, before, step, reply):
         if self._is_optional_refusal(before, step, reply.refusal):
@@ -180,4 +179,5 @@ class Farmers:
             return has_other_author and getattr(operation, "scheduled_moves", None) == "cancel"
         if refusal == "not_found":
             return self._change_times_s.get(label, inf) <= self.world.prune_cutoff_s
-        return refusal == "history_unavailable" and self.world.prune_cutoff_s > 0
+        is_latest = label == next(reversed(model.changes), None)
+        return refusal == "history_unavailable" and self.world.prune_cutoff_s > 0 and not is_latest

@@ -1,8 +1,9 @@
 """Steps that are not a farmer's: time, uplinks, collar faults and database maintenance."""
 
 import asyncio
+from dataclasses import replace
 
-from cuesta.checker.model.comparison import require_equal
+from cuesta.checker.model.comparison import MismatchError, require_equal
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
@@ -18,7 +19,7 @@ class Faults:
         cluster = world.harness.cluster
         self._database_url = cluster.database.url
         self._backup_path = cluster.config.data_directory / "backup.zip"
-        self._backup = None
+        self._backup = self._backup_versions = None
 
     def _get_active_ranch(self, name):
         ranch = self.world.find_ranch(name)
@@ -30,12 +31,22 @@ class Faults:
         self.world.advance_time(step.duration_s)
 
     async def step_backend_clock(self, step):
-        """Changes then get earlier times than their true ones, so proofs of those times are not compared."""
+        """A ranch's time may fall as far as the clock, but not below a move that has become due."""
         world = self.world
         for ranch in world.ranches:
             await check_ranch(world, ranch)
-            ranch.snapshots = tuple(each for each in ranch.snapshots if each.now_s < world.now_s - step.lag_s)
         world.set_backend_lag(step.lag_s)
+        clock_s = world.now_s - step.lag_s
+        for ranch in world.ranches:
+            review = await world.require_success(ranch, "POST", "/release", dry_run="true")
+            time_s, model = ranch.translator.parse_time(review["changes"]["created_at"]), ranch.model
+            due_times_s = [model.get_current_move(key).time_s for key in model.timelines]
+            min_s, max_s = max(clock_s, *due_times_s), max(clock_s, model.now_s)
+            if not min_s <= time_s <= max_s:
+                raise MismatchError("time after a clock step", f"{time_s} s, expected {min_s} to {max_s} s")
+            ranch.model = replace(model.advance_time(time_s), now_s=time_s)
+            # Changes get this time, so they can alter the proofs of later ones.
+            ranch.snapshots = tuple(each for each in ranch.snapshots if each.now_s < time_s)
 
     async def step_network_clock(self, step):
         self.world.network_offset_s = step.offset_s
@@ -52,6 +63,9 @@ class Faults:
 
     async def reboot_collar(self, step):
         self.world.devices[step.dev_eui].reboot()
+
+    async def limit_reports(self, step):
+        self.world.devices[step.dev_eui].max_report_bytes = step.max_bytes
 
     async def set_collar_clock(self, step):
         ranch, device = self._get_active_ranch(step.dev_eui), self.world.devices[step.dev_eui]
@@ -82,7 +96,9 @@ class Faults:
         before = ranch.collars[name]
         await world.send_uplink(name, frames[step.index % len(frames)], step.offset_s)
         await check_ranch(world, ranch)
-        if before["status"] == "synced" and not (device.has_undetected_fault or name in world.stranded_names):
+        if before["status"] == "synced" and not (
+            device.has_undetected_fault or name in world.backup_versions
+        ):
             require_equal("status after a duplicate", name, ranch.collars[name]["status"], "synced")
 
     async def prune_history(self, step):
@@ -99,6 +115,10 @@ class Faults:
         async with Database(self._database_url) as database:
             await write_backup(database, self._backup_path)
         self._backup = [(ranch.model, ranch.snapshots) for ranch in self.world.ranches]
+        self._backup_versions = dict.fromkeys(self.world.devices, 0)
+        for ranch in self.world.ranches:
+            await check_ranch(self.world, ranch)
+            self._backup_versions |= {name: each["desired_version"] for name, each in ranch.collars.items()}
 
     async def restore_backup(self, _):
         if self._backup is None:
@@ -111,6 +131,6 @@ class Faults:
             world.set_model(ranch, model.advance_time(world.now_s))
             ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
         world.advance_time(1)
-        world.stranded_names = set(world.devices)
+        world.backup_versions = dict(self._backup_versions)
         for device in world.devices.values():
             device.add_fault("unknown_version")

@@ -25,7 +25,10 @@ class StepGenerator:
         self._world = world
         self._stream = stream = Random(seed)
         self._label_count = 0
-        choose, draw_name = stream.choice, lambda: stream.choice(COLLAR_NAMES)
+        # In some sequences faults are frequent, and concern few collars, so that they combine.
+        fault_factor = stream.choice((1, 1, 1, 5))
+        faulty_names = COLLAR_NAMES if fault_factor == 1 else stream.sample(COLLAR_NAMES[:5], 2)
+        choose, draw_name = stream.choice, lambda: stream.choice(faulty_names)
         optional_weights = {
             self._draw_concurrent_operations: 5,
             self._draw_interrupted_review: 4,
@@ -34,22 +37,26 @@ class StepGenerator:
             self._draw_transfer: 2,
             self._draw_paddock: 3,
             lambda: steps.SaveHazard(choose(SHAPE_NAMES)): 1,
+        }
+        fault_weights = {
             lambda: steps.StepBackendClock(choose((1, 600, 7200))): 1,
             lambda: steps.StepNetworkClock(choose((0, 0, 600, 86_400, -86_400))): 1,
             lambda: steps.EraseStorage(draw_name()): 1,
             lambda: steps.RebootCollar(draw_name()): 1,
+            lambda: steps.LimitReports(draw_name(), choose((11, 11, 51))): 0.5,
             lambda: steps.SetCollarClock(draw_name(), choose((0, 0, None, 120, 3600, -3600, 345_600))): 2,
             lambda: steps.MistypeKey(draw_name()): 0.5,
             lambda: steps.ReplayUplink(draw_name(), stream.randint(-20, 20), choose((0, 48, 600))): 3,
             lambda: steps.PruneHistory(choose((60, 3600, 86_400))): 1,
             lambda: choose((steps.WriteBackup(), steps.RestoreBackup())): 2,
         }
+        optional_weights |= {draw: weight * fault_factor for draw, weight in fault_weights.items()}
         # A sequence omits some kinds of step, so that the others meet more often.
         self._weights = {
             **{draw: weight for draw, weight in optional_weights.items() if stream.random() < 0.6},
             self._draw_operation: 70,
             lambda: steps.AdvanceTime(choose((600, 1800, 1800, 3600, 3600, 100_000))): 7,
-            self._draw_exchange: 6,
+            self._draw_exchange: 6 * fault_factor,
             steps.Converge: 3,
             self._draw_proof: 4,
         }

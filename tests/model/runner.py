@@ -59,6 +59,7 @@ class Sequence:
             steps.ExchangeFrames: faults.exchange_frames,
             steps.EraseStorage: faults.erase_storage,
             steps.RebootCollar: faults.reboot_collar,
+            steps.LimitReports: faults.limit_reports,
             steps.SetCollarClock: faults.set_collar_clock,
             steps.MistypeKey: faults.mistype_key,
             steps.ReplayUplink: faults.replay_uplink,

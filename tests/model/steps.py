@@ -84,6 +84,11 @@ class RebootCollar(_Step):
     dev_eui: str
 
 
+class LimitReports(_Step):
+    dev_eui: str
+    max_bytes: int
+
+
 class SetCollarClock(_Step):
     """None is a clock without valid time, and 0 a repair."""
 
@@ -137,6 +142,7 @@ Step = (
     | Converge
     | EraseStorage
     | RebootCollar
+    | LimitReports
     | SetCollarClock
     | MistypeKey
     | ReplayUplink

@@ -53,7 +53,8 @@ class World:
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
         self.assignments = AssignmentLog()
         self.counts = Counter()
-        self.stranded_names = set()  # Collars that may hold a version that a restore has lost.
+        # The restored backup's `desired_version` of each collar for which no farmer has chosen a fence since.
+        self.backup_versions = {}
         fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):
