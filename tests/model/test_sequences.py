@@ -1,9 +1,33 @@
 """The backend follows the model through seeded random sequences. `python -m tests.model` runs more."""
 
-from cuesta.checker.model.operations import SaveEdit
+from cuesta.checker.model.operations import ReleaseRanch, SaveEdit, UndoRelease
+from tests.model import steps
 from tests.model.batches import run_seeds
 from tests.model.runner import start_backend
-from tests.model.steps import Operate
+from tests.model.steps import Converge, Operate
+
+FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
+MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
+RARE_SEQUENCES = {
+    "review of an edit of a fully penned herd": [
+        Operate(SaveEdit("pen", dev_euis=("c3", "c4"), shape="D")),
+        Operate(SaveEdit("edit", "heifers", shape="A", activate_at_s=9000), mode="reviewed"),
+    ],
+    "backend clock steps back across a suspended move": [
+        *(FIRST_EDIT, MOVE, Operate(ReleaseRanch("release"))),
+        *(steps.AdvanceTime(200_000), steps.StepBackendClock(600), Operate(UndoRelease("undo")), Converge()),
+    ],
+    "storage loss after an unreported early activation": [
+        *(FIRST_EDIT, MOVE, Converge()),
+        *(steps.SetCollarClock("c1", 345_600), steps.SetCollarClock("c1", 0)),
+        *(steps.EraseStorage("c1"), Converge()),
+    ],
+    "storage loss after a version that a restore loses": [
+        *(FIRST_EDIT, Converge(), steps.WriteBackup()),
+        *(Operate(SaveEdit("lost", dev_euis=("c0", "c2"), shape="B")), Converge()),
+        *(steps.EraseStorage("c0"), steps.EraseStorage("c2"), steps.RestoreBackup(), Converge()),
+    ],
+}
 
 
 async def test_random_sequences_follow_the_model(tmp_path):
@@ -12,8 +36,7 @@ async def test_random_sequences_follow_the_model(tmp_path):
     assert min(counts["operations"], counts["uplinks"]) > 100
 
 
-async def test_an_edit_of_a_fully_penned_herd_can_be_reviewed(tmp_path):
-    pen = Operate(SaveEdit("pen", dev_euis=("c3", "c4"), shape="D"))
-    edit = Operate(SaveEdit("edit", "heifers", shape="A", activate_at_s=9000), mode="reviewed")
+async def test_rare_sequences_follow_the_model(tmp_path):
     async with start_backend(tmp_path) as backend:
-        assert (await backend.run_steps([pen, edit])).error is None
+        results = {name: await backend.run_steps(sequence) for name, sequence in RARE_SEQUENCES.items()}
+    assert {name: str(result.error) for name, result in results.items() if result.error} == {}
