@@ -170,13 +170,18 @@ class Farmers:
         return after
 
     def _is_optional_refusal(self, model, step, refusal):
-        """Return whether the manual permits this refusal of an undo, although it may not require it."""
+        """Return whether the manual permits this refusal, although it may not require it."""
         operation = step.operation
         label = getattr(operation, "change_label", getattr(operation, "edit_name", "")).partition(".")[0]
         if refusal == "plan_changed" and label in model.changes:
             later_changes = list(model.changes.values())[model.changes[label].sequence + 1 :]
             has_other_author = any(change.author != step.author for change in later_changes)
             return has_other_author and getattr(operation, "scheduled_moves", None) == "cancel"
+        if refusal == "unknown_version":
+            is_edit = isinstance(operation, operations.SaveEdit)
+            applies_now = is_edit and (operation.activate_at_s or 0) <= model.now_s
+            is_exempt = applies_now or isinstance(operation, operations.ReleaseRanch)
+            return not (is_exempt or model.collars.keys().isdisjoint(self.world.backup_versions))
         if refusal == "not_found":
             return self._change_times_s.get(label, inf) <= self.world.prune_cutoff_s
         is_latest = label == next(reversed(model.changes), None)

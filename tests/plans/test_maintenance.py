@@ -1,5 +1,6 @@
 """Plans under pruning and restores."""
 
+from cuesta.storage.edits.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from tests.support.plans import DAY_S
@@ -48,11 +49,31 @@ async def test_a_cancellation_does_not_send_the_restored_fence_to_a_herd_that_ha
     await farmer.move("C", scheduled_moves="cancel")
     await farmer.deliver()
     await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await farmer.cancel(move, refusal="unknown_version")
     await farmer.deliver()
     await farmer.cancel(move, refusal="unknown_version")
     await farmer.move("C", scheduled_moves="keep")
     await farmer.cancel(move)
     assert await farmer.deliver() == ["C"] * 3
+
+
+async def test_a_restored_herd_is_ready_only_after_its_collars_have_reported(farmer, collars, tmp_path):
+    ranch = farmer.ranch
+
+    async def get_readiness():
+        if await list_ranches_to_check(ranch.database, {ranch.id: ranch.now}):
+            await ranch.check_rollouts()
+        event_types = [event["type"] for event in (await farmer.get("/events"))["items"]]
+        herd = await farmer.get_herd()
+        return herd["readiness"], herd["ready_count"], event_types.count("herd_ready")
+
+    await write_backup(ranch.database, tmp_path / "backup.zip")
+    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True)
+    assert await get_readiness() == ("waiting", 0, 0)
+    await farmer.deliver(silent=collars[:1])
+    assert await get_readiness() == ("waiting", 2, 0)
+    await farmer.deliver()
+    assert await get_readiness() == ("ready", 3, 1)
 
 
 async def test_a_long_plan_is_kept_at_once_after_each_restore(farmer, collars, tmp_path):

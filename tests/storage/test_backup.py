@@ -2,11 +2,13 @@ import asyncio
 import os
 import stat
 import zipfile
+from contextlib import suppress
 
 import pytest
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.backup import back_up_database, prune_database, restore_database
+from cuesta.cluster.tasks import wait_until
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
 from cuesta.protocol.tags import ReceiptKind
@@ -17,6 +19,7 @@ from cuesta.storage.collars.registration import (
 from cuesta.storage.edits.progress import list_edits
 from cuesta.storage.errors import (
     BackupError,
+    StoreUnavailableError,
 )
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import (
@@ -42,13 +45,36 @@ async def backup_path(database, ranch, tmp_path):
     return tmp_path / "backup.zip"
 
 
+async def test_restore_outlasts_a_deadlock_with_a_writer(database, ranch, backup_path):
+    async def is_restore_blocked():
+        return bool(
+            await database.fetch("SELECT FROM pg_locks WHERE relation = 'ranches'::regclass AND NOT granted")
+        )
+
+    await ranch.save("cows", FENCE_B)
+    with suppress(StoreUnavailableError):
+        async with database.write() as connection:
+            await connection.execute("LOCK ranches IN ROW EXCLUSIVE MODE")
+            restore = asyncio.create_task(restore_backup(database, backup_path, replace=True))
+            await wait_until("the restore waits for the writer", is_restore_blocked)
+            tables = await connection.fetchval(
+                "SELECT string_agg(tablename, ', ') FROM pg_tables WHERE schemaname LIKE 'cuesta%'"
+            )
+            await connection.execute(f"LOCK {tables} IN ROW EXCLUSIVE MODE")
+    await restore
+    assert await ranch.list_pending(COW_1) == []
+
+
 async def test_restore_into_a_new_database_reproduces_the_data(
     open_database, create_database, ranch, backup_path
 ):
     restored = RanchDriver(open_database(create_database()), ranch.id)
     await restore_backup(restored.database, backup_path, replace=False)
 
-    assert await restored.get_collar(COW_1) == await ranch.get_collar(COW_1)
+    expected = (await ranch.get_collar(COW_1)).model_copy(
+        update={"has_due_fence": False}
+    )  # Until it reports.
+    assert await restored.get_collar(COW_1) == expected
     assert await restored.read(list_edits, limit=9) == await ranch.read(list_edits, limit=9)
     assert stat.S_IMODE(backup_path.stat().st_mode) == 0o600
 

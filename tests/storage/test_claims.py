@@ -1,6 +1,7 @@
 import asyncio
 import random
 
+import pytest
 from msgspec import structs
 
 from cuesta.protocol.records import ClaimResult, StorageLoss
@@ -97,6 +98,25 @@ async def test_lost_storage_reissues_nothing_if_a_new_fence_is_pending(database,
     await ranch.save("cows", FENCE_B)
     await record_storage_loss(database, ranch.id, StorageLoss(COW_1, 1, START + 60))
     assert await ranch.list_pending(COW_1) == [(2, FENCE_B)]
+
+
+@pytest.mark.parametrize("has_confirmed", [True, False])
+async def test_versions_that_a_collar_ignores_are_reissued_once(database, ranch, has_confirmed):
+    await ranch.save("cows", FENCE_A)
+    if has_confirmed:
+        await ranch.acknowledge(COW_1)
+    await ranch.save("cows", FENCE_B)
+    loss = StorageLoss(COW_1, int(has_confirmed), START + 60, spent_version=2, is_new=False)
+    await asyncio.gather(*(record_storage_loss(database, ranch.id, loss) for _ in range(3)))
+    assert await ranch.list_pending(COW_1) == [(3, FENCE_B)]
+    assert ("storage_lost" in (await ranch.get_collar(COW_1)).flags) == has_confirmed
+
+
+async def test_collar_with_a_receipt_has_been_heard_even_if_its_contact_was_lost(ranch):
+    await ranch.save("cows", FENCE_A)
+    assert "never_heard" in (await ranch.get_collar(COW_1)).flags
+    await ranch.acknowledge(COW_1)
+    assert "never_heard" not in (await ranch.get_collar(COW_1)).flags
 
 
 async def test_lost_storage_reissues_the_current_fence_before_a_scheduled_move(database, ranch):

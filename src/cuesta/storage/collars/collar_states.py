@@ -29,7 +29,8 @@ FACT_COLUMNS = f"""
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,
     (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version,
-    false AS awaits_report
+    reported_version IS NULL AND confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)
+        AS awaits_report
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 

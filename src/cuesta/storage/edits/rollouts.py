@@ -13,6 +13,7 @@ from itertools import accumulate
 
 from asyncpg import Record
 
+from cuesta.domain.status import SILENCE_S
 from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.edits.edit_records import fetch_edits
@@ -34,6 +35,16 @@ _NEEDS_CHECK = """
     ) IS NOT TRUE
 """
 
+# After a restore, a herd can also become ready by a contact, which ends no rollout.
+_AWAITS_REPORTS = f"""
+    (SELECT counter_floor / 1e6 + {SILENCE_S} > date_part('epoch', now()) FROM installation) AND EXISTS (
+        SELECT FROM herds h WHERE h.ranch_id = ranches.ranch_id AND awaits_ready AND NOT EXISTS (
+            SELECT FROM rollouts r JOIN edits e USING (ranch_id, edit_id)
+            WHERE r.ranch_id = h.ranch_id AND e.herd_key = h.herd_key
+        )
+    )
+"""
+
 _SELECT_ROLLOUTS = f"""
     SELECT edit_id, due_at, activate_at IS NOT NULL AS is_scheduled, (
         SELECT revision <> awaited_revision FROM collars WHERE dev_eui = awaited_dev_eui
@@ -49,7 +60,7 @@ async def list_ranches_to_check(database: Database, times: Mapping[str, float]) 
         f"""
         SELECT ranch_id FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
         JOIN ranches USING (ranch_id)
-        WHERE next_due_at <= now
+        WHERE next_due_at <= now OR ({_AWAITS_REPORTS})
             OR EXISTS (SELECT FROM rollouts r WHERE r.ranch_id = t.ranch_id AND ({_NEEDS_CHECK}))
         """,
         *(list(times), list(times.values())),
@@ -71,15 +82,15 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
     async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
         # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
-            """
-            SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches
+            f"""
+            SELECT greatest(plan_time, $2), next_due_at <= $2, {_AWAITS_REPORTS} FROM ranches
             WHERE ranch_id = $1 FOR NO KEY UPDATE SKIP LOCKED
             """,
             *(ranch_id, now),
         )
         if row is None:
             return False
-        plan_time, has_due_moves = row
+        plan_time, has_due_moves, awaits_reports = row
         if has_due_moves:
             await lock_ranch(connection, ranch_id, now)
         ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
@@ -90,7 +101,7 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
         events = await _update_rollouts(ranch, rows)
         if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
-        if events or any(each["has_changed_collar"] for each in rows):
+        if events or awaits_reports or any(each["has_changed_collar"] for each in rows):
             await append_events(connection, events + await _find_ready_herds(ranch))
     return len(rows) < len(candidates)
 

@@ -3,6 +3,7 @@
 import os
 import tempfile
 import zlib
+from contextlib import suppress
 from datetime import datetime
 from graphlib import TopologicalSorter
 from pathlib import Path
@@ -61,8 +62,8 @@ async def restore_backup(
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
                 await exclude_outdated_nodes(connection)
-                replaced_state = await ReplacedState.fetch(connection)
                 issued_version = await _lock_replaced_tables(connection, replace)
+                replaced_state = await ReplacedState.fetch(connection)
                 await _create_schema(connection, manifest.schema_version)
                 await _replace_tables(connection, archive, manifest, issued_version)
                 await apply_migrations(connection, read_migrations())
@@ -139,11 +140,21 @@ async def _lock_replaced_tables(connection: Connection, replace: bool) -> int:
     """Return the highest version that the database has issued."""
     if not (tables := await _list_tables(connection)):
         return 0
-    await connection.execute(f"LOCK {', '.join(tables)} IN EXCLUSIVE MODE")
+    for table in tables:
+        await _lock_table(connection, table)
     issued_version: int | None = await connection.fetchval("SELECT max(last_version) FROM ranches")
     if issued_version is not None and not replace:
         raise BackupError("the database already contains ranches; pass --replace to discard them")
     return issued_version or 0
+
+
+async def _lock_table(connection: Connection, table: str) -> None:
+    """Writers lock tables in any order. The earlier locks outlast a deadlock, so the writer has to abort."""
+    while True:
+        with suppress(asyncpg.DeadlockDetectedError):
+            await connection.execute(f"SAVEPOINT locking; LOCK {table} IN EXCLUSIVE MODE; RELEASE locking")
+            return
+        await connection.execute("ROLLBACK TO locking; RELEASE locking")
 
 
 async def _replace_tables(
@@ -161,7 +172,10 @@ async def _replace_tables(
 
 
 async def _advance_counters(connection: Connection, taken_at: datetime, issued_version: int) -> None:
-    """Raise versions to their ceiling, and other counters to the time in microseconds, which outruns them."""
+    """Raise versions to their ceiling, and other counters to the time in microseconds, which outruns them.
+
+    The versions that collars reported are forgotten, because each can have received a later one.
+    """
     [(version_floor, now)] = await connection.fetch(
         f"""
         UPDATE installation SET version_floor = {VERSION_CEILING},
@@ -182,6 +196,7 @@ async def _advance_counters(connection: Connection, taken_at: datetime, issued_v
     await connection.execute(
         """
         UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;
+        UPDATE contacts SET reported_version = NULL;
         UPDATE event_counters SET last_sequence = counter_floor FROM installation
         """
     )

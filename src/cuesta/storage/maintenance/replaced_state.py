@@ -45,6 +45,5 @@ class ReplacedState:
 async def _dump_table(connection: Connection, table: str) -> str:
     if await connection.fetchval("SELECT to_regclass($1) IS NULL", table):
         return "[]"
-    await connection.execute(f"LOCK {table} IN EXCLUSIVE MODE")
     rows: str = await connection.fetchval(f"SELECT coalesce(json_agg({table}), '[]')::text FROM {table}")
     return rows

@@ -20,9 +20,12 @@ async def check_restored_fences(
     }
     unannounced = (restored & issued).difference(*(each.dev_euis for each in change_set.fences))
     collars = await select_collars(ranch, "dev_eui = ANY ($3)", unannounced) if unannounced else []
-    if count := sum(collar.facts.is_ahead_of_backup for collar in collars):
+    if count := sum(
+        each.facts.is_ahead_of_backup or (each.facts.awaits_report and not each.facts.is_silent)
+        for each in collars
+    ):
         message = (
-            f"{count} collars hold a version that a restore lost, and would get the fence of the backup; "
+            f"{count} collars may hold a version that a restore lost, and would get the fence of the backup; "
             "first save an edit with the fence where their animals are"
         )
         raise ConflictError(message, "unknown_version", count=count)
