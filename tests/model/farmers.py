@@ -163,6 +163,8 @@ class Farmers:
     def _check_reply(self, ranch, before, step, reply):
         if self._is_optional_refusal(before, step, reply.refusal):
             return before
+        if reply.refusal == "no_transit_fence":
+            raise MismatchError("no_transit_fence", "any two of SHAPES can be joined")
         after = check_outcome(before, step.operation, reply.refusal, step.author)
         if "changes" in reply.json:
             check_change_set(before, after, ranch.translator.parse_change_set(reply.json["changes"]), SHAPES)

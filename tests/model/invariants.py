@@ -24,6 +24,7 @@ async def check_ranch(world, ranch):
     ranch.translator.record_copied_ids(model, herds)
     require_equal("active collars", "the ranch", sorted(ranch.collars), sorted(model.collars))
     for name, collar in ranch.collars.items():
+        _check_lost_version(world, ranch, name, previous_collars.get(name))
         await _check_plan(world, ranch, name)
         _check_collar(world, model, name, collar)
         for field in VERSION_FIELDS:
@@ -33,6 +34,17 @@ async def check_ranch(world, ranch):
         if not _has_expected_readiness(ranch, herd):
             await _recheck_readiness(world, ranch, herd["id"])
         _check_progress(world, ranch, herd)
+
+
+def _check_lost_version(world, ranch, name, previous):
+    """A collar keeps a version that a restore has lost, until another move is due or it needs a repair."""
+    if not previous or "unknown_version" not in previous["flags"] or name not in world.backup_versions:
+        return
+    model, ([previous_move, *_], _) = ranch.model, ranch.checked_plans[name]
+    is_unchanged = previous_move == model.get_due_move(model.collars[name], model.now_s)
+    if is_unchanged and world.devices[name].faults.isdisjoint({"storage_lost", "wrong_clock"}):
+        due_version = ranch.collars[name]["due_version"]
+        require_equal("due_version after a restore", name, due_version, previous["due_version"])
 
 
 def _check_progress(world, ranch, herd):

@@ -11,6 +11,7 @@ import msgspec
 from cuesta.checker.model.comparison import MismatchError
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.storage.errors import StoreUnavailableError
 from tests.model import features, steps
 from tests.model.convergence import converge
 from tests.model.farmers import Farmers
@@ -124,6 +125,8 @@ class Backend:
                 await sequence.perform_step(step)
         except MismatchError as error:
             result.error = error
+        except StoreUnavailableError as error:
+            result.error = MismatchError("maintenance failed", str(error))
         return result
 
     async def minimize_failure(self, result, timeout_s):
