@@ -122,3 +122,21 @@ async def test_paused_primary_neither_blocks_connections_nor_answers_when_resume
         assert await connection.fetchval("SELECT max(confirmed_version) FROM cuesta_2.collars") == 0
 
     assert (await retry_until_available(lambda: stale_reader.get_collar(COW_1))).status == "synced"
+
+
+async def test_search_for_a_primary_polls_each_standby_on_one_connection(
+    replicated_store, open_database, monkeypatch
+):
+    monkeypatch.setattr("cuesta.storage.connection.discovery.STANDBY_IDLE_TIMEOUT_S", 60)
+    store = replicated_store
+    index = await store.database.find_replica()
+    database = open_database(build_url(store, [index]))
+    session_pids = []
+    async with connect_database(store.database.nodes[index].superuser_url) as connection:
+        for _ in range(3):
+            with pytest.raises(StoreUnavailableError, match="is a standby"):
+                await database.fetch("SELECT")
+            session_pids += await connection.fetch(
+                "SELECT pid FROM pg_stat_activity WHERE usename = 'cuesta'"
+            )
+    assert session_pids == [session_pids[0]] * 3

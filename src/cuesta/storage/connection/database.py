@@ -16,6 +16,7 @@ from weakref import WeakValueDictionary
 
 import asyncpg
 
+from cuesta.storage.connection.discovery import PrimaryFinder
 from cuesta.storage.connection.preemption import (
     MARK_PREEMPTIBLE,
     SESSION_LOSS_ERRORS,
@@ -30,8 +31,6 @@ from cuesta.storage.connection.primary import (
     acquire_before,
     describe_error,
     execute_commit,
-    find_primary,
-    split_hosts,
 )
 from cuesta.storage.errors import (
     InvalidInputError,
@@ -67,8 +66,7 @@ class Database:
     def __init__(self, url: str, pool_size: int = 8) -> None:
         self.disk_full_at = -inf  # The monotonic time at which the server last reported a full disk.
         self.operation_count = 0  # In progress.
-        self._urls = split_hosts(url)
-        self._pool_size = pool_size
+        self._finder = PrimaryFinder(url, pool_size)
         self._primary: Primary | None = None
         self._discovery: asyncio.Task[Primary] | None = None
         self._next_discovery_time = 0.0
@@ -97,6 +95,7 @@ class Database:
         if self._discovery:
             self._discovery.cancel()
             await asyncio.wait([self._discovery])
+        self._finder.close()
         if self._primary:
             self._primary.close()
 
@@ -192,7 +191,7 @@ class Database:
         await asyncio.sleep(max(0.0, self._next_discovery_time - time.monotonic()))
         self._next_discovery_time = time.monotonic() + RECONNECT_INTERVAL_S
         on_change = self._notify_listeners if self._change_listeners else None
-        self._primary = await find_primary(self._urls, self._pool_size, on_change)
+        self._primary = await self._finder.find_primary(on_change)
         return self._primary
 
     def _notify_listeners(self, ranch_id: str) -> None:

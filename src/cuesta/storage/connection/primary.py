@@ -8,15 +8,12 @@ therefore cannot vouch for a read from before a restart of the server.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import TYPE_CHECKING, Any, TypeAlias
-from urllib.parse import urlsplit
 
 import asyncpg
 import msgspec
-
-from cuesta.storage.errors import StoreUnavailableError
 
 if TYPE_CHECKING:
     Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
@@ -26,7 +23,6 @@ else:
 CONNECT_TIMEOUT_S = 3.0
 BARRIER_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 0.5
-RETRY_INTERVAL_S = 0.5
 HEARTBEAT_INTERVAL_S = 5.0
 CHANGE_CHANNEL = "ranch_changed"
 # A transaction that writes no WAL commits without waiting for the standby.
@@ -98,21 +94,6 @@ async def acquire_before(
 
 def describe_error(error: BaseException) -> str:
     return "timed out" if isinstance(error, TimeoutError) else str(error)
-
-
-def split_hosts(url: str) -> dict[str, str]:
-    """Return a single-host URL for each host of `url`, by host.
-
-    asyncpg tries the hosts of one URL in sequence, and never gets past a suspended one.
-    """
-    parts = urlsplit(url)
-    if parts.scheme not in ("postgresql", "postgres"):
-        raise ValueError("the database URL must start with postgresql://")
-    credentials, separator, hosts = parts.netloc.rpartition("@")
-    return {
-        host: url.replace(f"//{parts.netloc}", f"//{credentials}{separator}{host}", 1)
-        for host in hosts.split(",")
-    }
 
 
 class Primary:
@@ -204,59 +185,6 @@ class Primary:
                 self.close()
                 return False
             return True
-
-
-async def find_primary(
-    urls: dict[str, str], pool_size: int, on_change: Callable[[str], None] | None
-) -> Primary:
-    """Try all hosts concurrently, and return the first that passes a barrier.
-
-    A host that refuses is tried again until all have failed, so that a silent one does not hide a promotion.
-    """
-    failures: dict[str, str] = {}
-    all_failed = asyncio.Event()
-
-    async def try_host(host: str) -> Primary | None:
-        while not all_failed.is_set():
-            try:
-                return await _open_primary(urls[host], pool_size, on_change)
-            except (*SERVER_ERRORS, asyncpg.PostgresError, ValueError) as error:
-                failures[host] = f"{host}: {describe_error(error)}"
-            if len(failures) == len(urls):
-                all_failed.set()
-            with suppress(TimeoutError):
-                await asyncio.wait_for(all_failed.wait(), RETRY_INTERVAL_S)
-        return None
-
-    attempts = [asyncio.create_task(try_host(host)) for host in urls]
-    primary = None
-    try:
-        for next_attempt in asyncio.as_completed(attempts):
-            if primary := await next_attempt:
-                return primary
-    finally:
-        for attempt in attempts:
-            attempt.cancel()
-        for result in await asyncio.gather(*attempts, return_exceptions=True):
-            if isinstance(result, Primary) and result is not primary:
-                result.close()
-    raise StoreUnavailableError(f"no database primary is available ({'; '.join(sorted(failures.values()))})")
-
-
-async def _open_primary(url: str, pool_size: int, on_change: Callable[[str], None] | None) -> Primary:
-    control = await open_connection(url)
-    primary = Primary(url, control, pool_size)
-    try:
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            if await control.fetchval("SELECT pg_is_in_recovery()"):
-                raise ConnectionError("the server is a standby")
-            if on_change:
-                await control.add_listener(CHANGE_CHANNEL, lambda *arguments: on_change(str(arguments[-1])))
-        await primary.wait_for_replication()
-    except BaseException:
-        primary.close()
-        raise
-    return primary
 
 
 async def open_connection(url: str) -> Connection:
