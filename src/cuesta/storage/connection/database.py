@@ -9,7 +9,7 @@ Callers must not act on a row before its `read` or `write` block has ended.
 import asyncio
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from math import inf
 from typing import Self
 from weakref import WeakValueDictionary
@@ -28,10 +28,10 @@ from cuesta.storage.connection.primary import (
     WRITE_WAL,
     Connection,
     Primary,
-    acquire_before,
     describe_error,
     execute_commit,
 )
+from cuesta.storage.connection.queues import WriteQueue, compute_queue_deadline
 from cuesta.storage.errors import (
     InvalidInputError,
     LockTimeoutError,
@@ -46,9 +46,6 @@ __all__ = ["BULK_TIMEOUT_S", "Connection", "Database"]
 TIMEOUT_S = 5.0  # For a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # For transactions whose size is that of a ranch.
 RECONNECT_INTERVAL_S = 0.25
-# The part of a timeout that may pass in a queue. Without this bound, each transaction of a backlog starts
-# just before its timeout, and none commits (journal/fault-runs.md).
-MAX_QUEUE_FRACTION = 0.6
 DISK_FULL_DURATION_S = 120.0
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
@@ -70,7 +67,7 @@ class Database:
         self._primary: Primary | None = None
         self._discovery: asyncio.Task[Primary] | None = None
         self._next_discovery_time = 0.0
-        self._write_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._write_queues: WeakValueDictionary[str, WriteQueue] = WeakValueDictionary()
         self._change_listeners: list[Callable[[str], None]] = []
 
     async def __aenter__(self) -> Self:
@@ -102,7 +99,7 @@ class Database:
     async def fetch(self, query: str, *arguments: object) -> list[asyncpg.Record]:
         """Run one read-only statement."""
         async with self._use_primary(TIMEOUT_S) as primary:
-            async with primary.acquire(_compute_queue_deadline(TIMEOUT_S)) as connection:
+            async with primary.acquire(compute_queue_deadline(TIMEOUT_S)) as connection:
                 rows = await connection.fetch(query, *arguments)
             await primary.wait_for_replication()
         return rows
@@ -132,7 +129,10 @@ class Database:
         find every row by its key: planning them took three times as long as running them. A wait of
         `lock_timeout_s` for one lock raises `LockTimeoutError`.
         """
-        lock = self._write_locks.setdefault(f"{lock_key}/{priority}", asyncio.Lock()) if lock_key else None
+        lock = None
+        if lock_key and timeout_s:
+            queue = self._write_queues.setdefault(f"{lock_key}/{priority}", WriteQueue())
+            lock = queue.acquire(asyncio.get_running_loop().time(), timeout_s)
         settings = [_REUSE_PLANS] * reuses_plans + [MARK_PREEMPTIBLE] * (priority == "preemptible")
         if lock_timeout_s:
             settings.append(f"SET LOCAL lock_timeout = '{lock_timeout_s:.3f}s'")
@@ -199,24 +199,17 @@ class Database:
             listener(ranch_id)
 
 
-def _compute_queue_deadline(timeout_s: float | None) -> float | None:
-    return asyncio.get_running_loop().time() + MAX_QUEUE_FRACTION * timeout_s if timeout_s else None
-
-
 @asynccontextmanager
 async def _begin(
     primary: Primary,
     isolation: str,
     timeout_s: float | None,
-    lock: asyncio.Lock | None,
+    lock: AbstractAsyncContextManager[None] | None,
     settings: Sequence[str] = (),
 ) -> AsyncIterator[Connection]:
     """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
-    deadline = _compute_queue_deadline(timeout_s)
-    async with (
-        acquire_before(lock, deadline) if lock else nullcontext(),
-        primary.acquire(deadline) as connection,
-    ):
+    deadline = compute_queue_deadline(timeout_s)
+    async with lock or nullcontext(), primary.acquire(deadline) as connection:
         statements = [f"BEGIN ISOLATION LEVEL {isolation}", *settings]
         if not timeout_s:
             statements.append(_DISABLE_TIMEOUTS)

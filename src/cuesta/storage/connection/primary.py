@@ -15,6 +15,8 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import asyncpg
 import msgspec
 
+from cuesta.storage.connection.queues import acquire_before
+
 if TYPE_CHECKING:
     Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
 else:
@@ -77,19 +79,6 @@ async def execute_commit(connection: Connection, statement: str) -> None:
     connection.remove_log_listener(record_message)
     if any(message.server_source_function == "SyncRepWaitForLSN" for message in messages):
         raise ConnectionError("the wait for synchronous replication was cancelled")
-
-
-@asynccontextmanager
-async def acquire_before(
-    lock: asyncio.Lock | asyncio.Semaphore, deadline: float | None
-) -> AsyncIterator[None]:
-    """Hold `lock`, or raise TimeoutError if it is not free by `deadline` on the event loop's clock."""
-    async with asyncio.timeout_at(deadline):
-        await lock.acquire()
-    try:
-        yield
-    finally:
-        lock.release()
 
 
 def describe_error(error: BaseException) -> str:
