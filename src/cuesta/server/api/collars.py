@@ -56,7 +56,7 @@ async def list_collars(
 
 @router.get("/collars/{dev_eui}")
 async def get_collar(context: Context, ranch_id: RanchId, dev_eui: CollarName) -> Collar:
-    async with context.read_ranch(ranch_id) as ranch:
+    async with context.read_ranch(ranch_id, reuses_plans=True) as ranch:
         return convert_collar(await collar_states.fetch_collar(ranch, dev_eui))
 
 

@@ -27,9 +27,9 @@ class ApiContext:
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 
     def read_ranch(
-        self, ranch_id: str, timeout_s: float = TIMEOUT_S
+        self, ranch_id: str, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False
     ) -> AbstractAsyncContextManager[RanchSnapshot]:
-        return read_ranch(self.database, ranch_id, self.clock.get_time(ranch_id), timeout_s)
+        return read_ranch(self.database, ranch_id, self.clock.get_time(ranch_id), timeout_s, reuses_plans)
 
 
 # Dependencies are coroutines because FastAPI would run a plain function in a thread.

@@ -39,7 +39,7 @@ async def list_edits(
 @router.get("/edits/{edit_id}")
 async def get_edit(context: Context, ranch_id: RanchId, edit_id: ResourceId) -> Edit:
     """Return the edit with its progress and completion estimate, which exist as soon as it is saved."""
-    async with context.read_ranch(ranch_id) as ranch:
+    async with context.read_ranch(ranch_id, reuses_plans=True) as ranch:
         status = await progress.fetch_edit_status(ranch, edit_id)
         change = await fetch_change(ranch, status.edit.change_id) if status.edit.change_id else None
     return convert_edit(status, await fetch_estimates(context.live_view, ranch_id, [status]), change)

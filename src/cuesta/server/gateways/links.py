@@ -26,6 +26,8 @@ class GatewayLinks:
         self._clock = clock
         self._writes: dict[str, tuple[float, int]] = {}  # The time and link count of each ranch's latest.
         self._owned_since: dict[str, float] = {}
+        self._link_revision: object = None  # That of the loaded cells.
+        self._cell_lock = asyncio.Lock()
         self._polled_at = 0.0  # On the monotonic clock.
 
     async def write_contacts(self, min_interval_s: float = _CONTACT_RESOLUTION_S) -> None:
@@ -33,8 +35,10 @@ class GatewayLinks:
         contacts: list[links.GatewayContact] = []
         writes, has_new_link = {}, False
         for ranch_id, gateways in self._ranches.gateways.items():
-            now = self._clock.get_time(ranch_id)
             written_at, link_count = self._writes.get(ranch_id, (0.0, 0))
+            if min_interval_s == inf and gateways.heard_count == link_count:
+                continue
+            now = self._clock.get_time(ranch_id)
             if gateways.heard_count > link_count or now >= written_at + min_interval_s:
                 has_new_link |= gateways.heard_count > link_count
                 writes[ranch_id] = now, gateways.heard_count
@@ -43,17 +47,20 @@ class GatewayLinks:
                     for link in gateways.values()
                     if link.last_seen_at > max(written_at - _CONTACT_RESOLUTION_S, 0.0)
                 ]
-        if contacts:
-            await links.write_gateway_contacts(self._database, contacts)
+        is_shared = bool(contacts) and await links.write_gateway_contacts(self._database, contacts)
         self._writes |= writes
-        if has_new_link:
+        if has_new_link and is_shared:
             await self.load_cells()
 
     async def write_new_links(self) -> None:
         await self.write_contacts(min_interval_s=inf)
 
     async def load_cells(self) -> None:
-        self._ranches.set_cells(assign_cells(await links.list_neighbours(self._database)))
+        async with self._cell_lock:
+            revision = await links.fetch_link_revision(self._database)
+            if revision != self._link_revision:
+                self._ranches.set_cells(assign_cells(await links.list_neighbours(self._database)))
+                self._link_revision = revision
 
     async def poll_store(self) -> None:
         times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}

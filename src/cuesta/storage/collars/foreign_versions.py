@@ -57,6 +57,8 @@ async def record_refused_receipts(
 async def list_overtaken_ranches(database: Database, ranch_ids: Sequence[str]) -> list[str]:
     """Select the ranches for which `skip_foreign_versions` has work, and forget collars with a receipt."""
     async with database.write() as connection:
+        if not await connection.fetchval("SELECT EXISTS (SELECT FROM refused_receipts)"):
+            return []  # The usual case. Planning the next statement takes 7 ms.
         rows = await connection.fetch(
             f"""
             WITH verified AS (

@@ -105,10 +105,13 @@ class Database:
         return rows
 
     @asynccontextmanager
-    async def read(self, timeout_s: float | None = TIMEOUT_S) -> AsyncIterator[Connection]:
-        """Run read-only statements on one snapshot."""
+    async def read(
+        self, timeout_s: float | None = TIMEOUT_S, reuses_plans: bool = False
+    ) -> AsyncIterator[Connection]:
+        """Run read-only statements on one snapshot. `reuses_plans` is as in `write`."""
+        settings = [_REUSE_PLANS] * reuses_plans
         async with self._use_primary(timeout_s) as primary:
-            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s, None) as connection:
+            async with _begin(primary, "REPEATABLE READ READ ONLY", timeout_s, None, settings) as connection:
                 yield connection
                 await connection.execute("COMMIT")
             await primary.wait_for_replication()

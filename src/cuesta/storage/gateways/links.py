@@ -45,6 +45,9 @@ _UPSERT_LINKS = f"""
         last_seen_at = greatest(stored.last_seen_at, excluded.last_seen_at),
         last_preferred_at = greatest(stored.last_preferred_at, excluded.last_preferred_at)
 """
+_SELECT_SHARED = """
+    SELECT true FROM gateway_links WHERE gateway_id = ANY ($1) GROUP BY gateway_id HAVING count(*) > 1
+"""
 # Restored contacts are as old as the backup. `counter_floor` is the time of the restore, in microseconds.
 _RESTORE_AGE_S = "(SELECT date_part('epoch', now()) - counter_floor / 1e6 FROM installation)"
 # SKIP LOCKED leaves a link to a concurrent contact or to a second owner.
@@ -70,11 +73,14 @@ _UPDATE_SILENCE = f"""
 """
 
 
-async def write_gateway_contacts(database: Database, contacts: Sequence[GatewayContact]) -> None:
+async def write_gateway_contacts(database: Database, contacts: Sequence[GatewayContact]) -> bool:
+    """Return whether one of the gateways has links to several ranches."""
     columns = list(zip(*contacts, strict=True))
     async with database.write() as connection:
         await connection.execute(_UPSERT_GATEWAYS, *columns)
         await connection.execute(_UPSERT_LINKS, *columns)
+        is_shared = await connection.fetchval(_SELECT_SHARED, {contact.gateway_id for contact in contacts})
+    return bool(is_shared)
 
 
 async def list_gateway_states(
@@ -100,6 +106,12 @@ async def announce_silence(database: Database, times: Mapping[str, float]) -> No
             for ranch_id, event_type, now, gateway_id, name in rows
         ]
         await append_events(connection, events)
+
+
+async def fetch_link_revision(database: Database) -> object:
+    """Return a value that changes whenever a link is added or deleted."""
+    [row] = await database.fetch("SELECT count(*), max(created_at) FROM gateway_links")
+    return tuple(row)
 
 
 async def list_neighbours(database: Database) -> list[tuple[str, str]]:

@@ -30,11 +30,11 @@ class LockedRanch(RanchSnapshot):
 
 @asynccontextmanager
 async def read_ranch(
-    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S
+    database: Database, ranch_id: str, now: float, timeout_s: float = TIMEOUT_S, reuses_plans: bool = False
 ) -> AsyncIterator[RanchSnapshot]:
     query = "SELECT greatest(plan_time, $2), next_due_at <= $2 FROM ranches WHERE ranch_id = $1"
     while True:
-        async with database.read(timeout_s) as connection:
+        async with database.read(timeout_s, reuses_plans) as connection:
             if (row := await connection.fetchrow(query, ranch_id, now)) is None:
                 raise RanchNotFoundError(ranch_id)
             plan_time, has_due_moves = row
