@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from uuid import uuid4
 
@@ -15,6 +15,7 @@ from cuesta.reconciler.airtime_ledger import (
     AirtimeClaim,
 )
 from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
@@ -33,10 +34,12 @@ class AirtimeLeases:
     def __init__(self, database: Database, ranches: Ranches, tasks: BackgroundTasks, clock: Clock) -> None:
         self._database = database
         self._ranches = ranches
-        self._tasks = tasks
         self._clock = clock
         self._process_id = uuid4()
         self._exchange_lock = asyncio.Lock()  # An account must not have two reports in flight.
+        self._renewals: Batcher[tuple[str, AirtimeClaim], None] = Batcher(
+            self._renew_leases, tasks, min_interval_s=0.0
+        )
         self._reserve_fraction = 0.0
         self._reserve_renewed_at = 0.0
 
@@ -44,7 +47,7 @@ class AirtimeLeases:
         """Obtain the leases that `claim` lacks, and return whether its item may be enqueued."""
         renewal = None
         if self._ranches.is_store_available:
-            renewal = self._tasks.start(self._renew_leases(ranch_id, claim))
+            renewal = self._renewals.submit(id(claim), (ranch_id, claim))
         for timeout_s in _LEASE_TIMEOUTS_S:
             if renewal:
                 await asyncio.wait([renewal], timeout=timeout_s)
@@ -102,11 +105,16 @@ class AirtimeLeases:
         ):
             await release_reserve(self._database, self._process_id)
 
-    async def _renew_leases(self, ranch_id: str, claim: AirtimeClaim) -> None:
+    async def _renew_leases(self, claims: list[tuple[str, AirtimeClaim]]) -> Sequence[None]:
         with suppress(StoreUnavailableError):
-            async with self._exchange_lock:
-                if not claim.is_released and not claim.pay_airtime(self._clock.get_time(ranch_id)):
-                    await self._exchange_reports([(account, ranch_id, True) for account in claim.airtimes_s])
+            due = {
+                account: ranch_id
+                for ranch_id, claim in claims
+                if not claim.is_released and not claim.pay_airtime(self._clock.get_time(ranch_id))
+                for account in claim.airtimes_s
+            }
+            await self._exchange_batches(due, in_use=set(due))
+        return ()
 
     async def _exchange_batches(self, due: Mapping[AirtimeAccount, str], in_use: set[AirtimeAccount]) -> None:
         requests = [(account, ranch_id, account in in_use) for account, ranch_id in due.items()]
