@@ -11,7 +11,7 @@ from cuesta.reconciler.settings import DeliverySettings
 
 KEY_BYTES = 32
 MIN_TOKEN_LENGTH = 16
-DEFAULT_BATCH_INTERVAL_MS = 20
+DEFAULT_BATCH_INTERVAL_MS = 30
 NODE_ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:]+\]|[A-Za-z0-9._-]+):[0-9]{1,5}\Z"
 
 _WILDCARD_HOSTS = ("0.0.0.0:", "[::]:")
