@@ -17,7 +17,14 @@ from cuesta.protocol.encoding import decode_fence, is_delta
 from cuesta.protocol.enforcer import Enforcer
 from cuesta.protocol.fence import Assignment, Point
 from cuesta.protocol.flash import Flash
-from cuesta.protocol.fragment import NO_HINT, Fragment, PollHint, Transfer, decode_fragment
+from cuesta.protocol.fragment import (
+    LOW_POWER_REPORT_COUNT,
+    NO_HINT,
+    Fragment,
+    PollHint,
+    Transfer,
+    decode_fragment,
+)
 from cuesta.protocol.move_list import (
     DUE_NOTICE_PREFIX,
     MoveList,
@@ -74,6 +81,7 @@ class Collar:
         self._transfer_deadline = 0.0
         self._take_hint(NO_HINT)
         self._reporter = Reporter()
+        self.is_low_power = False  # The latest report must be sent with POWER_REDUCTION_DB less power.
         self.enforcer = Enforcer()
 
     def erase_storage(self) -> None:
@@ -126,6 +134,12 @@ class Collar:
         receipts = self._stored_receipts
         telemetry = TelemetrySection(position, battery_percent)
         state = Report(active, self._progress, receipts[-1], telemetry, status, receipts[:-1])
+        self.is_low_power = (
+            self._hint.lowers_power
+            and self._reports_since_hint < LOW_POWER_REPORT_COUNT
+            and not (self._parts or self._reporter.remaining_acknowledgements)
+            and active.containment is not Containment.ESCAPED
+        )
         self._reports_since_hint += 1
         return self._reporter.build_payload(
             state, self.flash.active.fence, self._now, min(max_payload_bytes, MAX_REPORT_BYTES)
@@ -147,8 +161,7 @@ class Collar:
             return min(hint.next_uplink_s, idle_interval_s)
         if not (self._parts or self._reporter.remaining_acknowledgements):
             return idle_interval_s
-        factor = 1 << self._reports_since_hint if hint.doubles_interval and not self._parts else 1
-        return min(factor * (hint.interval_s or transfer_interval_s), idle_interval_s)
+        return min(hint.interval_s or transfer_interval_s, idle_interval_s)
 
     def _set_progress(self, progress: TransferSection, parts: dict[int, bytes] | None = None) -> None:
         self._progress = progress

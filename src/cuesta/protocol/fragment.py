@@ -25,6 +25,8 @@ MAX_FRAGMENT_BYTES = MIN_DOWNLINK_BYTES  # What every collar accepts.
 TIMED_HINT_BYTES = 2
 HINT_INTERVALS_S = (None, 60, 120, 300)
 HINT_ACKNOWLEDGEMENT_COUNTS = (1, 2, 4, 8)
+POWER_REDUCTION_DB = 10
+LOW_POWER_REPORT_COUNT = 12  # Counted from the hint, with the acknowledgements.
 
 _INDEX_BITS = 3
 _HINT_FIELD_BITS = 2
@@ -46,7 +48,7 @@ class PollHint(NamedTuple):
     acknowledgement_count: int = 1  # Reports at that interval once the transfer is complete.
     # These two need the `timed_hints` capability, and TIMED_HINT_BYTES more in the fragment.
     next_uplink_s: int | None = None  # The exact first interval, from the start of the answered uplink.
-    doubles_interval: bool = False  # Each acknowledgement doubles the interval before the next one.
+    lowers_power: bool = False  # The reports after the acknowledgements use POWER_REDUCTION_DB less power.
 
 
 NO_HINT = PollHint()
@@ -171,10 +173,10 @@ def _encode_header(transfer: Transfer, fragment_index: int, hint: PollHint) -> b
     writer = BitWriter()
     write_transfer(writer, transfer)
     writer.write(fragment_index, _INDEX_BITS)
-    if hint.next_uplink_s or hint.doubles_interval:
+    if hint.next_uplink_s or hint.lowers_power:
         _write_hint(writer, _TIMED_HINT_MARKER)
         writer.write(hint.next_uplink_s or 0, _NEXT_UPLINK_BITS)
-        writer.write(hint.doubles_interval, 1)
+        writer.write(hint.lowers_power, 1)
     _write_hint(writer, hint)
     return writer.to_bytes()
 
@@ -186,8 +188,8 @@ def decode_fragment(payload: bytes, has_timed_hints: bool = False) -> Fragment:
     fragment_index = reader.read(_INDEX_BITS)
     hint = _read_hint(reader)
     if has_timed_hints and hint == _TIMED_HINT_MARKER:
-        next_uplink_s, doubles_interval = reader.read(_NEXT_UPLINK_BITS) or None, bool(reader.read(1))
-        hint = _read_hint(reader)._replace(next_uplink_s=next_uplink_s, doubles_interval=doubles_interval)
+        next_uplink_s, lowers_power = reader.read(_NEXT_UPLINK_BITS) or None, bool(reader.read(1))
+        hint = _read_hint(reader)._replace(next_uplink_s=next_uplink_s, lowers_power=lowers_power)
     data = payload[reader.bit_offset // 8 :]
     if fragment_index >= transfer.fragment_count:
         raise DecodeError(f"fragment index {fragment_index} is not below count {transfer.fragment_count}")

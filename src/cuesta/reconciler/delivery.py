@@ -80,7 +80,7 @@ class Delivery(Struct, gc=False):
 
     def build_payload(self, fragment_index: int, hint: PollHint) -> bytes:
         record = self.collar.record
-        if not ((hint.next_uplink_s or hint.doubles_interval) and self.accepts_timed_hint):
+        if not ((hint.next_uplink_s or hint.lowers_power) and self.accepts_timed_hint):
             hint = remove_timing(hint)
         return self.plan.build_payload(record.key, record.dev_eui, fragment_index, hint)
 

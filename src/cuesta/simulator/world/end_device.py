@@ -16,6 +16,7 @@ from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_a
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import RX2_OFFSET_S, Channel, Region
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
+from cuesta.protocol.fragment import POWER_REDUCTION_DB
 from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES, MAX_REPORT_BYTES
 from cuesta.protocol.slots import find_slot_start_ms
 from cuesta.simulator.world.air import UplinkSignal
@@ -165,9 +166,8 @@ class EndDevice:
         airtime_s = compute_airtime_s(uplink.phy_payload_bytes, data_rate)
         if self._settings.enforce_duty_cycle:
             self._budget.record_transmission(time_s, airtime_s, frequency_hz)
-        signal = UplinkSignal(
-            time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, self._region.device_eirp_dbm
-        )
+        eirp_dbm = self._region.device_eirp_dbm - POWER_REDUCTION_DB * application.firmware.is_low_power
+        signal = UplinkSignal(time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, eirp_dbm)
         self._start_transmission(
             Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
         )
