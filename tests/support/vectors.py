@@ -28,3 +28,5 @@ def assert_collar_follows_vectors(vectors, execute_command):
             f"{step['expected_interval_s']} {'exact' if step.get('is_interval_exact') else 'jitter'}",
             step["expected_uplink"],
         ), step["description"]
+        if "expected_power" in step:
+            assert execute_command("power") == step["expected_power"], step["description"]

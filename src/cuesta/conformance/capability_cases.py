@@ -148,7 +148,7 @@ def check_short_reports(script: Script) -> None:
 
 
 def check_timed_hints(script: Script) -> None:
-    """A timed hint sets the exact time of one uplink, and can double the interval of acknowledgements."""
+    """A timed hint sets the exact time of one uplink."""
     for hint in (
         PollHint(None, 2, 17),
         PollHint(60, 1, 1500),
@@ -161,6 +161,26 @@ def check_timed_hints(script: Script) -> None:
         script.run_command(f"downlink {payload.hex()}")
         script.restart()
         script.check_state()
+
+
+def check_transmit_power(script: Script) -> None:
+    """A low-power hint applies to the idle reports among the next 12, unless the animal has escaped."""
+    outside = add_points(CENTER, (5000, 0))
+    for acknowledgement_count, max_bytes in ((1, 51), (4, 11)):
+        hint = PollHint(None, acknowledgement_count, lowers_power=True)
+        for fence, delay_s in ((NO_FENCE, None), (script.draw_fence(4), None), (script.draw_fence(4), 2000)):
+            payloads = script.list_payloads(plan_transfer(script.create_move(fence, delay_s)), hint)
+            script.send_payloads(payloads, max_bytes)
+            for position in (outside, CENTER, outside, None) * 3:
+                script.check_reports(1, position, max_bytes)
+    for payload in (payloads[0], script.list_payloads(plan_due_notice(1))[0], payloads[0]):
+        script.send_payloads([payload])
+        script.advance_time(10_000)
+        script.check_reports(5)
+    script.restart()
+    script.check_reports(1)
+    script.send_payloads(script.list_payloads(plan_due_notice(script.version + 1), hint))
+    script.check_reports(5)
 
 
 def check_downlink_size(script: Script) -> None:
@@ -192,6 +212,7 @@ CASES = [
     check_due_moves,
     check_short_reports,
     check_timed_hints,
+    check_transmit_power,
     check_downlink_size,
     check_slots,
 ]

@@ -48,6 +48,8 @@ class Script:
         self.run_command("fence")
         self.run_command("interval")
         self.run_command(f"report {max_bytes} {self.random.randint(0, 100)} {_format_position(position)}")
+        if self.is_protocol_2:
+            self.run_command("power")
 
     def check_reports(self, count: int, position: Point | None = CENTER, max_bytes: int = 51) -> None:
         for _ in range(count):

@@ -66,6 +66,8 @@ class CollarShell:
             case ["interval"]:
                 interval_s = collar.get_report_interval(_IDLE_INTERVAL_S, _TRANSFER_INTERVAL_S)
                 return f"{interval_s} {'exact' if collar.is_next_report_timed else 'jitter'}"
+            case ["power"]:
+                return "low" if collar.is_low_power else "normal"
             case ["slot", spreading_factor, unix_ms]:
                 start_ms = find_slot_start_ms(
                     int(unix_ms), _parse_integer("SPREADING_FACTOR", spreading_factor)
