@@ -91,7 +91,7 @@ typedef struct {
 
 typedef struct {
     int interval_code, count_code, next_uplink_s;
-    bool is_doubling;
+    bool has_low_power;
 } Hint;
 
 typedef struct {
@@ -134,6 +134,7 @@ typedef struct {
     Containment last_containment;
 
     Hint hint;
+    bool last_report_had_low_power;
     int acknowledgement_counter, tag_counter, reports_since_hint, full_report_count;
     int64_t last_full_report_at;
     uint32_t last_earlier_version, last_status_bits;
@@ -192,6 +193,7 @@ BitWriter send_report(int size_limit, const Telemetry *telemetry);
 /* timing.c */
 void start_acknowledging(void);
 int compute_interval(bool *is_exact);
+bool uses_low_power(Containment containment);
 int64_t compute_slot_start(int spreading_factor, int64_t planned_ms);
 
 #endif

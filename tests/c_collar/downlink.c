@@ -15,7 +15,7 @@ static Hint read_hint(BitReader *reader) {
     int codes = read_bits(reader, 4);
     if (codes == 15 && (capabilities.has_timed_hints || DEFECT(reads_unsupported_timed_hint))) {
         hint.next_uplink_s = read_bits(reader, 11);
-        hint.is_doubling = read_bits(reader, 1);
+        hint.has_low_power = read_bits(reader, 1);
         codes = read_bits(reader, 4);
     }
     hint.interval_code = codes >> 2;

@@ -144,6 +144,8 @@ static void handle_interval(void) {
     printf("%d %s\n", interval_s, is_exact ? "exact" : "jitter");
 }
 
+static void handle_power(void) { puts(ram.last_report_had_low_power ? "low" : "normal"); }
+
 static void handle_slot(void) {
     int spreading_factor = read_integer();
     printf("%" PRId64 "\n", compute_slot_start(spreading_factor, read_integer()));
@@ -182,7 +184,7 @@ static void run_command(char *line) {
         {"reset", handle_reset},       {"time", handle_time},     {"downlink", handle_downlink},
         {"fix", handle_fix},           {"report", handle_report}, {"fence", handle_fence},
         {"interval", handle_interval}, {"slot", handle_slot},     {"reboot", handle_reboot},
-        {"erase", handle_erase},       {"error", handle_error},
+        {"erase", handle_erase},       {"error", handle_error},   {"power", handle_power},
     };
     const char *name = strtok(line, " \r\n");
     for (size_t i = 0; name && i < sizeof commands / sizeof *commands; i++)

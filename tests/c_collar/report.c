@@ -210,6 +210,7 @@ static BitWriter dispatch_report(int size_limit, const Telemetry *telemetry) {
 
 BitWriter send_report(int size_limit, const Telemetry *telemetry) {
     if (!DEFECT(size_limit_is_not_capped)) size_limit = MIN(size_limit, MAX_UPLINK_BYTES);
+    ram.last_report_had_low_power = uses_low_power(telemetry->containment);
     BitWriter report = dispatch_report(size_limit - DEFECT(size_limit_off_by_one), telemetry);
     bool has_protocol_1_format = report.bytes[0] >> 4;
     if (ram.tag_counter && !(DEFECT(partial_report_keeps_tag_counter) && has_protocol_1_format)) ram.tag_counter--;

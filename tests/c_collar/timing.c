@@ -1,7 +1,7 @@
-/* Acknowledgements, uplink intervals and slots. */
+/* Acknowledgements, uplink intervals, transmit power and slots. */
 #include "collar.h"
 
-enum { MAX_INTERVAL_S = 300 };
+enum { MAX_INTERVAL_S = 300, LOW_POWER_REPORT_COUNT = 12 };
 
 void start_acknowledging(void) {
     if (!DEFECT(acknowledgements_accumulate)) ram.acknowledgement_counter = 0;
@@ -12,16 +12,22 @@ void start_acknowledging(void) {
 int compute_interval(bool *is_exact) {
     static const int hint_intervals_s[] = {30, 60, 120, 300};
     int interval_s = hint_intervals_s[ram.hint.interval_code];
-    int exponent = ram.hint.is_doubling && !DEFECT(ignores_doubling) ? MIN(ram.reports_since_hint, 8) : 0;
-    if (DEFECT(doubling_stops_after_two_reports)) exponent = MIN(exponent, 2);
     *is_exact = ram.hint.next_uplink_s && (!ram.reports_since_hint || DEFECT(repeats_next_uplink));
     if (*is_exact && DEFECT(next_uplink_is_not_capped)) return ram.hint.next_uplink_s;
 
     if (*is_exact) interval_s = ram.hint.next_uplink_s;
-    else if (ram.fragment_bitmap) interval_s <<= DEFECT(doubles_during_transfer) ? exponent : 0;
-    else if (ram.acknowledgement_counter) interval_s <<= exponent;
-    else interval_s = MAX_INTERVAL_S;
+    else if (!ram.fragment_bitmap && !ram.acknowledgement_counter) interval_s = MAX_INTERVAL_S;
     return MIN(interval_s, MAX_INTERVAL_S);
+}
+
+bool uses_low_power(Containment containment) {
+    if (!ram.hint.has_low_power || DEFECT(ignores_low_power)) return false;
+    int report_limit = LOW_POWER_REPORT_COUNT - DEFECT(low_power_ends_early) + DEFECT(low_power_ends_late);
+    if (ram.reports_since_hint >= report_limit) return false;
+    if (ram.fragment_bitmap && !DEFECT(low_power_during_transfer)) return false;
+    if (ram.acknowledgement_counter > DEFECT(low_power_in_last_acknowledgement)) return false;
+    if (DEFECT(low_power_only_if_contained)) return containment == CONTAINED;
+    return containment != ESCAPED || DEFECT(low_power_after_escape);
 }
 
 int64_t compute_slot_start(int spreading_factor, int64_t planned_ms) {
