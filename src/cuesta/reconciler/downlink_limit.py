@@ -7,6 +7,7 @@ gateway, and is penalized for each outcome that it fails to predict (journal/lea
 
 from collections import deque
 from collections.abc import Sequence
+from functools import cached_property
 from math import inf
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
@@ -22,9 +23,13 @@ class DownlinkLimitEstimator:
     def __init__(self) -> None:
         self.limit: float = inf
         self.has_evidence = False
-        self.sent_times = [deque([-inf] * limit, limit) for limit in _LIMITS]  # Under each hypothesis.
         self._penalties = [0.0] * len(_LIMITS)
         self._no_limit_penalty = 0.0
+
+    @cached_property
+    def sent_times(self) -> list[deque[float]]:
+        """Under each hypothesis. They take 10 KB, which a gateway with a configured limit never needs."""
+        return [deque([-inf] * limit, limit) for limit in _LIMITS]
 
     def restore_limit(self, limit: int) -> None:
         """Start from another node's estimate, unless this one has its own."""
