@@ -41,3 +41,16 @@ async def test_work_in_progress_continues_while_the_batch_is_delayed(clock):
     clock.now += 0.02
     await batch_started.wait()
     assert clock.sleeps_s == []
+
+
+@pytest.mark.parametrize("connection_count", [1, 16])
+async def test_a_sender_that_waits_for_each_response_keeps_its_rate(clock, connection_count):
+    pacer, round_trip_count, round_trip_s = pacing.BatchPacer(0.03, lambda: True), 2000, 0.004
+    for _ in range(round_trip_count):
+        batch_started = asyncio.Event()
+        pacer.schedule_batch(batch_started.set)
+        await batch_started.wait()
+        clock.now += clock.sleeps_s.pop() if clock.sleeps_s else 0
+        pacer.record_batch(connection_count)
+        clock.now += round_trip_s
+    assert clock.now < 1.1 * round_trip_count * round_trip_s

@@ -14,6 +14,7 @@ _MIN_BATCH_SIZE = 3  # At a lower rate, no batch is delayed.
 _RATE_WINDOW_S = 0.25
 _SETTLING_ITERATION_COUNT = 2  # In which the previous batch's tasks send their requests.
 _RECHECK_INTERVAL_S = 0.003
+_SUSPENSION_S = 5.0
 
 
 class BatchPacer:
@@ -24,15 +25,15 @@ class BatchPacer:
         self._may_sleep = may_sleep
         self._interval_s = self._next_batch_at = self._window_started_at = 0.0
         self._window_webhook_count = 0
+        self._undelayed_rate = 0.0  # That of the previous window, unless its batches were delayed.
+        self._suspended_until = 0.0
 
     def record_batch(self, webhook_count: int) -> None:
         """Call at the start of each batch."""
         self._window_webhook_count += webhook_count
         now = time.monotonic()
         if (elapsed_s := now - self._window_started_at) > _RATE_WINDOW_S:
-            rate = self._window_webhook_count / elapsed_s
-            is_busy = rate * self._max_interval_s >= _MIN_BATCH_SIZE
-            self._interval_s = min(self._max_interval_s, TARGET_BATCH_SIZE / rate) if is_busy else 0.0
+            self._update_interval(self._window_webhook_count / elapsed_s, now)
             self._window_started_at, self._window_webhook_count = now, 0
         self._next_batch_at = now + self._interval_s
 
@@ -53,3 +54,10 @@ class BatchPacer:
             loop.call_later(_RECHECK_INTERVAL_S, self.schedule_batch, run_batch, 1)
         else:
             loop.call_later(delay_s, run_batch)
+
+    def _update_interval(self, rate: float, now: float) -> None:
+        if self._interval_s and rate < self._undelayed_rate / 2:
+            self._suspended_until = now + _SUSPENSION_S  # Delays throttle a sender that awaits responses.
+        self._undelayed_rate = 0.0 if self._interval_s else rate
+        is_busy = rate * self._max_interval_s >= _MIN_BATCH_SIZE and now >= self._suspended_until
+        self._interval_s = min(self._max_interval_s, TARGET_BATCH_SIZE / rate) if is_busy else 0.0
