@@ -165,6 +165,8 @@ class Generator:
         device = self._fleet.devices.get(request.dev_eui)
         if device is None:
             return QueueResponse(404)
+        if request.reads_counter:
+            return QueueResponse(200, downlink_counter=device.downlink_counter)
         response = self._server.update_queue(device, request)
         self._result.queue_request_count += 1
         if request.items:

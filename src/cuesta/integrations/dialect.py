@@ -6,7 +6,7 @@ from enum import StrEnum
 from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
 
-from cuesta.lorawan.events import NetworkEvent, QueueUpdate
+from cuesta.lorawan.events import DownlinkCounters, NetworkEvent, QueueUpdate
 
 # Takes the request body, Content-Type header and query string as ASGI supplies them. Raises WebhookError.
 WebhookParser = Callable[[bytes, bytes, bytes], NetworkEvent | None]
@@ -24,6 +24,12 @@ class QueueApi(Protocol):
     async def update_queue(self, update: QueueUpdate) -> None: ...
 
     async def aclose(self) -> None: ...
+
+
+class CounterApi(Protocol):
+    """Only ChirpStack's adapter has it. The Things Stack enforces the duty cycle itself."""
+
+    async def fetch_counters(self, dev_eui: str) -> DownlinkCounters: ...
 
 
 class Adapter(NamedTuple):

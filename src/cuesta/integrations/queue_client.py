@@ -8,11 +8,19 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import cast
 from urllib.parse import quote
 
-from cuesta.integrations.dialect import Dialect, QueueApi, load_adapter, validate_api_key, validate_base_url
+from cuesta.integrations.dialect import (
+    CounterApi,
+    Dialect,
+    QueueApi,
+    load_adapter,
+    validate_api_key,
+    validate_base_url,
+)
 from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, RateLimitedError
-from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 
 # Consecutive failures that open a circuit breaker. Above 1, because rate limits can apply per device.
 FAILURE_THRESHOLD = 5
@@ -108,11 +116,17 @@ class QueueClient:
 
     async def update_queue(self, ranch_id: str, update: QueueUpdate) -> None:
         """Return once the server has stored `update`, or raise NetworkServerError."""
+        await self._get_server(ranch_id).update_queue(ranch_id, update)
+
+    async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters:
+        return await cast(CounterApi, self._get_server(ranch_id).api).fetch_counters(dev_eui)
+
+    def _get_server(self, ranch_id: str) -> _Server:
         url = self._ranch_urls.get(ranch_id) or self._resolve_url(ranch_id)
         server = self._servers.get(url)
         if server is None:
             server = self._servers[url] = _Server(self._open_api(url, self._key, self._timeout_s))
-        await server.update_queue(ranch_id, update)
+        return server
 
     async def aclose(self) -> None:
         while self._servers:

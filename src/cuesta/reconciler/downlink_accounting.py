@@ -3,7 +3,7 @@
 from msgspec import structs
 
 from cuesta.lorawan.duty_cycle import HOUR_S
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, Uplink
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime_ledger import MAX_ITEM_LIFETIME_S, TRANSMIT_DELAY_S, AirtimeClaim
 from cuesta.reconciler.collar import CollarState
@@ -11,6 +11,7 @@ from cuesta.reconciler.device_queues import DeviceQueues
 from cuesta.reconciler.downlink_routes import Router, Transmission
 from cuesta.reconciler.duty_cycle_guard import ITEM_LIFETIME_S, DutyCycleGuard
 from cuesta.reconciler.gateways import RanchGateways
+from cuesta.reconciler.other_downlinks import JOIN_ACCEPT_PAYLOAD_BYTES, OtherDownlinks
 from cuesta.reconciler.reservations import Reservation, Reservations
 from cuesta.reconciler.scheduler import Opportunity
 from cuesta.reconciler.sent_events import SentEvents
@@ -18,7 +19,6 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.windows import find_window, list_windows
 
-_JOIN_ACCEPT_PAYLOAD_BYTES = 20  # The payload of a data frame with the same length.
 _MAX_EXPIRED_ITEM_COUNT = 2
 
 
@@ -28,6 +28,10 @@ class DownlinkAccounting:
         self.queues = DeviceQueues(self.sent_events, settings)
         self.router = Router(settings, gateways, self.sent_events)
         self.reservations = Reservations(settings, gateways, self.sent_events)
+        # Without it, other downlinks are only predicted.
+        self.other_downlinks = (
+            OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
+        )
         self._settings = settings
         self._gateways = gateways
         self._guard = (
@@ -49,20 +53,33 @@ class DownlinkAccounting:
         if collar.record.dev_eui in self._joined_dev_euis:
             # No event has the route of a join accept. The session's first uplink has a similar one.
             self._joined_dev_euis.remove(collar.record.dev_eui)
-            self._charge_other_downlink(collar, DownlinkSent("", now), _JOIN_ACCEPT_PAYLOAD_BYTES)
+            self._charge_other_downlink(collar, DownlinkSent("", now), JOIN_ACCEPT_PAYLOAD_BYTES)
 
-    def record_copy(self, collar: CollarState) -> None:
+    def record_answer(self, collar: CollarState, uplink: Uplink, frame_gap: int) -> None:
+        """Call once it is decided whether a fragment answers the new `uplink`."""
+        if self.other_downlinks:
+            now, reservation = collar.uplink_at, self.reservations.get_reservation(uplink.dev_eui)
+            claim = reservation.claim if reservation and reservation.offered_at == now else None
+            missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
+            self.other_downlinks.record_uplink(uplink, now, missed_count, claim)
+
+    def record_copy(self, collar: CollarState, uplink: Uplink) -> None:
         """Record the further copy of its latest uplink that `collar` reflects."""
         if self._guard:
             self._guard.record_copy(collar)
+        if self.other_downlinks:
+            self.other_downlinks.record_copy(uplink, collar.receptions)
 
     def record_event(
         self, collar: CollarState, event: DownlinkSent | DownlinkFailed | Join, now: float
     ) -> None:
         dev_eui, clock_offset_s = event.dev_eui, collar.uplink_at - collar.uplink_timestamp
+        if self.other_downlinks:
+            self.other_downlinks.record_event(event, now, not isinstance(event, Join) and event.is_own(PORT))
         if isinstance(event, Join):
             self.queues.record_loss(dev_eui)
-            self._joined_dev_euis.add(dev_eui)
+            if not self.other_downlinks:
+                self._joined_dev_euis.add(dev_eui)
         elif isinstance(event, DownlinkFailed):
             if event.is_own(PORT):
                 self.queues.record_loss(dev_eui)
@@ -79,7 +96,7 @@ class DownlinkAccounting:
     def get_item_lifetime_s(self, dev_eui: str) -> float | None:
         if self._guard is None:
             return None
-        is_late = (
+        is_late = self._guard.may_carry_over and (
             self.sent_events.are_enqueues_late
             or self.queues.unsent_counts[dev_eui] >= _MAX_EXPIRED_ITEM_COUNT
         )
@@ -126,14 +143,12 @@ class DownlinkAccounting:
 
     def _record_sent(self, collar: CollarState, event: DownlinkSent) -> None:
         self.sent_events.are_enabled = True
-        if self._guard and event.downlink_counter is not None and event.sent_at >= collar.uplink_at:
-            self._guard.record_downlink_counter(collar, event.downlink_counter)
         if event.is_own(PORT):
             is_reserved = self.reservations.record_sent(event, collar.uplink_at)
             if not is_reserved and self.queues.is_withdrawn(event.dev_eui):
                 self._charge_other_downlink(collar, event, MAX_FRAGMENT_BYTES)
             self.queues.record_sent(event.dev_eui, event.sent_at)
-        else:
+        elif not self.other_downlinks:
             self._charge_other_downlink(collar, event, MAX_FRAGMENT_BYTES)  # ChirpStack omits its length.
 
     def _charge_other_downlink(self, collar: CollarState, event: DownlinkSent, payload_bytes: int) -> None:

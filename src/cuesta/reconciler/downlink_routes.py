@@ -15,7 +15,6 @@ from msgspec import Struct
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
 from cuesta.reconciler.gateways import Gateway, RanchGateways
-from cuesta.reconciler.mac_traffic import MAC_FRAME_PAYLOAD_BYTES
 from cuesta.reconciler.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transmit_schedule import Frame
@@ -48,6 +47,12 @@ class Route(Transmission):
     enqueue_at: float | None = None  # Set if only an enqueue at this time takes this route.
 
 
+def list_chirpstack_candidates(receptions: Sequence[Reception], spreading_factor: int) -> list[Reception]:
+    preferred_snr_db = REQUIRED_SNR_DB[spreading_factor] + _CHIRPSTACK_MIN_MARGIN_DB
+    min_snr_db = min(preferred_snr_db, max([reception.snr_db for reception in receptions], default=0.0))
+    return [reception for reception in receptions if reception.snr_db >= min_snr_db]
+
+
 class Router:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways, sent_events: SentEvents) -> None:
         self._gateways = gateways
@@ -64,9 +69,7 @@ class Router:
             return receptions
         if self._tries_all_gateways:
             return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
-        preferred_snr_db = REQUIRED_SNR_DB[spreading_factor] + _CHIRPSTACK_MIN_MARGIN_DB
-        min_snr_db = min(preferred_snr_db, max(reception.snr_db for reception in receptions))
-        return [reception for reception in receptions if reception.snr_db >= min_snr_db]
+        return list_chirpstack_candidates(receptions, spreading_factor)
 
     def select_window(
         self, reception: Reception, windows: Sequence[Window], payload_bytes: int
@@ -154,11 +157,7 @@ class Router:
         return True
 
     def get_free_airtime_s(self, gateway: Gateway, window: Window, now: float) -> float:
-        account = self._gateways.use_account(gateway, window.sub_band, now)
-        if self._is_enforced:
-            return account.get_free_s(now)
-        mac_frame_s = window.compute_airtime_s(MAC_FRAME_PAYLOAD_BYTES)
-        return account.get_free_s(now) - self._table.mac_traffic.estimate_airtime_s(account, now, mac_frame_s)
+        return self._gateways.use_account(gateway, window.sub_band, now).get_free_s(now)
 
     def _is_in_off_time(self, gateway: Gateway, window: Window, now: float, factor: float) -> bool:
         if not factor:

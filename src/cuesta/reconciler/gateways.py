@@ -13,7 +13,6 @@ from cuesta.lorawan.regions import SubBand
 from cuesta.reconciler.airtime_ledger import AirtimeAccount
 from cuesta.reconciler.downlink_limit import DownlinkLimitEstimator
 from cuesta.reconciler.expected_uplinks import ExpectedUplinks
-from cuesta.reconciler.mac_traffic import MacTraffic
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transmit_schedule import TransmitSchedule
 from cuesta.reconciler.uplink_loss import RecentMean
@@ -90,7 +89,6 @@ class GatewayTable(dict[str, Gateway]):
     """A node's gateways by id, each added on first use. `is_shared` means that other nodes use them too."""
 
     def __init__(self, settings: DeliverySettings, is_shared: bool = False) -> None:
-        self.mac_traffic = MacTraffic()
         # Each loaded ranch's CompletionEstimator, by the id of its RanchGateways.
         self.estimators: WeakValueDictionary[int, Any] = WeakValueDictionary()
         self._settings = settings

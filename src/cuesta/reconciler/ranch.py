@@ -60,6 +60,7 @@ class RanchReconciler:
         self.link_survey = LinkSurvey()
         self._dispatcher = Dispatcher(settings, gateways)
         self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey)
+        self.other_downlinks = self._dispatcher.accounting.other_downlinks
         self._encoding = settings.encoding
         self._collars: dict[str, CollarState] = {}
         self._contacted: dict[str, CollarState] = {}
@@ -172,9 +173,10 @@ class RanchReconciler:
         queue_update = transfer = storage_loss = None
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
-            self._dispatcher.accounting.record_copy(collar)
+            self._dispatcher.accounting.record_copy(collar, uplink)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
             queue_update = self._apply_new_uplink(collar, uplink, report, received_at, frame_gap)
+            self._dispatcher.accounting.record_answer(collar, uplink, frame_gap)
             transfer = collar.reported_transfer
         if report is None:
             return None

@@ -64,6 +64,10 @@ class DeliverySettings:
         return not self.is_duty_cycle_enforced and any(sub_band.duty_cycle < 1 for sub_band in sub_bands)
 
     @cached_property
+    def reads_downlink_counters(self) -> bool:
+        return self.must_enforce_duty_cycle and self.network_server == "chirpstack"
+
+    @cached_property
     def is_duty_cycle_enforced(self) -> bool:
         if self.network_enforces_duty_cycle is None:
             return self.network_server == "tts" or self.basics_station

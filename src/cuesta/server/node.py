@@ -10,6 +10,7 @@ from math import nan
 
 from cuesta.domain.clock import Clock
 from cuesta.server.gateways import leases, links
+from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, Peers
 from cuesta.server.observability.gauges import StateCollector
@@ -75,6 +76,7 @@ class Node:
             receipts,
             self._downlinks,
             self._leases,
+            CounterReads(settings.delivery, ranches, self._downlinks, tasks, self.clock),
             self._loop_monitor,
             peers,
             metrics,

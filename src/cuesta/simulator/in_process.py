@@ -13,7 +13,7 @@ from cuesta.domain.handovers import has_walkable_opening
 from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.tts import webhook as tts_webhook
-from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
@@ -43,6 +43,9 @@ class CellRun:
             ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
         }
         self._settings = settings
+        self._other_downlinks = [
+            each.other_downlinks for each in self.reconcilers.values() if each.other_downlinks
+        ]
         self._parse_webhook = _PARSERS[settings.network_server]
         self._delayed_updates: deque[tuple[float, RanchReconciler, str, QueueUpdate | None]] = deque()
         self._receipts: set[tuple[str, int]] = set()
@@ -60,9 +63,12 @@ class CellRun:
         """Run to `until_s`, or until the cell has converged."""
         cell, updates = self.cell, self._delayed_updates
         while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
-            for output in cell.advance(min(until_s, updates[0][0] if updates else inf)):
+            outputs = cell.advance(min(until_s, updates[0][0] if updates else inf))
+            self._read_counters()
+            for output in outputs:
                 if isinstance(output, Webhook):
                     self._handle_webhook(output)
+                    self._read_counters()
             while updates and updates[0][0] <= cell.time_s:
                 self._update_queue(*updates.popleft()[1:])
 
@@ -102,6 +108,15 @@ class CellRun:
                 reconciler.resolve_claim(claim, ClaimResult.RECORDED)
                 self._receipts.add((claim.dev_eui, claim.version))
         self.cell.complete_webhook(webhook, succeeded=True)
+
+    def _read_counters(self) -> None:
+        now = EPOCH + self.cell.time_s
+        for downlinks in self._other_downlinks:
+            for dev_eui in downlinks.new_dev_euis + downlinks.pop_due_reads(now):
+                response = self.cell.update_queue(QueueRequest(dev_eui, [], False, reads_counter=True))
+                if response.status == 200:
+                    downlinks.record_counters(dev_eui, DownlinkCounters(response.downlink_counter, 0), now)
+            downlinks.new_dev_euis.clear()
 
     def _update_queue(self, reconciler: RanchReconciler, dev_eui: str, update: QueueUpdate | None) -> None:
         if update is None:

@@ -5,11 +5,12 @@ from typing import Any
 
 import grpc
 from chirpstack_api import api
+from google.protobuf.message import DecodeError
 
 from cuesta.integrations.chirpstack.api import InternalError, convert_status
 from cuesta.integrations.chirpstack.queue_items import get_item_id
-from cuesta.integrations.errors import NetworkServerUnavailableError, NotFoundError
-from cuesta.lorawan.events import QueueUpdate
+from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
+from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
@@ -33,6 +34,15 @@ class ChirpStackQueueApi:
             await self._send_request("/api.DeviceService/DeleteQueueItem", request)
         return None if update.payload is None else await self._enqueue_item(update)
 
+    async def fetch_counters(self, dev_eui: str) -> DownlinkCounters:
+        request = api.GetDeviceActivationRequest(dev_eui=dev_eui.lower())
+        content = await self._send_request("/api.DeviceService/GetActivation", request)
+        try:
+            activation = api.GetDeviceActivationResponse.FromString(content).device_activation
+        except DecodeError:
+            raise NetworkServerError(f"{self._url} returned an invalid activation of {dev_eui}") from None
+        return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down)
+
     async def aclose(self) -> None:
         self._client.close()
 
@@ -45,9 +55,9 @@ class ChirpStackQueueApi:
             item.expires_at.seconds, item.expires_at.nanos = divmod(int(update.expires_at * 1e9), 10**9)
         await self._send_request("/api.DeviceService/Enqueue", request)
 
-    async def _send_request(self, method_path: str, request: Any) -> None:
+    async def _send_request(self, method_path: str, request: Any) -> bytes:
         try:
-            await self._client.call(method_path, request.SerializeToString())
+            return await self._client.call(method_path, request.SerializeToString())
         except GrpcError as error:
             code = _STATUS_CODES.get(error.code, grpc.StatusCode.UNKNOWN)
             raise convert_status(self._url, request, code, str(error)) from None

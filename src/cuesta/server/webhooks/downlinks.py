@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.integrations.queue_client import QueueClient
-from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 from cuesta.server.observability.logs import ThrottledWarning
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -41,6 +41,13 @@ class Downlinks:
             return False
         (self._removed_counter if update.payload is None else self._enqueued_counter).inc()
         return True
+
+    async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters | None:
+        try:
+            return await self._client.fetch_counters(ranch_id, dev_eui)
+        except NetworkServerError as error:
+            self._tasks.record_failure("fetch_counters", error, ranch_id=ranch_id)
+            return None
 
     def send_removals(self, ranch_id: str, removals: list[QueueUpdate]) -> None:
         """Remove superseded fragments from their queues in the background."""

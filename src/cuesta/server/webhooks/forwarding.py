@@ -45,6 +45,7 @@ class WebhookRouter:
             raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
         ranch_id = await self._directory.look_up(event.dev_eui)
         if ranch_id == NOT_REGISTERED:
+            self._ingestion.counter_reads.record_unknown_device(webhook.ranch_id, event)
             return "unknown_collar"
         if ranch_id and (outcome := await await_attempt(self._send_to_owner(ranch_id, webhook, event))):
             return outcome

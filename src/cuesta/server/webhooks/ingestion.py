@@ -11,6 +11,7 @@ from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
 from cuesta.reconciler.ranch import Commands
 from cuesta.server import overload
+from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.gateways.leases import AirtimeLeases
 from cuesta.server.membership.peers import Peers
 from cuesta.server.observability.metrics import Metrics
@@ -32,12 +33,14 @@ class Ingestion:
         receipts: Receipts,
         downlinks: Downlinks,
         leases: AirtimeLeases,
+        counter_reads: CounterReads,
         loop_monitor: LoopMonitor,
         peers: Peers,
         metrics: Metrics,
         clock: Clock,
         tasks: BackgroundTasks,
     ) -> None:
+        self.counter_reads = counter_reads
         self._clock = clock
         self._ranches = ranches
         self._receipts = receipts
@@ -78,9 +81,10 @@ class Ingestion:
         overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count, is_late_report)
         # One node's backlog makes the load balancers refuse the webhooks of all nodes.
         is_overloaded = self._loop_monitor.is_overloaded or self._peers.is_any_overloaded
-        if commands := ranch.reconciler.handle_event(
-            event, self._clock.get_time(ranch.ranch_id), is_overloaded
-        ):
+        commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
+        if other_downlinks := ranch.reconciler.other_downlinks:
+            self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)
+        if commands:
             return self._execute_commands(ranch, event.dev_eui, commands, started_at)
         return "handled"
 

@@ -90,7 +90,7 @@ class _ChirpStackServer(_QueueServer):
     async def serve(self, host: str, port: int) -> AsyncIterator[str]:
         service = api.DeviceServiceServicer()
         service.Enqueue, service.FlushQueue = self._enqueue_item, self._flush_queue
-        service.DeleteQueueItem = self._delete_item
+        service.DeleteQueueItem, service.GetActivation = self._delete_item, self._get_activation
         server = grpc.aio.server()
         api.add_DeviceServiceServicer_to_server(service, server)
         port = server.add_insecure_port(f"{host}:{port}")
@@ -107,6 +107,11 @@ class _ChirpStackServer(_QueueServer):
     async def _delete_item(self, message: Any, context: Any) -> Empty:
         await self._process_request(QueueRequest(message.dev_eui.upper(), [], False, message.id), context)
         return Empty()
+
+    async def _get_activation(self, message: Any, context: Any) -> Any:
+        request = QueueRequest(message.dev_eui.upper(), [], False, reads_counter=True)
+        response = await self._process_request(request, context)
+        return api.GetDeviceActivationResponse(device_activation={"n_f_cnt_down": response.downlink_counter})
 
     async def _flush_queue(self, message: Any, context: Any) -> Empty:
         await self._process_request(QueueRequest(message.dev_eui.upper(), [], replace=True), context)

@@ -41,7 +41,8 @@ class SharedClock:
         return microseconds / 1e6 + (0.0 if is_stopped else time.time())
 
     async def start_timer(self, ranch_id: str, expires_at: float) -> Timer:
-        return await start_remote_timer(self.get_timer_address(ranch_id), expires_at)
+        delay_s = expires_at - self.get_time(ranch_id)
+        return await start_remote_timer(self.get_timer_address(ranch_id), expires_at, delay_s)
 
     def get_timer_address(self, ranch_id: str) -> str:
         """Return the abstract Unix socket on which the process that sets the time must serve timers."""

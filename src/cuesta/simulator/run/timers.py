@@ -22,9 +22,19 @@ _SIGNAL = b"\0"
 _MAX_WORK_S = 1.0  # A paused node never closes its connection.
 
 
-async def start_remote_timer(address: str, expires_at: float) -> Timer:
+@contextlib.asynccontextmanager
+async def _wait_for_delay(delay_s: float) -> AsyncIterator[None]:
+    await asyncio.sleep(delay_s)
+    yield
+
+
+async def start_remote_timer(address: str, expires_at: float, delay_s: float) -> Timer:
     connection = socket.socket(socket.AF_UNIX)  # uvloop itself accepts no abstract address.
-    connection.connect(address)
+    try:
+        connection.connect(address)
+    except ConnectionRefusedError:  # No cell sets this ranch's time, so it runs at wall-clock speed.
+        connection.close()
+        return _wait_for_delay(delay_s)
     reader, writer = await asyncio.open_unix_connection(sock=connection)
     writer.write(_TIME.pack(expires_at))
     await reader.read(len(_SIGNAL))

@@ -79,9 +79,12 @@ class QueueRequest(Struct, frozen=True):
     items: list[QueueItem]
     replace: bool
     deleted_item_id: str = ""
+    reads_counter: bool = False  # ChirpStack's GetActivation, which does not concern the queue.
 
     @property
-    def method(self) -> Literal["replace", "delete", "push", "list"]:
+    def method(self) -> Literal["replace", "delete", "push", "list", "counter"]:
+        if self.reads_counter:
+            return "counter"
         if self.replace or self.deleted_item_id:
             return "replace" if self.replace else "delete"
         return "push" if self.items else "list"
@@ -95,3 +98,4 @@ class QueueResponse(Struct, frozen=True, gc=False):
     item_id: str = ""  # Of the last item.
     queue: tuple[QueueItem, ...] = ()  # As it was before the request.
     retry_after_s: float = 0.0
+    downlink_counter: int = 0

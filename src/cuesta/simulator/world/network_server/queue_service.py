@@ -39,6 +39,8 @@ class QueueService:
         outage_start_s, outage_end_s = settings.queue_api_outage_s
         if not self.is_online or outage_start_s <= time_s < outage_end_s:
             return QueueResponse(503)
+        if request.reads_counter and request.dev_eui in self._sessions:
+            return QueueResponse(200, downlink_counter=self._sessions[request.dev_eui].downlink_counter)
         if draw_event(self._stream, settings.queue_api_rate_limit_probability):
             return QueueResponse(429)
         delay_s = settings.queue_api_delay_s
