@@ -126,23 +126,7 @@ SUITES = {
         for limit in (3, 6, 0)
         for name, value in (("configured", "true"), ("learned", "false"))
     ],
-    "redraws": [
-        Case(f"{name}-{queue}", "dawn", REDRAWS | overrides | {"backend.exclusive_queue": is_exclusive})
-        for name, overrides in {
-            "redraws": {},
-            "redraws-learned-limit": {"backend.configure_downlink_limit": "false"},
-            "redraws-slow-api": {
-                "network_server.queue_api_delay_s": 0.25,
-                "network_server.mac_command_probability": 0.05,
-            },
-            "redraws-slow-rx2": VARIATIONS["slow-rx2"],
-        }.items()
-        for queue, is_exclusive in (("shared", "false"), ("exclusive", "true"))
-    ],
-    "no-limit": [
-        Case(f"{name}-no-limit", name, VARIATIONS["no-rate-limit"], ("default",))
-        for name in ("dawn", "storm", "field", "rotation")
-    ],
+    "redraws": [Case("redraws", "dawn", REDRAWS)],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],
     "steps": [

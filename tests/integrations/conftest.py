@@ -4,7 +4,9 @@ from tests.support.network_servers import FakeChirpStack, FakeTts
 
 
 @pytest.fixture
-async def tts():
+async def tts(monkeypatch):
+    # The stand-in writes each event before its response.
+    monkeypatch.setattr("cuesta.integrations.tts.queue_api.MAX_EVENT_DELAY_S", 0.5)
     async with FakeTts().serve() as server:
         yield server
 

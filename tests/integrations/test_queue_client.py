@@ -58,23 +58,37 @@ async def test_tts_update_adds_no_second_own_item(tts):
     assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
 
 
-@pytest.mark.parametrize("payload", [b"\x02", None])
-@pytest.mark.parametrize("is_pushed", [True, False], ids=["pushed", "sent"])
-async def test_tts_update_neither_loses_nor_repeats_a_concurrent_item(tts, payload, is_pushed):
-    tts.queue = [FOREIGN_TTS_ITEM] * (not is_pushed) + [build_tts_item("AQ==")]
-    tts.queue_after_listing = [build_tts_item("AQ==")] + [FOREIGN_TTS_ITEM] * is_pushed
-    async with open_client(tts.url) as client:
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, payload))
-    assert tts.queue.count(FOREIGN_TTS_ITEM) == is_pushed
+def list_payloads(tts):
+    return [item["frm_payload"] for item in tts.queue]
 
 
-async def test_tts_update_of_an_exclusive_queue_is_one_replacement(tts):
-    tts.queue = [build_tts_item("AQ==")]
+async def test_tts_replacement_and_removal_keep_the_items_of_other_services(tts):
+    tts.queue = [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
     async with open_client(tts.url) as client:
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x02", is_queue_exclusive=True))
-        assert tts.queue == [build_tts_item("Ag==")]
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None, is_queue_exclusive=True))
-    assert (tts.queue, len(tts.requests)) == ([], 2)
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x02", must_replace=True))
+        assert list_payloads(tts) == ["Bw==", "Ag=="]
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+    assert tts.queue == [FOREIGN_TTS_ITEM | {"correlation_ids": ["cuesta:requeued", "vendor:1"]}]
+
+
+@pytest.mark.parametrize("request_indices", [[0], [1], [2], [3], [3, 4, 5, 6]], ids=str)
+async def test_tts_removal_keeps_concurrent_pushes_once_and_in_order(tts, request_indices):
+    tts.queue = [build_tts_item("AQ=="), FOREIGN_TTS_ITEM]
+    tts.concurrent_items = {
+        index: {"f_port": 9, "frm_payload": f"{index}A==", "correlation_ids": [f"other:{index}"]}
+        for index in request_indices
+    }
+    async with open_client(tts.url) as client:  # Closing it waits for the repair.
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+    assert list_payloads(tts) == ["Bw==", *(f"{index}A==" for index in request_indices)]
+
+
+async def test_tts_queue_is_not_replaced_without_the_event_stream(tts):
+    tts.queue, tts.statuses_by_path = [build_tts_item("AQ==")], {"/events": 403}
+    async with open_client(tts.url) as client:
+        with pytest.raises(NetworkServerError, match=r"stays queued.*403"):
+            await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+    assert list_payloads(tts) == ["AQ=="]
 
 
 async def test_tts_key_that_cannot_list_the_queue_still_delivers_and_deletes_nothing(tts):
@@ -87,7 +101,7 @@ async def test_tts_key_that_cannot_list_the_queue_still_delivers_and_deletes_not
 
 async def test_concurrent_updates_of_a_device_leave_only_the_newest_item(tts):
     async with open_client(tts.url) as client:
-        updates = [QueueUpdate(ADDRESS, 10, bytes([number]), is_queue_exclusive=True) for number in (1, 2, 3)]
+        updates = [QueueUpdate(ADDRESS, 10, bytes([number]), must_replace=True) for number in (1, 2, 3)]
         await asyncio.gather(
             *(client.update_queue("north", each) for each in updates), return_exceptions=True
         )

@@ -1,9 +1,7 @@
-from itertools import product
-
 import pytest
 
 from cuesta.lorawan.events import DownlinkSent, Join, QueueUpdate, Reception
-from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import Condition
 from cuesta.reconciler.ranch import RanchReconciler
@@ -38,41 +36,25 @@ def test_collar_without_the_base_gets_the_full_fence_also_after_a_takeover():
     assert (counts, ranch.run_transfer(collar), collar.flash.active) == ([1, 2], 1, FIRST)
 
 
-@pytest.mark.parametrize(("dialect", "is_exclusive"), [("chirpstack", False), ("tts", True)])
-def test_redraw_flushes_a_queued_fragment_at_once(dialect, is_exclusive):
-    ranch = Ranch(network_server=dialect, exclusive_queue=is_exclusive)
+def test_redraw_flushes_a_queued_fragment_at_once():
+    ranch = Ranch()
     collar = ranch.add_collar(FIRST)
     ranch.request_payload(collar)
-    expected_removal = QueueUpdate(collar.dev_eui, PORT, None, is_queue_exclusive=is_exclusive)
-    assert ranch.update_record(collar, assignments=(SECOND,)) == expected_removal
+    assert ranch.update_record(collar, assignments=(SECOND,)) == QueueUpdate(collar.dev_eui, PORT, None)
     assert decode_fragment(ranch.request_payload(collar)).transfer.version == 2
 
 
-@pytest.mark.parametrize("activate_at", [None, int(START) + 3600])
-def test_fence_that_a_superseded_fragment_completes_is_replaced(activate_at):
+@pytest.mark.parametrize("is_queued", [True, False])
+def test_new_owner_removes_the_fragment_that_an_edit_has_superseded(is_queued):
     ranch = Ranch()
-    collar = ranch.add_collar(Assignment(1, FIRST.fence, activate_at))
-    ranch.exchange_frames(collar)
-    queued_payload = ranch.request_payload(collar)
-    assert ranch.update_record(collar, assignments=(SECOND,)) is None
-    assert not ranch.reconciler.has_queue_item(collar.dev_eui)  # An enqueue that awaits RX2 is cancelled.
-    assert ranch.handle_event(ranch.build_uplink(collar)).queue_update.may_be_queued
-    ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 1))
-    collar.receive_downlink(queued_payload, ranch.now)
-    assert (collar.flash.stored or collar.flash.active).version == 1
-    for _ in range(3):
-        ranch.exchange_frames(collar)
-    assert (collar.flash.active, collar.flash.stored) == (SECOND, None)
-
-
-@pytest.mark.parametrize(("spreading_factor", "frame_limit"), [(12, 51), (9, 115)])
-def test_mac_commands_cannot_displace_an_item_of_a_shared_queue(spreading_factor, frame_limit):
-    sizes = set()
-    for corner_count, encoding in product(range(4, 33), EncodingName):
-        ranch = Ranch(rx2_spreading_factor=spreading_factor, encoding=encoding, large_fragments=True)
-        collar = ranch.add_collar(Assignment(1, Fence((FIRST.fence.rings[0][:corner_count],))))
-        sizes.add(len(ranch.request_payload(collar, spreading_factor=12 if frame_limit == 51 else 7)))
-    assert sizes.isdisjoint(range(frame_limit - 14, frame_limit + 1))
+    collar = ranch.add_collar(FIRST)
+    (ranch.request_payload if is_queued else ranch.run_transfer)(collar)
+    [contact] = ranch.reconciler.drain_contacts()
+    ranch.reconciler = RanchReconciler(DeliverySettings())
+    removal = ranch.update_record(
+        collar, assignments=(SECOND,), last_seen_at=contact.seen_at, uplink_order=contact.uplink_order
+    )
+    assert removal == (QueueUpdate(collar.dev_eui, PORT, None) if is_queued else None)
 
 
 def test_scheduled_moves_are_delivered_in_order_without_displacing_an_earlier_one():
@@ -151,7 +133,7 @@ def test_large_fragments_shrink_when_the_data_rate_drops():
 
 
 def test_fragment_that_is_never_sent_shrinks_and_then_flags_the_collar():
-    ranch = Ranch(rx2_spreading_factor=12, encoding=EncodingName.RAW, exclusive_queue=True)
+    ranch = Ranch(rx2_spreading_factor=12, encoding=EncodingName.RAW)
     collar = ranch.add_collar(FIRST)
     ranch.exchange_frames(collar, spreading_factor=12)
     payloads = list(filter(None, (ranch.request_payload(collar, spreading_factor=12) for _ in range(720))))

@@ -44,6 +44,7 @@ def run_rollout(collar_count, *overrides):
         (45, [SF12, "network_server.other_downlink_probability=0.003"]),
         (45, [SF12, "network_server.deduplicate=false"]),
         (45, [SF12, "collar.rejoins_per_day=4"]),
+        (60, [SF12, "network_server.mac_command_probability=0.05"]),
         (170, ["radio.min_spreading_factor=10", "collar.data_rate_drop_probability=0.1"]),
         (230, ["radio.min_spreading_factor=10", "network_server.mac_command_probability=0.01"]),
     ],
@@ -51,6 +52,17 @@ def run_rollout(collar_count, *overrides):
 def test_ranches_keep_the_duty_cycle_of_shared_gateways(collar_count, overrides):
     report, _ = run_rollout(collar_count, *UNENFORCED, *THREE_RANCHES, *overrides)
     assert report.latency_s.max > 3600  # The allowance was exhausted.
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(("spreading_factor", "collar_count"), [(11, 50), (12, 30)])
+def test_frequent_mac_commands_are_charged_from_the_first_uplink(spreading_factor, collar_count, seed):
+    overrides = (
+        f"radio.min_spreading_factor={spreading_factor}",
+        "network_server.mac_command_probability=0.05",
+    )
+    report, _ = run_rollout(collar_count, *UNENFORCED, *overrides, f"seed={seed}")
+    assert report.latency_s.max > 3600
 
 
 def test_backlogged_gateway_uses_most_of_its_allowance():

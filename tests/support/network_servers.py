@@ -8,7 +8,7 @@ import grpc
 from chirpstack_api import api
 from google.protobuf.empty_pb2 import Empty
 from starlette.requests import Request
-from starlette.responses import JSONResponse
+from starlette.responses import JSONResponse, StreamingResponse
 
 from cuesta.simulator.run.http_server import serve_application
 
@@ -21,7 +21,8 @@ class FakeTts:
         self.requests = []  # Path and JSON body.
         self.queue_status = 200
         self.queue = []
-        self.queue_after_listing = None  # The result of a concurrent push or transmission.
+        self.concurrent_items = {}  # Another service pushes each before the request with this index.
+        self._events = None
         self.statuses_by_path = {}  # A status for every request whose path contains the key.
         self.rate_limited_count = 0  # This many of the next requests get 429.
         self.delay_s = 0
@@ -42,19 +43,37 @@ class FakeTts:
     async def __call__(self, scope, receive, send):
         request = Request(scope, receive)
         body = json.loads(await request.body() or "null")
+        if item := self.concurrent_items.get(len(self.requests)):
+            self.push_item(item)
         self.requests.append((scope["raw_path"].decode(), body))
         await asyncio.sleep(self.delay_s)
+        if request.url.path == "/api/v3/events" and "/events" not in self.statuses_by_path:
+            return await StreamingResponse(self._generate_events())(scope, receive, send)
         status, content = self._route_request(request, body)
-        await JSONResponse(content, status, {"Location": "/redirected"})(scope, receive, send)
+        return await JSONResponse(content, status, {"Location": "/redirected"})(scope, receive, send)
+
+    def push_item(self, item):
+        self.queue = [*self.queue, item]
+        if self._events:
+            self._events.put_nowait({"name": "as.down.data.receive", "data": item})
+            self._events.put_nowait({"name": "as.down.data.forward", "data": item | {"frm_payload": "/w=="}})
+
+    async def _generate_events(self):
+        events = self._events = asyncio.Queue()
+        events.put_nowait({"name": "events.stream.start"})
+        while True:
+            yield json.dumps({"result": await events.get()}) + "\n"
 
     def _route_queue_request(self, request_line, body):
         statuses = (status for key, status in self.statuses_by_path.items() if key in request_line)
         if (status := next(statuses, self.queue_status)) != 200:
             return status, {"message": "queue response"}
         if body is None:
-            listed, self.queue = self.queue, self.queue_after_listing or self.queue
-            return 200, {"downlinks": listed} if listed else {}
-        self.queue = ([] if request_line.endswith("/replace") else self.queue) + body["downlinks"]
+            return 200, {"downlinks": self.queue} if self.queue else {}
+        if request_line.endswith("/replace"):
+            self.queue = []
+        for item in body["downlinks"]:
+            self.push_item(item)
         return 200, {}
 
     def _route_request(self, request, body):

@@ -50,6 +50,23 @@ async def test_shared_gateways_keep_their_duty_cycle_through_takeovers(tmp_path)
     assert report.duty_cycle_violation_count == 0
 
 
+async def test_downlinks_to_unregistered_devices_count_against_the_duty_cycle(tmp_path):
+    overrides = [
+        *(
+            "faults=[]",
+            "backend.node_count=1",
+            "fleet.collar_count=16",
+            "fleet.unregistered_devices_per_ranch=25",
+        ),
+        *(f"fleet.{key}=1" for key in ("ranch_count", "gateway_count", "ranches_per_cell")),
+        *(f"network_server.{key}_probability=0.02" for key in ("mac_command", "other_downlink")),
+        "edits.start_s=3000",
+    ]
+    report = await run_scenario("shared_duty_cycle", tmp_path, overrides)
+    assert_success(report)
+    assert report.latency_s.max > 1200  # The allowance was exhausted.
+
+
 async def test_delayed_enqueues_reach_rx2_on_an_accelerated_clock(tmp_path):
     overrides = ["backend.node_count=1", "radio.link_margin_db=0", "radio.path_loss_1km_db=140"]
     assert_success(await run_scenario("small", tmp_path, [*overrides, "radio.max_downlinks_per_minute=0"]))

@@ -39,10 +39,10 @@ class Adapter(NamedTuple):
 
 def load_adapter(dialect: Dialect) -> Adapter:
     if dialect == Dialect.TTS:
-        from cuesta.integrations.tts.api import TtsApi
+        from cuesta.integrations.tts.queue_api import TtsQueueApi
         from cuesta.integrations.tts.webhook import parse_webhook
 
-        return Adapter(parse_webhook, TtsApi)
+        return Adapter(parse_webhook, TtsQueueApi)
     from cuesta.integrations.chirpstack.queue_api import ChirpStackQueueApi
     from cuesta.integrations.chirpstack.webhook import parse_webhook
 

@@ -116,7 +116,7 @@ class DownlinkCounters(NamedTuple):
 class QueueUpdate(Struct, frozen=True, gc=False):
     """Makes `payload` the backend's only item in a device's queue; None removes it. Other items stay.
 
-    On The Things Stack, an earlier item of the backend stays instead, unless `is_queue_exclusive`.
+    On The Things Stack, an earlier item of the backend stays instead of `payload`, unless `must_replace`.
     """
 
     queue_address: str
@@ -124,4 +124,4 @@ class QueueUpdate(Struct, frozen=True, gc=False):
     payload: bytes | None
     may_be_queued: bool = True  # An earlier item of the backend. False saves a request.
     expires_at: float | None = None  # Only ChirpStack discards an item that is unsent by then.
-    is_queue_exclusive: bool = False  # No other service uses the queue.
+    must_replace: bool = False  # The earlier item may never be sent.

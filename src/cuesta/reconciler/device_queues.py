@@ -4,7 +4,7 @@ An item that missed its receive window leaves with the next uplink, possibly bef
 handled. Enqueuing the same fragment again could then send it twice, so an item that may still be queued is
 left alone for one uplink.
 
-Where items cannot be removed, an obsolete one is sent, and a later uplink enqueues its successor.
+An obsolete item is always removed. One that only lacks capacity stays where a removal would come too late.
 """
 
 from collections import Counter
@@ -47,7 +47,6 @@ class DeviceQueues:
         self._items: dict[str, QueueItem] = {}
         self._sent_events = sent_events
         self._can_remove_items = settings.can_remove_items
-        self._is_exclusive = settings.exclusive_queue
 
     def get_sent_success_probability(self, dev_eui: str, since: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since `since`, or None if none was sent."""
@@ -90,13 +89,13 @@ class DeviceQueues:
         self._items[dev_eui] = item
         self.inherited_dev_euis.discard(dev_eui)
 
-    def flush(self, dev_eui: str) -> QueueUpdate | None:
+    def flush(self, dev_eui: str, is_obsolete: bool = False) -> QueueUpdate | None:
         """Forget the device's item, and return the update that removes it if it may still be queued."""
         item = self._items.pop(dev_eui, None)
         if not (item and item.may_be_queued):
             return None
-        if self._can_remove_items:
-            return QueueUpdate(item.queue_address, item.port, None, is_queue_exclusive=self._is_exclusive)
+        if is_obsolete or self._can_remove_items:
+            return QueueUpdate(item.queue_address, item.port, None)
         item.is_withdrawn = item.has_waited = True
         self._items[dev_eui] = item
         return None

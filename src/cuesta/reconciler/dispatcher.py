@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 
+from msgspec import structs
+
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, NO_HINT, TIMED_HINT_BYTES, remove_timing
+from cuesta.protocol.fragment import NO_HINT, TIMED_HINT_BYTES, remove_timing
 from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
 from cuesta.reconciler.backlog import Backlog
 from cuesta.reconciler.collar import CollarState
@@ -73,7 +75,7 @@ class Dispatcher:
         self.backlog.remove_delivery(dev_eui)
         self._displaced_dev_euis.discard(dev_eui)
         del self._queues.unsent_counts[dev_eui]
-        return self._queues.flush(dev_eui)
+        return self._queues.flush(dev_eui, is_obsolete=True)
 
     def dispatch(
         self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], previous_uplink_at: float
@@ -89,7 +91,10 @@ class Dispatcher:
         )
         if now < delivery.retry_at:
             return self._queues.flush(uplink.dev_eui)
-        return self._offer_fragment(delivery, uplink, receptions) or removal
+        update = self._offer_fragment(delivery, uplink, receptions)
+        if update and removal:
+            return structs.replace(update, may_be_queued=True, must_replace=True)
+        return update or removal
 
     def _offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception]
@@ -127,29 +132,22 @@ class Dispatcher:
             return None
         payload = delivery.build_payload(missing_indices[0], hint)
         expires_at = lifetime_s and delivery.collar.uplink_timestamp + lifetime_s
-        return QueueUpdate(
-            item.queue_address, item.port, payload, may_be_queued, expires_at, settings.exclusive_queue
-        )
+        must_replace = dev_eui in self._displaced_dev_euis
+        return QueueUpdate(item.queue_address, item.port, payload, may_be_queued, expires_at, must_replace)
 
     def _limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
         settings, collar, dev_eui = self._settings, delivery.collar, delivery.collar.record.dev_eui
         is_unlimited = settings.large_fragments and not (collar.status or collar.announced_capabilities)
         limit = MAX_DOWNLINK_BYTES if is_unlimited else collar.capabilities.max_downlink_bytes
-        first_limit, last_limit = windows[0].payload_limit, windows[-1].payload_limit
         if self._queues.unsent_counts[dev_eui] >= _DISPLACED_ITEM_COUNT:
             self._displaced_dev_euis.add(dev_eui)
-        # An item that cannot be removed would block its queue for as long as MAC commands displace it.
-        if dev_eui in self._displaced_dev_euis or not settings.can_remove_items:
+        if dev_eui in self._displaced_dev_euis:
             # The Things Stack uses any window that fits. ChirpStack requires the first.
-            frame_limit = max(first_limit, last_limit) if settings.network_server == "tts" else first_limit
-            limit = min(limit, frame_limit - _MAX_MAC_COMMAND_BYTES)
-        delivery.set_payload_limit(min(limit, first_limit))
-        # After a drop in data rate only RX2 carries a large item. The server discards one that is too long.
-        rx2_limit = last_limit - _MAX_MAC_COMMAND_BYTES
-        if not settings.can_remove_items and MAX_FRAGMENT_BYTES <= rx2_limit < limit:
-            plan = delivery.plan
-            if rx2_limit - TIMED_HINT_BYTES < plan.payload_bytes < last_limit + plan.transfer.fragment_count:
-                delivery.set_payload_limit(rx2_limit)
+            usable_windows = windows if settings.network_server == "tts" else windows[:1]
+            limit = min(
+                limit, max(window.payload_limit for window in usable_windows) - _MAX_MAC_COMMAND_BYTES
+            )
+        delivery.set_payload_limit(min(limit, windows[0].payload_limit))
 
     def _build_opportunity(
         self, delivery: Delivery, receptions: Sequence[Reception], windows: tuple[Window, ...]

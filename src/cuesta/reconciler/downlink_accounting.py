@@ -57,6 +57,7 @@ class DownlinkAccounting:
 
     def record_answer(self, collar: CollarState, uplink: Uplink, frame_gap: int) -> None:
         """Call once it is decided whether a fragment answers the new `uplink`."""
+        collar.order.queue_address = uplink.queue_address if self.queues.may_be_queued(uplink.dev_eui) else ""
         if self.other_downlinks:
             now, reservation = collar.uplink_at, self.reservations.get_reservation(uplink.dev_eui)
             claim = reservation.claim if reservation and reservation.offered_at == now else None

@@ -80,11 +80,14 @@ class RanchReconciler:
     def update_collar(self, record: CollarRecord) -> QueueUpdate | None:
         """Add or update a collar, idempotently. Return the removal of a superseded fragment."""
         collar = self._collars.get(record.dev_eui)
+        is_new = collar is None
         if collar is None:
             collar = self._collars[record.dev_eui] = CollarState(record)
         # A new key changes the checksum, and ends the backoff of a key mismatch.
         removal = self._dispatcher.end_delivery(record.dev_eui) if record.key != collar.record.key else None
         collar.update_record(record)
+        if is_new and collar.order.queue_address:  # An edit may have superseded an earlier owner's item.
+            removal = QueueUpdate(collar.order.queue_address, PORT, None)
         return self._dispatcher.update_target(collar, collar.last_seen_at) or removal
 
     def remove_collar(self, dev_eui: str) -> QueueUpdate | None:

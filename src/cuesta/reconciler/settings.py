@@ -35,10 +35,6 @@ class DeliverySettings:
     # Whether the network server or its gateways refuse a frame beyond the duty cycle, and then try RX2.
     # None selects the server's default: The Things Stack does, and ChirpStack does not.
     network_enforces_duty_cycle: bool | None = None
-    # Replaces The Things Stack's queues, which saves a downlink for each superseded fragment. It is off
-    # because a replacement deletes other services' items. Turn it on if nothing else queues downlinks for the
-    # collars. See journal/shared-device-queue.md.
-    exclusive_queue: bool = False
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
@@ -54,8 +50,8 @@ class DeliverySettings:
 
     @cached_property
     def can_remove_items(self) -> bool:
-        """ChirpStack can delete one item. The Things Stack can only replace a whole queue."""
-        return self.network_server == "chirpstack" or self.exclusive_queue
+        """Whether a removal can precede the answer to an uplink. The Things Stack needs four requests."""
+        return self.network_server == "chirpstack"
 
     @cached_property
     def must_enforce_duty_cycle(self) -> bool:

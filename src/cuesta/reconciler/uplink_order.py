@@ -46,6 +46,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     candidate: _Candidate | None = None
     # Until this time, the latest uplinks can be a replay that no live uplink has interrupted yet.
     provisional_until: int = 0
+    queue_address: str = ""  # Set while a fragment may be queued, so that the next owner can remove it.
 
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""

@@ -125,13 +125,9 @@ class CellRun:
         if update.payload:
             items.append(QueueItem(update.port, update.payload, "HIGH", item_id, update.expires_at or 0))
         is_queued = any(item.port == update.port for item in self.cell.get_queue(dev_eui))
-        if self._settings.can_remove_items:
-            request = QueueRequest(dev_eui, items, update.is_queue_exclusive, item_id * is_queued)
-        elif is_queued and update.may_be_queued:
+        if is_queued and items and not (self._settings.can_remove_items or update.must_replace):
             return
-        else:
-            request = QueueRequest(dev_eui, [structs.replace(item, item_id="") for item in items], False)
-        if self.cell.update_queue(request).status != 200:
+        if self.cell.update_queue(QueueRequest(dev_eui, items, False, item_id * is_queued)).status != 200:
             reconciler.handle_enqueue_failure(dev_eui, EPOCH + self.cell.time_s)
 
 

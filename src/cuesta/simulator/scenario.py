@@ -197,7 +197,6 @@ class BackendSettings(_Table, frozen=True):
     database_node_count: Literal[1, 3] = 1
     ranch_queue_limit: Annotated[int, Meta(ge=1)] | None = None
     configure_downlink_limit: bool = True
-    exclusive_queue: bool = False
 
 
 class EditWave(_Table, frozen=True):

@@ -86,9 +86,6 @@ def serve(
     network_enforces_duty_cycle: Annotated[
         bool | None, _option("NETWORK_ENFORCES_DUTY_CYCLE", "Default: true for tts, false for chirpstack.")
     ] = None,
-    exclusive_queue: Annotated[
-        bool, _option("EXCLUSIVE_QUEUE", "No other service queues downlinks, so queues may be replaced.")
-    ] = _DEFAULTS.exclusive_queue,
     scheduler: Annotated[SchedulerName, _option("SCHEDULER", "The downlink policy.")] = _DEFAULTS.scheduler,
     encoding: Annotated[EncodingName, _option("ENCODING", "The fence encoding.")] = _DEFAULTS.encoding,
     poll_hints: Annotated[
@@ -120,7 +117,6 @@ def serve(
         max_downlinks_per_minute=max_downlinks_per_minute,
         duty_cycle_model=duty_cycle_model,
         network_enforces_duty_cycle=network_enforces_duty_cycle,
-        exclusive_queue=exclusive_queue,
         scheduler=scheduler,
         encoding=encoding,
         poll_hints=poll_hints,

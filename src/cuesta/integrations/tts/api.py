@@ -14,7 +14,6 @@ from cuesta.integrations.errors import (
     PermissionDeniedError,
     RateLimitedError,
 )
-from cuesta.lorawan.events import QueueUpdate
 from cuesta.network.http1 import Http1Client
 
 # The default priority, LOWEST, may use only 60% of a gateway's duty cycle. HIGH may use all of it.
@@ -33,10 +32,6 @@ _RETRY_MARGIN_S = 0.5
 
 class _ErrorBody(msgspec.Struct):
     message: str
-
-
-class _Queue(msgspec.Struct):
-    downlinks: list[dict[str, Any]] = []
 
 
 def validate_identifier(identifier: str) -> str:
@@ -88,44 +83,8 @@ class TtsApi:
         gateway = await self.fetch_json(f"gateways/{validate_identifier(gateway_id)}?field_mask=name")
         return str(gateway.get("name", ""))
 
-    def get_application_id(self, queue_address: str) -> str:
-        """Since version 3.35.2, pushes and replacements are limited per application."""
-        return queue_address.partition("/")[0]
-
-    async def update_queue(self, update: QueueUpdate) -> None:
-        """A shared queue is only appended to: the API has no deletion and no conditional replacement."""
-        application_id, _, device_id = update.queue_address.partition("/")
-        path = (
-            f"as/applications/{validate_identifier(application_id)}/devices/{validate_identifier(device_id)}"
-        )
-        item = {"f_port": update.port, "frm_payload": update.payload, "priority": DOWNLINK_PRIORITY}
-        own_items = [] if update.payload is None else [item]
-        if update.is_queue_exclusive:
-            await self.send_request("POST", f"{path}/down/replace", {"downlinks": own_items})
-            return
-        try:
-            queued_items = await self._fetch_queue(path) if update.may_be_queued else []
-        except PermissionDeniedError as error:
-            await self._push_items(path, own_items)
-            raise PermissionDeniedError(
-                f"fragments can be queued twice until the API key can read application traffic: {error}"
-            ) from None
-        if all(each.get("f_port") != update.port for each in queued_items):
-            await self._push_items(path, own_items)
-
     async def aclose(self) -> None:
         self._client.close()
-
-    async def _fetch_queue(self, device_path: str) -> list[dict[str, Any]]:
-        content = await self.send_request("GET", f"{device_path}/down")
-        try:
-            return msgspec.json.decode(content or b"{}", type=_Queue).downlinks
-        except ValueError as error:
-            raise NetworkServerError(f"{device_path}/down is not a downlink queue: {error}") from None
-
-    async def _push_items(self, device_path: str, items: list[dict[str, Any]]) -> None:
-        if items:
-            await self.send_request("POST", f"{device_path}/down/push", {"downlinks": items})
 
 
 class RetryingTtsApi(TtsApi):

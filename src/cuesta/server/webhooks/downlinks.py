@@ -1,5 +1,6 @@
 """Sends the reconciler's queue updates to the network server. The next uplink repairs a failed one."""
 
+import asyncio
 from collections.abc import Iterator
 
 from cuesta.integrations.dialect import Dialect
@@ -14,6 +15,8 @@ from cuesta.server.settings import NodeSettings
 # Per request. With the recommended RX1 delay, an enqueue that takes longer has missed both receive windows.
 ENQUEUE_TIMEOUT_S = 5.5
 MAX_CONCURRENT_REMOVALS = 8  # Per edit, so that a redraw of a large herd leaves connections for enqueues.
+# The next uplink would be too late to repair a removal. A retry can remove a newer fragment, which is resent.
+_REMOVAL_RETRY_DELAYS_S = (1, 4, 15, 40, 60, 60, 60, 60)
 
 
 class Downlinks:
@@ -53,8 +56,11 @@ class Downlinks:
         """Remove superseded fragments from their queues in the background."""
 
         async def send_each(shared_removals: Iterator[QueueUpdate]) -> None:
-            for removal in shared_removals:
-                await self.update_queue(ranch_id, removal)
+            failed = [each for each in shared_removals if not await self.update_queue(ranch_id, each)]
+            for delay_s in _REMOVAL_RETRY_DELAYS_S:
+                if failed:
+                    await asyncio.sleep(delay_s)
+                    failed = [each for each in failed if not await self.update_queue(ranch_id, each)]
 
         iterator = iter(removals)
         for _ in range(min(len(removals), MAX_CONCURRENT_REMOVALS)):

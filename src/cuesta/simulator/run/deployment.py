@@ -23,7 +23,6 @@ def describe_network(scenario: Scenario) -> dict[str, Any]:
         "rx_window": server.rx_window,
         "duty_cycle_model": radio.duty_cycle_model,
         "basics_station": server.basics_station,
-        "exclusive_queue": scenario.backend.exclusive_queue and not server.other_downlink_probability,
     }
     if server.rx1_delay_s:
         settings["rx1_delay_s"] = server.rx1_delay_s

@@ -41,12 +41,9 @@ class RunOptions:
 
 
 def list_default_overrides(policy: Mapping[str, str | bool]) -> list[str]:
-    """Return the scenario overrides that precede the user's.
-
-    The baseline's collars speak protocol 1, and it replaces their queues.
-    """
+    """Return the scenario overrides that precede the user's. The baseline's collars speak protocol 1."""
     is_baseline = (policy.get("scheduler"), policy.get("encoding")) == ("greedy", "raw")
-    return ["collar.protocol_1_fraction=1", "backend.exclusive_queue=true"] if is_baseline else []
+    return ["collar.protocol_1_fraction=1"] if is_baseline else []
 
 
 class RunObserver(Protocol):

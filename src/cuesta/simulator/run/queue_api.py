@@ -14,12 +14,12 @@ import grpc
 from chirpstack_api import api
 from google.protobuf.empty_pb2 import Empty
 from starlette.requests import ClientDisconnect, Request
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 from starlette.types import Receive, Scope, Send
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.http_server import serve_application
-from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import QueueItem, QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server import chirpstack_format, tts_format
 
 QueueHandler = Callable[[QueueRequest], QueueResponse]
@@ -72,6 +72,8 @@ class _TtsServer(_QueueServer):
     async def _process_request(self, scope: Scope, receive: Receive) -> Response:
         if not self._is_authorized(dict(scope["headers"]).get(b"authorization", b"")):
             return Response(status_code=HTTPStatus.UNAUTHORIZED)
+        if scope["path"] == "/api/v3/events":
+            return await self._stream_events(await Request(scope, receive).body())
         route = _TTS_PATH.fullmatch(scope["path"])
         if route is None or scope["method"] != ("POST" if route[2] else "GET"):
             return Response(status_code=HTTPStatus.NOT_FOUND)
@@ -83,6 +85,17 @@ class _TtsServer(_QueueServer):
         if response.status == HTTPStatus.TOO_MANY_REQUESTS.value:
             return Response(None, response.status, {"X-Rate-Limit-Retry": str(int(response.retry_after_s))})
         return Response(tts_format.encode_queue(() if route[2] else response.queue), response.status)
+
+    async def _stream_events(self, body: bytes) -> Response:
+        items: asyncio.Queue[QueueItem] = asyncio.Queue()
+        response = await self._update_queue(tts_format.parse_subscription(body, items.put_nowait))
+
+        async def generate_events() -> AsyncIterator[bytes]:
+            yield tts_format.encode_stream_events(None)
+            while True:
+                yield tts_format.encode_stream_events(await items.get())
+
+        return StreamingResponse(generate_events(), response.status)
 
 
 class _ChirpStackServer(_QueueServer):

@@ -1,5 +1,6 @@
 """What a cell emits and accepts. Times are simulated seconds from the start of the run."""
 
+from collections.abc import Callable
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -80,9 +81,12 @@ class QueueRequest(Struct, frozen=True):
     replace: bool
     deleted_item_id: str = ""
     reads_counter: bool = False  # ChirpStack's GetActivation, which does not concern the queue.
+    on_push: Callable[[QueueItem], None] | None = None  # Subscribes to the other service's pushes.
 
     @property
-    def method(self) -> Literal["replace", "delete", "push", "list", "counter"]:
+    def method(self) -> Literal["replace", "delete", "push", "list", "counter", "subscribe"]:
+        if self.on_push:
+            return "subscribe"
         if self.reads_counter:
             return "counter"
         if self.replace or self.deleted_item_id:

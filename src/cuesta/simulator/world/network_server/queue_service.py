@@ -32,6 +32,7 @@ class QueueService:
         self._sessions = sessions
         self._stream = stream
         self._on_enqueue = on_enqueue
+        self._subscribers: dict[str, Callable[[QueueItem], None]] = {}  # The latest of each DevEUI.
         self._theoretical_arrival_times_s: dict[tuple[str, str], float] = {}
 
     def handle_request(self, request: QueueRequest) -> QueueResponse:
@@ -39,6 +40,9 @@ class QueueService:
         outage_start_s, outage_end_s = settings.queue_api_outage_s
         if not self.is_online or outage_start_s <= time_s < outage_end_s:
             return QueueResponse(503)
+        if request.on_push:
+            self._subscribers[request.dev_eui] = request.on_push
+            return QueueResponse(200)
         if request.reads_counter and request.dev_eui in self._sessions:
             return QueueResponse(200, downlink_counter=self._sessions[request.dev_eui].downlink_counter)
         if draw_event(self._stream, settings.queue_api_rate_limit_probability):
@@ -69,9 +73,12 @@ class QueueService:
             payload = self._stream.randbytes(_OTHER_SERVICE_PAYLOAD_BYTES)
             item = QueueItem(OTHER_SERVICE_PORT, payload, "NORMAL", draw_uuid(self._stream))
             time_s = self._events.time_s + self._stream.uniform(0, _MAX_OTHER_SERVICE_DELAY_S)
-            self._events.schedule(
-                time_s, self._apply_request, session, QueueRequest(session.dev_eui, [item], False)
-            )
+            self._events.schedule(time_s, self._push_other_item, session, item)
+
+    def _push_other_item(self, session: Session, item: QueueItem) -> None:
+        self._apply_request(session, QueueRequest(session.dev_eui, [item], False))
+        if self.is_online and (on_push := self._subscribers.get(session.dev_eui)):
+            on_push(item)
 
     def _apply_request(self, session: Session, request: QueueRequest) -> None:
         if not self.is_online or _has_duplicate_id(session, request):

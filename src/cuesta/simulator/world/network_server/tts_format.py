@@ -3,6 +3,7 @@
 As on the real server, a field with a zero value is omitted.
 """
 
+from collections.abc import Callable
 from typing import Annotated, Literal
 
 import msgspec
@@ -57,6 +58,22 @@ def parse_queue_request(device_id: str, operation: str, body: bytes) -> QueueReq
 
 def encode_queue(queue: tuple[QueueItem, ...]) -> bytes:
     return msgspec.json.encode({"downlinks": list(map(_build_downlink, queue))} if queue else {})
+
+
+def parse_subscription(body: bytes, on_push: Callable[[QueueItem], None]) -> QueueRequest:
+    """Parse a request to `events` for one device."""
+    device_id = msgspec.json.decode(body)["identifiers"][0]["device_ids"]["device_id"]
+    return msgspec.structs.replace(parse_queue_request(device_id, "", b""), on_push=on_push)
+
+
+def encode_stream_events(item: QueueItem | None) -> bytes:
+    """Encode the events of a push, or without `item` the start of the stream."""
+    events: list[dict[str, object]] = [{"name": "events.stream.start"}]
+    if item:
+        events = [
+            {"name": f"as.down.data.{name}", "data": _build_downlink(item)} for name in ("receive", "forward")
+        ]
+    return b"".join(msgspec.json.encode({"result": event}) + b"\n" for event in events)
 
 
 class TtsEncoder:
