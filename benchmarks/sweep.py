@@ -46,6 +46,7 @@ def measure_run(name, seed, variant):
         **{key: (getattr(latency, key) or scenario.max_duration_s) / 60 for key in ("p50", "p99", "max")},
         "downlinks": report.downlinks_per_confirmation,
         "uplinks": report.uplinks_per_confirmation,
+        "percent heard": 100 * report.uplink_delivery_ratio,
     }
 
 

@@ -177,3 +177,38 @@ def test_collar_behind_a_gateway_with_a_slow_clock_gets_an_item_that_has_not_exp
         if update := ranch.handle_event(structs.replace(uplink, received_at=ranch.now - 20)).queue_update:
             lifetimes_s.append(update.expires_at - ranch.now)
     assert lifetimes_s[-1] > 600
+
+
+def test_a_single_missing_sent_event_does_not_free_its_slot():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 5)
+    assert ranch.request_payload(ranch.add_collar(NEW), after_s=2)
+    assert start_transfers(ranch, NEW, 1, after_s=20) == [False]
+
+
+def test_progress_permits_rx2_although_the_sent_event_is_missing():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 1)
+    collar = ranch.add_collar(NEW)
+    collar.receive_downlink(ranch.request_payload(collar), ranch.now)
+    assert ranch.handle_event(ranch.build_uplink(collar, 30, [DISTANT])).enqueue_at
+
+
+@pytest.mark.parametrize(("waiting_count", "is_answered"), [(0, True), (10, False)])
+def test_a_delayed_webhook_is_answered_only_if_its_gateway_has_no_backlog(waiting_count, is_answered):
+    ranch = Ranch()
+    start_transfers(ranch, NEW, waiting_count)
+    collar = ranch.add_collar(NEW)
+    uplink = ranch.build_uplink(collar)
+    ranch.now += 100
+    assert bool(ranch.request_payload(collar, uplink)) == is_answered
+
+
+def test_a_redraw_keeps_the_queue_position_of_the_edit_that_it_supersedes():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 6)
+    straggler = ranch.add_collar(OLD)
+    ranch.update_record(straggler, assignments=(replace(NEW, version=4, assigned_at=START + 10),))
+    assert not ranch.exchange_frames(straggler, after_s=20)
+    start_transfers(ranch, NEW, 160)
+    assert ranch.exchange_frames(straggler, after_s=9.5)

@@ -57,6 +57,8 @@ class AirtimeScheduler(Scheduler):
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
         delivery.withdraw_expected_uplinks()
+        if opportunity.is_delayed and opportunity.backlog_s > MINUTE_S:
+            return False  # The item would leave with the next uplink, in a slot that was not reserved for it.
         priority = _compute_priority(opportunity)
         is_admitted = any(_may_use_route(opportunity, route, priority) for route in routes)
         is_polling = is_admitted or opportunity.has_started  # Then only an urgent one is worth a free slot.

@@ -1,6 +1,7 @@
 """One collar as its ranch's owner knows it: the durable record, and what the latest uplinks reported."""
 
 from collections.abc import Iterable
+from copy import copy
 from operator import attrgetter
 
 from msgspec import Struct, field, structs
@@ -8,7 +9,7 @@ from msgspec import Struct, field, structs
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment, Fence, Point, add_points
-from cuesta.protocol.fragment import Transfer
+from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, POWER_REDUCTION_DB, PollHint, Transfer
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim
 from cuesta.protocol.report import (
     NO_TRANSFER,
@@ -25,6 +26,7 @@ from cuesta.reconciler.uplink_loss import LinkHistory
 from cuesta.reconciler.uplink_order import UplinkOrder, decode_order, encode_order
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
+_NO_COUNTERS = range(0)
 _get_gateway_id = attrgetter("gateway_id")
 _get_preference = attrgetter("rank", "signal_dbm")
 
@@ -39,6 +41,7 @@ class CollarState(Struct, gc=False):
     # The server's first choice first. Unlike a list, a tuple of them is not tracked by the garbage collector.
     receptions: tuple[Reception, ...] = ()
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
+    low_power_counters: range = _NO_COUNTERS  # The uplinks that the latest hint tells to use less power.
     frequency_hz: int = 0
     spreading_factor: int = 0
     bandwidth_hz: int = 0
@@ -112,12 +115,30 @@ class CollarState(Struct, gc=False):
         """Apply an uplink that `order` has accepted. `report` is None if it has none."""
         self.last_seen_at = max(received_at, self.last_seen_at + _MIN_CONTACT_INTERVAL_S)
         self.uplink_at, self.uplink_timestamp = received_at, uplink.received_at
-        self.receptions = _sort_receptions(uplink.receptions)
+        self.receptions = _sort_receptions(self._normalize_receptions(uplink))
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
         self.bandwidth_hz = uplink.bandwidth_hz
         if report is not None:
             self._apply_report(report)
+
+    def _normalize_receptions(self, uplink: Uplink) -> list[Reception]:
+        """Return the receptions of `uplink`, with the `signal_dbm` that full transmit power would give."""
+        if uplink.frame_counter not in self.low_power_counters or self.progress.bitmap or self.is_escaped:
+            return uplink.receptions
+        receptions = list(map(copy, uplink.receptions))
+        for reception in receptions:
+            reception.signal_dbm += POWER_REDUCTION_DB
+        return receptions
+
+    def record_hint(self, hint: PollHint) -> None:
+        """Record the hint that answers the latest uplink."""
+        first_counter = self.order.frame_counter + 1
+        self.low_power_counters = (
+            range(first_counter + hint.acknowledgement_count, first_counter + LOW_POWER_REPORT_COUNT)
+            if hint.lowers_power
+            else _NO_COUNTERS
+        )
 
     def _apply_report(self, report: Report) -> None:
         if status := report.status:
@@ -166,7 +187,7 @@ class CollarState(Struct, gc=False):
     def merge_copy(self, uplink: Uplink) -> None:
         """Add the gateways of another copy of the latest uplink."""
         if self.receptions:
-            receptions = merge_receptions(self.receptions, uplink.receptions)
+            receptions = merge_receptions(self.receptions, self._normalize_receptions(uplink))
             self.has_separate_copies |= len(receptions) > len(self.receptions)
             self.receptions = receptions
 

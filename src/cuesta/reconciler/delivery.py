@@ -55,6 +55,7 @@ class Delivery(Struct, gc=False):
     _expected_arrival_count: float = 0.0
     _checksum_failure_count: int = 0
     _condition_since: float = 0.0
+    _inherited_queued_at: float = 0.0
     _sends_challenge: bool = False
     _answer_arrival_count: float | None = None  # `_expected_arrival_count` at the answer to the challenge.
 
@@ -87,7 +88,18 @@ class Delivery(Struct, gc=False):
     @property
     def queued_at(self) -> float:
         """The time from which this delivery counts as waiting. A move due tomorrow can wait for others."""
-        return max(self.assignment.assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
+        assigned_at = self._inherited_queued_at or self.assignment.assigned_at
+        return max(assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
+
+    def inherit_queue_position(self, previous: "Delivery") -> None:
+        """Keep the waiting time of a superseded edit, so that a redraw does not queue behind later herds."""
+        is_redraw = previous.assignment.activate_at is None and self.assignment.activate_at is None
+        if (
+            is_redraw
+            and previous.condition is None
+            and self.collar.active_version < previous.assignment.version
+        ):
+            self._inherited_queued_at = previous.queued_at
 
     def withdraw_expected_uplinks(self) -> None:
         for uplink in self.expected_uplinks:

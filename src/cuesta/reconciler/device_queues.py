@@ -60,6 +60,11 @@ class DeviceQueues:
         item = self._items.get(dev_eui)
         return item.may_be_queued if item else dev_eui in self.inherited_dev_euis
 
+    def may_hold_fragment(self, dev_eui: str, fragment_key: FragmentKey) -> bool:
+        """Like `may_be_queued`, but a collar that needs another fragment has received the last one."""
+        item = self._items.get(dev_eui)
+        return self.may_be_queued(dev_eui) and (item is None or item.fragment_key == fragment_key)
+
     def is_withdrawn(self, dev_eui: str) -> bool:
         item = self._items.get(dev_eui)
         return item is not None and item.is_withdrawn

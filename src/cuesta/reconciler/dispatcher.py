@@ -65,7 +65,10 @@ class Dispatcher:
             return None
         removal = self.end_delivery(dev_eui)
         if target:
-            self.backlog.add_delivery(delivery := Delivery(collar, target, self._settings.encoding))
+            previous, delivery = delivery, Delivery(collar, target, self._settings.encoding)
+            if previous:
+                delivery.inherit_queue_position(previous)
+            self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
             if collar.last_seen_at and not self._has_uplinks:
                 self._queues.inherited_dev_euis.add(dev_eui)
@@ -116,7 +119,7 @@ class Dispatcher:
         hint = NO_HINT
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
         if windows and receptions:
-            opportunity = self._build_opportunity(delivery, receptions, windows)
+            opportunity = self._build_opportunity(delivery, item, receptions, windows)
             if not (opportunity.candidates and self._scheduler.admit(opportunity)):
                 return queues.flush(dev_eui)
             if settings.poll_hints:
@@ -131,6 +134,7 @@ class Dispatcher:
         if item.has_waited:
             return None
         payload = delivery.build_payload(missing_indices[0], hint)
+        delivery.collar.record_hint(hint)
         expires_at = lifetime_s and delivery.collar.uplink_timestamp + lifetime_s
         must_replace = dev_eui in self._displaced_dev_euis
         return QueueUpdate(item.queue_address, item.port, payload, may_be_queued, expires_at, must_replace)
@@ -150,11 +154,15 @@ class Dispatcher:
         delivery.set_payload_limit(min(limit, windows[0].payload_limit))
 
     def _build_opportunity(
-        self, delivery: Delivery, receptions: Sequence[Reception], windows: tuple[Window, ...]
+        self,
+        delivery: Delivery,
+        item: QueueItem,
+        receptions: Sequence[Reception],
+        windows: tuple[Window, ...],
     ) -> Opportunity:
         collar, payload_bytes = delivery.collar, delivery.plan.payload_bytes
         candidates = self.router.list_candidates(receptions, collar.spreading_factor)
-        is_queue_empty = not self._queues.may_be_queued(collar.record.dev_eui)
+        is_queue_empty = not self._queues.may_hold_fragment(collar.record.dev_eui, item.fragment_key)
         routes = self.router.predict_routes(
             candidates, windows, payload_bytes, collar.uplink_at, is_queue_empty
         )
@@ -174,4 +182,5 @@ class Dispatcher:
             self.router,
             self.gateways.table,
             len(self.backlog.by_version[delivery.assignment.version]),
+            self.accounting.is_uplink_delayed,
         )

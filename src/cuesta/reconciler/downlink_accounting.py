@@ -39,13 +39,13 @@ class DownlinkAccounting:
         )
         self._joined_dev_euis: set[str] = set()
         self._timestamp_age_s = 0.0  # Of the latest uplink.
-        self._is_uplink_delayed = False
+        self.is_uplink_delayed = False
         self._lagging_dev_euis: set[str] = set()
 
     def record_uplink(self, collar: CollarState) -> None:
         """Record the new uplink that `collar` reflects."""
         now = collar.uplink_at
-        self._is_uplink_delayed = self._detect_delay(collar)
+        self.is_uplink_delayed = self._detect_delay(collar)
         self._gateways.record_receptions(collar.receptions, collar.last_seen_at)
         self.reservations.expire_reservations(now)
         if self._guard:
@@ -110,14 +110,14 @@ class DownlinkAccounting:
         """Return False if the fragment must not be enqueued, because it could exceed a duty cycle."""
         collar, routes, now = opportunity.delivery.collar, opportunity.routes, opportunity.now
         if self._guard and lifetime_s:
-            if not routes or self._is_uplink_delayed:
+            if not routes or self.is_uplink_delayed:
                 return False
             claim = self._guard.claim_airtime(
                 collar, opportunity.candidates, opportunity.windows, payload_bytes, lifetime_s
             )
             if claim is None:
                 return False
-        elif routes and not self._is_uplink_delayed:
+        elif routes and not self.is_uplink_delayed:
             airtimes_s = {
                 route.gateway.get_account(route.window.sub_band): route.airtime_s for route in routes
             }

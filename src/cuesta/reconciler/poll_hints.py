@@ -1,9 +1,16 @@
 """Chooses each collar's poll hint from its own uplink loss, its cell's loss and its gateway's backlog."""
 
 from math import ceil, inf
+from statistics import fmean
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
-from cuesta.protocol.fragment import HINT_ACKNOWLEDGEMENT_COUNTS, HINT_INTERVALS_S, PollHint
+from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
+from cuesta.protocol.fragment import (
+    HINT_ACKNOWLEDGEMENT_COUNTS,
+    HINT_INTERVALS_S,
+    POWER_REDUCTION_DB,
+    PollHint,
+)
 from cuesta.reconciler.scheduler import Opportunity
 
 _CONGESTED_FRAMES_PER_UPLINK = 1.5
@@ -15,6 +22,15 @@ _MIN_ACCEPTED_LOSS = 0.004
 _PROMPT_UPLINK_S = 10  # Just after the receive windows have closed.
 _MIN_PROMPT_SLOT_COUNT = 3  # With fewer free slots, the next fragment would probably have to wait.
 _SLOT_MARGIN_S = 0.1  # The next report may be shorter, and so end earlier.
+_COLLIDING_FRAMES_PER_UPLINK = 1.08
+_MIN_LOW_POWER_MARGIN_DB = 20  # The animal can walk to five times its distance from the gateway.
+_MIN_LOW_POWER_BACKLOG_S = 900.0  # With less, the gain is not worth the positions that are lost.
+# At SF7, the network server's ADR already removes spare power.
+_MIN_LOW_POWER_SIGNALS_DBM = {
+    spreading_factor: sensitivity_dbm + POWER_REDUCTION_DB + _MIN_LOW_POWER_MARGIN_DB
+    for spreading_factor, sensitivity_dbm in GATEWAY_SENSITIVITY_DBM.items()
+    if spreading_factor > 7
+}
 
 
 def choose_hint(opportunity: Opportunity) -> PollHint:
@@ -23,12 +39,24 @@ def choose_hint(opportunity: Opportunity) -> PollHint:
     # The two bytes of a timed hint can lengthen a frame by 7%, which matters where airtime is the limit.
     is_timed = delivery.accepts_timed_hint and not gateway.is_short_of_airtime
     if delivery.missing_count == 1:
-        return PollHint(None, _choose_acknowledgement_count(*load), _PROMPT_UPLINK_S if is_timed else None)
+        lowers_power = delivery.accepts_timed_hint and _should_lower_power(opportunity)
+        next_uplink_s = _PROMPT_UPLINK_S if is_timed or lowers_power else None
+        return PollHint(None, _choose_acknowledgement_count(*load), next_uplink_s, lowers_power)
     interval_s = _choose_interval_s(*load)
     return (
         PollHint(interval_s)
         if interval_s or not is_timed
         else PollHint(next_uplink_s=_book_slot(opportunity))
+    )
+
+
+def _should_lower_power(opportunity: Opportunity) -> bool:
+    """The stronger frame survives a collision, so a finished collar gives way to those that still wait."""
+    collar, gateway = opportunity.delivery.collar, opportunity.best_gateway
+    return (
+        gateway.frame_gap.value > _COLLIDING_FRAMES_PER_UPLINK
+        and collar.link.signal_dbm.value > _MIN_LOW_POWER_SIGNALS_DBM.get(collar.spreading_factor, inf)
+        and fmean(other.backlog_s for other in {gateway, *gateway.neighbours}) > _MIN_LOW_POWER_BACKLOG_S
     )
 
 

@@ -2,6 +2,10 @@
 
 Every route that a fragment may take is reserved until its sent event. Without that event the reservation is
 released if the network keeps the duty cycle itself, and stays charged if it does not.
+
+The Things Stack's events name no gateway, so one wrongly released slot makes the following predictions wrong
+too. A single missing event there means that the event is delayed or that the gateway was full, and releases
+nothing (journal/gateway-prediction.md).
 """
 
 from collections.abc import Sequence
@@ -125,7 +129,8 @@ class Reservations:
         if self._settings.must_enforce_duty_cycle:
             self._overdue[dev_eui] = reservation
         elif self._sent_events.are_enabled and not self._sent_events.may_be_refused:
-            _release_capacity(reservation)
+            if self._settings.network_server != "tts" or self._sent_events.are_enqueues_late:
+                _release_capacity(reservation)
             if not is_delayed:  # It may just have missed RX2.
                 self._learn_limits(reservation, is_sent=False)
 
