@@ -30,10 +30,31 @@ A protocol 1 report has no nonce, and those collars cannot change. Only the last
 | Send a fragment of an unused higher version | A healthy collar would begin that transfer, and poll fast for 12 hours. |
 | Send a fragment of the confirmed version in a transfer that no fence uses | A healthy collar ignores it, and the answer cannot predate the confirmation. It needs no stored state, and costs one 5-byte downlink. |
 
-A collar that stored a later move after its loss ignores the probe, but that receipt is itself an answer to a later
-downlink. The first version of this rule combined the latest active section with the latest stored one. That was
-wrong for short reports: if the confirmation arrives late, the latest active section is older than the stored one.
-The lower version must be in the same frame as the stored move, or in a later one.
+### Collars that ignore the probe
+
+A collar that stored a later move after its loss ignores the probe. That receipt was first taken as the proof, and the rule was
+wrong three times: for short reports with a late confirmation, for delayed reports of a stored plan, and for a delayed report from
+before the first fence. Each fix narrowed it. The last compared timestamps, and left some real losses unproved.
+
+Listing the collar's rules showed a second dead end. The highest version ever activated survives the loss, and the collar ignores
+all lower ones: the probe and its due fence too. That version can be unknown to the backend, after an unreported early activation
+or a restore. Such a collar was unfenced and `not_receiving` until the next edit or move. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Reissue when the probe is unanswered | Replayed reports are never answers either, so a long replay would end `synced`. |
+| Probe each version that the collar can have activated | A restore can lose any number of them, and a healthy collar would begin the transfer. |
+| Send a whole malformed body of a version above all others | Every collar reports the failure, which blocks nothing. The version is a hash of the confirmed and last versions, so the answer cannot predate the confirmation. |
+
+This challenge replaced the rule about stored moves. It did not replace the probe: a healthy collar that answers it discards a partial
+transfer, and sends about 4 more bytes in each report until its next fragment.
+
+Two wrong guesses concerned 11-byte reports. The answer and the active section take 95 bits, so they cannot be required in one frame.
+And a collar that acknowledges downlinks sends the answer first, so further probes kept the active section out of the reports that
+followed. Probing now stops at the answer.
+
+A collar that has confirmed nothing has nothing to prove, and is not `synced`. Its plan is reissued on evidence alone: it answered
+the challenge, and then took none of about seven fragments.
 
 ## Which uplink is the latest
 
@@ -44,6 +65,9 @@ uplinks are also remembered by a 4-byte hash. The state is stored with each cont
 A restart just after the server's clock has stepped back has old timestamps, so it is recognised by timestamps that
 advance at the rate of the node's clock. The wrong guess was that no replay does so: webhooks that failed in an outage
 and are retried after equal delays do. Such a series must therefore also last two idle intervals with no other uplink.
+
+Three restamped uplinks from before those 16 still passed as a reset, and set an old position and a false escape. Such a series is now
+answered as before, but its positions count only after 9 minutes. A collar that reports every 300 s loses none by that.
 
 ## Clock skew
 
