@@ -18,8 +18,8 @@ def _check_convergence(world, ranch, name):
     model, collar, device = ranch.model, ranch.collars[name], world.devices[name]
     flash = device.firmware.flash
     versions = [move.version for move in (flash.active, *flash.stored_moves)]
-    holds_lost_version = max(versions) > world.backup_versions.get(name, inf)
-    if holds_lost_version and "unknown_version" in collar["flags"] and not collar["has_due_fence"]:
+    awaits_farmer = max(versions) > world.backup_versions.get(name, inf) and world.has_restored_fence(collar)
+    if awaits_farmer and "unknown_version" in collar["flags"] and not collar["has_due_fence"]:
         return  # After a restore, such a collar keeps what it holds until a farmer chooses a fence.
     shown = {key: collar[key] for key in ("status", "flags", *VERSION_FIELDS)}
     owner = f"{name}, which holds versions {versions} and is shown as {shown},"

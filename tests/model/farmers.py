@@ -156,9 +156,6 @@ class Farmers:
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
             if "changes" in reply.json:
                 ranch.translator.record_ids(step.operation.label, reply.json)
-            for name, collar in model.collars.items():
-                if model.get_due_move(collar, model.now_s).name == step.operation.label:
-                    world.backup_versions.pop(name, None)
 
     def _check_reply(self, ranch, before, step, reply):
         if self._is_optional_refusal(before, step, reply.refusal):
@@ -183,7 +180,8 @@ class Farmers:
             is_edit = isinstance(operation, operations.SaveEdit)
             applies_now = is_edit and (operation.activate_at_s or 0) <= model.now_s
             is_exempt = applies_now or isinstance(operation, operations.ReleaseRanch)
-            return not (is_exempt or model.collars.keys().isdisjoint(self.world.backup_versions))
+            collars = self.world.ranches[step.ranch_index].collars.values()
+            return not is_exempt and any(map(self.world.has_restored_fence, collars))
         if refusal == "not_found":
             return self._change_times_s.get(label, inf) <= self.world.prune_cutoff_s
         is_latest = label == next(reversed(model.changes), None)

@@ -97,7 +97,7 @@ class Faults:
         await world.send_uplink(name, frames[step.index % len(frames)], step.offset_s)
         await check_ranch(world, ranch)
         if before["status"] == "synced" and not (
-            device.has_undetected_fault or name in world.backup_versions
+            device.has_undetected_fault or world.has_restored_fence(before)
         ):
             require_equal("status after a duplicate", name, ranch.collars[name]["status"], "synced")
 
@@ -126,6 +126,7 @@ class Faults:
         world = self.world
         async with Database(self._database_url) as database:
             await restore_backup(database, self._backup_path, replace=True)
+            [[world.version_floor]] = await database.fetch("SELECT version_floor FROM installation")
         await asyncio.sleep(_RELOAD_DELAY_S)
         for ranch, (model, snapshots) in zip(world.ranches, self._backup, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))

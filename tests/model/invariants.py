@@ -38,7 +38,7 @@ async def check_ranch(world, ranch):
 
 def _check_lost_version(world, ranch, name, previous):
     """A collar keeps a version that a restore has lost, until another move is due or it needs a repair."""
-    if not previous or "unknown_version" not in previous["flags"] or name not in world.backup_versions:
+    if not previous or "unknown_version" not in previous["flags"] or not world.has_restored_fence(previous):
         return
     model, ([previous_move, *_], _) = ranch.model, ranch.checked_plans[name]
     is_unchanged = previous_move == model.get_due_move(model.collars[name], model.now_s)

@@ -53,8 +53,8 @@ class World:
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
         self.assignments = AssignmentLog()
         self.counts = Counter()
-        # The restored backup's `desired_version` of each collar for which no farmer has chosen a fence since.
-        self.backup_versions = {}
+        self.backup_versions = {}  # Each collar's `desired_version` in the restored backup.
+        self.version_floor = -1  # Versions from after the latest restore are above it.
         fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):
@@ -78,6 +78,10 @@ class World:
             ),
             None,
         )
+
+    def has_restored_fence(self, collar):
+        """Return whether the due version of `collar`, as the API lists it, is from before a restore."""
+        return collar["due_version"] <= self.version_floor
 
     def set_model(self, ranch, model):
         ranch.model = model
