@@ -1,5 +1,10 @@
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import pytest
+
+from cuesta.server.runtime import batching
 from cuesta.server.runtime.batching import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 
@@ -36,3 +41,19 @@ async def test_the_queue_and_each_batch_are_bounded():
     results = await asyncio.gather(*(batcher.submit(key, 1) for key in range(MAX_QUEUE_LENGTH + 1)))
     assert results == [1] * MAX_QUEUE_LENGTH + [None]
     assert max(map(len, batches)) == MAX_BATCH_SIZE
+
+
+@pytest.mark.parametrize(("duration_s", "expected_pause_s"), [(1, 4), (3, 6), (20, 10)])
+async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, duration_s, expected_pause_s):
+    clock, sleep = SimpleNamespace(now=0), AsyncMock()
+    monkeypatch.setattr(batching, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(batching, "asyncio", SimpleNamespace(Future=asyncio.Future, sleep=sleep))
+
+    async def process_batch(items):
+        clock.now += duration_s
+        return items
+
+    batcher = Batcher(process_batch, BackgroundTasks(), min_interval_s=5, max_pause_s=10)
+    for item in range(2):
+        await batcher.submit(item, item)
+    sleep.assert_awaited_with(expected_pause_s)

@@ -42,7 +42,7 @@ async def build_commands(ranch, dev_eui):
 
 async def test_locked_ranch_delays_only_its_own_receipts_losses_and_escapes(database, ranch, south):
     north_commands, south_commands = await build_commands(ranch, COW_1), await build_commands(south, SPARE)
-    receipts = Receipts(database, FLEET_KEY, BackgroundTasks(), MagicMock())
+    receipts = Receipts(database, FLEET_KEY, BackgroundTasks(), MagicMock(), batch_interval_s=0)
     async with lock_collar(ranch, COW_1):
         delayed = receipts.start_commits(MagicMock(ranch_id=ranch.id), north_commands)
         for _ in range(2):

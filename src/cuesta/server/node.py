@@ -68,7 +68,7 @@ class Node:
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock
         )
-        receipts = Receipts(database, settings.fleet_key, tasks, metrics)
+        receipts = Receipts(database, settings.fleet_key, tasks, metrics, settings.batch_interval_s)
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self.clock)
         ingestion = Ingestion(

@@ -24,11 +24,17 @@ from cuesta.storage.errors import StoreUnavailableError
 
 # A transaction costs the node and the database as much as tens of claims.
 MIN_COMMIT_INTERVAL_S = 0.025
+_MAX_PAUSE_BATCH_COUNT = 3  # Intervals between batches of webhooks, after a slow transaction.
 
 
 class Receipts:
     def __init__(
-        self, database: Database, fleet_key: bytes, tasks: BackgroundTasks, metrics: Metrics
+        self,
+        database: Database,
+        fleet_key: bytes,
+        tasks: BackgroundTasks,
+        metrics: Metrics,
+        batch_interval_s: float,
     ) -> None:
         self._database = database
         self._fleet_key = fleet_key
@@ -37,7 +43,11 @@ class Receipts:
             result: metrics.receipt_claims.labels(result.value) for result in ClaimResult
         }
         self._claims = RanchBatcher(
-            self._commit_claims, tasks, MIN_COMMIT_INTERVAL_S, metrics.receipt_claims.labels("failed").inc
+            self._commit_claims,
+            tasks,
+            MIN_COMMIT_INTERVAL_S,
+            metrics.receipt_claims.labels("failed").inc,
+            _MAX_PAUSE_BATCH_COUNT * batch_interval_s,
         )
         self._losses_by_ranch: dict[str, Batcher[tuple[LoadedRanch, StorageLoss], bool]] = defaultdict(
             lambda: Batcher(self._commit_losses, tasks, MIN_COMMIT_INTERVAL_S)
