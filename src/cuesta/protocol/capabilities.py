@@ -1,5 +1,7 @@
 """What a protocol 2 collar announces. The defaults describe a protocol 1 collar."""
 
+from functools import lru_cache
+
 from msgspec import Struct
 
 from cuesta.protocol.bits import DecodeError
@@ -36,6 +38,7 @@ class Capabilities(Struct, frozen=True, gc=False):
         )
 
     @classmethod
+    @lru_cache(maxsize=64)  # A fleet has few firmware versions, and its collars share the result.
     def from_int(cls, value: int) -> "Capabilities":
         """Decode the field. Its two lowest bits are reserved for later capabilities, and are ignored."""
         library_size, plan_size = (value >> 19) * MIN_LIBRARY_SIZE, value >> 14 & 0x1F

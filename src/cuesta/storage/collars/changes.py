@@ -133,8 +133,6 @@ async def _build_records(
         fences = dict.fromkeys(assignments[version].fence for version in versions if version in assignments)
         return tuple(fence for fence in fences if fence.rings)
 
-    decode_capabilities = cache(Capabilities.from_int)
-
     def get_confirmed_fence(row: Record) -> Fence | None:
         assignment = assignments.get(row["confirmed_version"])
         return assignment.fence if assignment and row["is_confirmed_here"] else None
@@ -149,7 +147,7 @@ async def _build_records(
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
             held_fences=get_held_fences(held),
-            capabilities=row["capabilities"] and decode_capabilities(row["capabilities"]),
+            capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),
             has_wrong_clock=row["has_wrong_clock"],
