@@ -173,7 +173,10 @@ class Node:
     def _may_sleep(self) -> bool:
         """A sleep between batches would delay each round trip of this work."""
         return not (
-            self.database.operation_count or self.ranches.load_count or self.interactive_request_count
+            self.database.operation_count
+            or self.ranches.load_count
+            or self._downlinks.replacement_count
+            or self.interactive_request_count
         )
 
     def _update_ring(self) -> None:

@@ -21,6 +21,7 @@ _REMOVAL_RETRY_DELAYS_S = (1, 4, 15, 40, 60, 60, 60, 60)
 
 class Downlinks:
     def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
+        self.replacement_count = 0  # Updates in progress that may take several consecutive requests.
         self._client = QueueClient(
             Dialect(settings.delivery.network_server),
             settings.network_server_url,
@@ -36,12 +37,15 @@ class Downlinks:
 
     async def update_queue(self, ranch_id: str, update: QueueUpdate) -> bool:
         """Return whether the network server accepted `update`."""
+        self.replacement_count += update.may_be_queued
         try:
             await self._client.update_queue(ranch_id, update)
         except NetworkServerError as error:
             self._failed_counter.inc()
             self._failure_warning.log(ranch_id=ranch_id, reason=str(error))
             return False
+        finally:
+            self.replacement_count -= update.may_be_queued
         (self._removed_counter if update.payload is None else self._enqueued_counter).inc()
         return True
 
