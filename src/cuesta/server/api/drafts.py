@@ -35,7 +35,7 @@ _MAX_ACTIVATION_LAG_S = 300
 
 
 @dataclass(frozen=True)
-class _Drafter:
+class Drafter:
     """What drafts depend on. Its methods are run in a worker thread."""
 
     now: float
@@ -103,7 +103,7 @@ class _Drafter:
 
 async def prepare_edit(context: ApiContext, ranch_id: str, request: EditRequest) -> tuple[Target, EditDraft]:
     async with context.read_ranch(ranch_id) as ranch:
-        drafter = await _load_drafter(ranch, request, [request], request.herd_id, request.dev_euis)
+        drafter = await load_drafter(ranch, request, [request], request.herd_id, request.dev_euis)
     ends_at = drafter.resolve_time(request.until or request.until_local)
     return replace(_build_target(request), ends_at=ends_at), await asyncio.to_thread(
         drafter.build_draft, request
@@ -115,7 +115,7 @@ async def prepare_transit_move(
 ) -> tuple[Target, list[EditDraft], TransitBasis]:
     """Return the target, the transit fence and the destination, and their basis."""
     async with context.read_ranch(ranch_id) as ranch:
-        drafter = await _load_drafter(ranch, request, [request], request.herd_id)
+        drafter = await load_drafter(ranch, request, [request], request.herd_id)
         herd = (await load_plans(ranch, [request.herd_id], with_collars=False)).get_herd(request.herd_id)
         ends_at = drafter.resolve_time(request.activate_at or request.activate_at_local) or 0
         starts_at = drafter.resolve_time(request.transit_start_at or request.transit_start_at_local)
@@ -139,7 +139,7 @@ async def prepare_plan(
     context: ApiContext, ranch_id: str, herd_id: str, request: PlanRequest
 ) -> list[EditDraft]:
     async with context.read_ranch(ranch_id) as ranch:
-        drafter = await _load_drafter(ranch, request, request.moves, herd_id)
+        drafter = await load_drafter(ranch, request, request.moves, herd_id)
         sources = await fetch_edits(ranch, [move.id for move in request.moves if move.id])
 
     def build_draft(move: PlanMove) -> EditDraft:
@@ -160,18 +160,18 @@ def _build_target(request: EditRequest) -> Target:
     )
 
 
-async def _load_drafter(
+async def load_drafter(
     ranch: RanchSnapshot,
     request: EditRequest | PlanRequest,
     moves: Sequence[EditRequest | PlanMove],
     herd_id: str | None,
     collar_names: Sequence[str] | None = None,
-) -> _Drafter:
+) -> Drafter:
     dev_euis = collar_names and await resolve_collars(ranch, collar_names)
     points = await list_positions(ranch, herd_id=herd_id, dev_euis=dev_euis)
     paddock_ids = [move.paddock_id for move in moves if move.paddock_id]
     records = await fetch_edit_features(ranch.connection, ranch.ranch_id, paddock_ids)
-    return _Drafter(
+    return Drafter(
         now=ranch.plan_time,
         time_zone=ZoneInfo((await fetch_ranch(ranch.connection, ranch.ranch_id)).time_zone),
         positions={dev_eui: convert_to_degrees(point) for dev_eui, point in points.items()},

@@ -24,8 +24,13 @@ class Registration(Struct, frozen=True, gc=False):
 
 async def lock_collars(connection: Connection, dev_euis: Sequence[str]) -> None:
     """All transactions lock collars in this order, so they cannot deadlock."""
+    # asyncpg takes over 1 ms to encode an array of 1,000 strings.
     await connection.execute(
-        "SELECT FROM collars WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE", dev_euis
+        """
+        SELECT FROM collars WHERE dev_eui = ANY (string_to_array($1, ','))
+        ORDER BY dev_eui FOR NO KEY UPDATE
+        """,
+        ",".join(dev_euis),
     )
 
 

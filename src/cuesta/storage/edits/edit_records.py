@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, fields, replace
 from functools import lru_cache
 
+import msgspec
 from asyncpg import Record
 
 from cuesta.domain.state import EditDraft, PlanState
@@ -32,8 +33,8 @@ class Edit(EditDraft):
 
 
 _FIELD_NAMES = [field.name for field in fields(Edit) if field.name != "previous_fence"]
-EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name != "submitted_geometry") + (
-    ", (SELECT previous_fence FROM versions v"
+EDIT_COLUMNS = ", ".join(name for name in _FIELD_NAMES if name not in ("submitted_geometry", "warnings")) + (
+    ", warnings::text, (SELECT previous_fence FROM versions v"
     " WHERE v.ranch_id = edits.ranch_id AND v.version = edits.version LIMIT 1)"
 )
 _INSERT_EDIT = "INSERT INTO edits (ranch_id, {}) VALUES ($1, {})".format(
@@ -51,9 +52,11 @@ _COPY_EDITS = """
 decode_fence = lru_cache(maxsize=2048)(Fence.from_bytes)
 
 
+@lru_cache(maxsize=2048)
 def parse_edit(row: Record) -> Edit:
     """Convert a row of `EDIT_COLUMNS`."""
     values = dict(row.items())
+    values["warnings"] = msgspec.json.decode(row["warnings"])
     values["fence"] = decode_fence(row["fence"])
     values["previous_fence"] = row["previous_fence"] and decode_fence(row["previous_fence"])
     return Edit(**values)

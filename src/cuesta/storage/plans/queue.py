@@ -16,11 +16,13 @@ async def check_queue(ranch: LockedRanch, before: PlanState, issue: Issue, is_ur
     following = [each for each in before.cohorts if each.herd_key in herd_keys and not each.individual_moves]
     [(queue_length, queued_count, is_redraw)] = await ranch.connection.fetch(
         """
-        SELECT count(*) FILTER (WHERE queued_at > $2), count(*) FILTER (WHERE dev_eui = ANY ($3)),
+        SELECT count(*) FILTER (WHERE queued_at > $2),
+            count(*) FILTER (WHERE dev_eui = ANY (string_to_array($3, ','))),
             bool_or(queued_at > $2 AND cohort_id = ANY ($4))
         FROM collars WHERE ranch_id = $1 AND queued_at IS NOT NULL
         """,
-        *(ranch.ranch_id, ranch.now - QUEUE_EXPIRY_S, dev_euis, [each.cohort_id for each in following]),
+        *(ranch.ranch_id, ranch.now - QUEUE_EXPIRY_S, ",".join(dev_euis)),
+        [each.cohort_id for each in following],
     )
     added_count = len(dev_euis) - queued_count
     if is_urgent:

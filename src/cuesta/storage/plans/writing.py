@@ -57,7 +57,7 @@ _UPDATE_COLLARS = """
             WHEN desired_version = $5 OR (stored_version > confirmed_version AND stored_version = ANY ($8))
             THEN queued_at ELSE coalesce(queued_at, $9)
         END
-    WHERE dev_eui = ANY ($1)
+    WHERE dev_eui = ANY (string_to_array($1, ','))
 """
 
 
@@ -134,7 +134,7 @@ async def _write_collars(
         herd, versions = herds[cohort.herd_key], cohort.schedule.versions
         edit_version = max(issue.edit_versions.get(edit_id, 0) for edit_id in cohort.edit_ids) or None
         kept_versions = [version for version in versions if version <= before.last_version]
-        identity = cohort.changed_dev_euis, cohort.cohort_id, herd.herd_id, ranch.revision
+        identity = ",".join(cohort.changed_dev_euis), cohort.cohort_id, herd.herd_id, ranch.revision
         updates.append((*identity, versions[-1], edit_version, herd.version, kept_versions, ranch.now))
         moved_dev_euis |= set(cohort.changed_dev_euis).difference(members.get(cohort.cohort_id, ()))
     await ranch.connection.executemany(_UPDATE_COLLARS, updates)
