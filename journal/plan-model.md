@@ -23,7 +23,8 @@ The alternatives were compared by reasoning; only the chosen ones were built.
 
 ## Wrong guesses
 
-- Refusing a transfer whose ear tag exists in the new ranch. Ranches number their animals independently, so the tag is erased.
+- Refusing a transfer whose ear tag exists in the new ranch. Ranches number their animals independently. Erasing the tag
+  instead was a silent loss, so it now gets the former ranch's id.
 - Finding an edit's move by its id. A cancellation assigns the due fence again as a new edit, so a move keeps both ids.
 - Checking only a transit's origin in its transaction. The model-based test found a race in which the default start
   came from a plan that no longer existed. The herd's version is checked too, and the fence is built again.

@@ -42,7 +42,7 @@ power loss or systemd. The console, `cuesta deploy` and the pages about real net
 | A repeated `PUT` of a plan got 404 once its herd had been renamed or merged. | The fault runs: 25 of 538 repetitions | Fixed |
 | `cuesta forecast` needed a paddock's id, which no table prints. | The manual | Fixed |
 | After a machine's pause, a collar whose first fence was a scheduled move was falsely flagged `storage_lost`, and its plan was reissued (P3). A delayed report from before that activation reproduces it. | The run on c6ab567 | Fixed after the last independent run: the report must be the latest that the node knows, and its uplink's timestamp must follow the confirmation. The time of the webhook's arrival was tried first, and a pause defeats it. |
-| A release waits for an import into the same ranch. With 100,000 collars on an overloaded machine it took 18 s, and attempts got 503 meanwhile. All collars were released. | A targeted run | Open; the clients retry. |
+| A release waits for an import into the same ranch. With 100,000 collars on an overloaded machine it took 18 s, and attempts got 503 meanwhile. All collars were released. | A targeted run | Fixed: the release [preempts](preemption.md) the import. |
 | A 0.1.0 node that is paused through the migration then fails every ranch read and write, and loses no edit. It still reports ready, and delivers its cached fence if webhooks reach it. | A targeted run | Open; the upgrade stops those nodes. |
 
 A cold start that took 75 s first looked like a defect. The host's disk had stalled: one `fsync` pass took over 20 s.
