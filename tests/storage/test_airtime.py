@@ -1,14 +1,23 @@
 """Node processes that share one gateway through the database."""
 
 import asyncio
+from datetime import UTC, datetime, timedelta
 from random import Random
 from uuid import uuid4
 
 import pytest
 
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.operations import backup as commands
 from cuesta.lorawan.regions import EU868
-from cuesta.reconciler.airtime_ledger import LEASE_DURATION_S, AirtimeAccount, AirtimeClaim
+from cuesta.reconciler.airtime_ledger import (
+    LEASE_CHARGE_DURATION_S,
+    LEASE_DURATION_S,
+    AirtimeAccount,
+    AirtimeClaim,
+)
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
+from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 
 FRAME_S = 0.37
 
@@ -74,3 +83,55 @@ async def test_reserve_is_never_overcommitted_by_restarts(database):
     assert sum(fractions) <= 0.04
     await release_reserve(database, process_ids[0])
     assert await renew_reserve(database, process_ids[-1], 0.01, 0.04, 60) > 0.005
+
+
+async def spend_airtime(database, now, lease_count=10):
+    """Return the number of frames that a new process sends before it stops."""
+    process, sent_count = Process(database), 0
+    for _ in range(lease_count):
+        await process.renew_lease(now)
+        sent_count += process.send_frames(now, 10)
+    await process.renew_lease(now, is_in_use=False)
+    return sent_count
+
+
+async def test_replacing_restore_keeps_the_airtime_of_stopped_nodes(database, tmp_path):
+    await write_backup(database, tmp_path / "backup.zip")
+    assert await spend_airtime(database, 0, lease_count=5) == 50
+    await renew_reserve(database, uuid4(), 0.02, 0.04, 60)
+    await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    assert await spend_airtime(database, 1) == 42
+    assert await renew_reserve(database, uuid4(), 0.02, 0.04, 60) == 0.01
+
+
+@pytest.mark.parametrize("source", ["archive", "file", "file, twice"])
+async def test_airtime_that_a_restore_has_lost_counts_as_spent(
+    database, open_database, create_database, tmp_path, source
+):
+    if source == "archive":
+        await finish_archive_restore(database)
+    else:
+        await write_backup(database, tmp_path / "backup.zip")
+        database = open_database(create_database())
+        for _ in source.split():
+            await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    assert await spend_airtime(database, 0) == 0
+    assert await renew_reserve(database, uuid4(), 0.01, 0.04, LEASE_CHARGE_DURATION_S) == 0
+
+
+async def test_wait_for_lost_airtime_counts_from_the_stated_time(
+    database, open_database, create_database, tmp_path, capsys
+):
+    await write_backup(database, tmp_path / "backup.zip")
+    restored = open_database(url := create_database())
+    await restore_backup(restored, tmp_path / "backup.zip", replace=False)
+
+    async def state_loss(age_minutes):
+        lost_at = datetime.now(UTC) - timedelta(minutes=age_minutes)
+        await asyncio.to_thread(commands.restore_airtime, lost_at.isoformat(), url)
+        return "no fence is delivered until" in capsys.readouterr().out, await spend_airtime(restored, 0)
+
+    with pytest.raises(CommandError, match="in the future"):
+        await state_loss(-60)
+    assert await state_loss(75) == (True, 0)
+    assert await state_loss(83) == (False, 92)

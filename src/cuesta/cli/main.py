@@ -58,6 +58,9 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("backup", "operations.backup:back_up_database", OPERATE, "Write a backup of the database."),
     CommandEntry("restore", "operations.backup:restore_database", OPERATE, "Restore a backup."),
     CommandEntry(
+        "restore-airtime", "operations.backup:restore_airtime", OPERATE, "Shorten the wait for airtime."
+    ),
+    CommandEntry(
         "restore-destinations",
         "operations.backup:restore_destinations",
         OPERATE,

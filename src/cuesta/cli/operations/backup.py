@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -10,11 +10,14 @@ import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import print_table, stderr
+from cuesta.cli.common.session import parse_time
+from cuesta.reconciler.airtime_ledger import LEASE_CHARGE_DURATION_S
 from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import remove_node
 from cuesta.storage.errors import BackupError, RequestError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup import Manifest, restore_backup, write_backup
+from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss, fetch_airtime_lost_at
 from cuesta.storage.maintenance.restored_destinations import (
     SuspendedDestination,
     list_suspended_destinations,
@@ -83,6 +86,33 @@ def restore_database(
             f"Suspended {len(suspended_destinations):,} notification destinations, which may have been "
             "removed after the backup. Select the valid ones with `cuesta restore-destinations`."
         )
+    _print_airtime_wait(database_url)
+
+
+def restore_airtime(
+    lost_at: Annotated[
+        str,
+        typer.Argument(metavar="TIME", help="When the former database last served a node; local by default."),
+    ],
+    database_url: DatabaseUrlOption,
+) -> None:
+    """Shorten the wait for gateway airtime after a restore, by stating when the former database was lost."""
+    time = parse_time(lost_at).astimezone()
+    _run_operation(database_url, "Saving", lambda database: backdate_airtime_loss(database, time))
+    if not _print_airtime_wait(database_url):
+        print("No airtime is unknown. Waiting deliveries resume within a minute.")
+
+
+def _print_airtime_wait(database_url: str) -> bool:
+    lost_at = _run_operation(database_url, "Reading airtime", fetch_airtime_lost_at)
+    if lost_at is None or (end := lost_at + timedelta(seconds=LEASE_CHARGE_DURATION_S)) < datetime.now(UTC):
+        return False
+    print(
+        "The gateways' recent airtime is unknown. Unless the network enforces the duty cycle, no fence is "
+        f"delivered until {end:%Y-%m-%d %H:%M %Z}. If the former database was lost before this restore, say "
+        "when with `cuesta restore-airtime TIME`."
+    )
+    return True
 
 
 def restore_destinations(

@@ -13,6 +13,10 @@ _LOCK_GATEWAYS = f"""
     SELECT pg_advisory_xact_lock({_LOCK_CLASS}, key)
     FROM (SELECT DISTINCT hashtext(unnest($1::text[])) AS key ORDER BY 1) AS keys
 """
+# A restore has lost the records of any lease that is older than this.
+_SELECT_LOSS_AGE = (
+    "SELECT coalesce(date_part('epoch', now() - airtime_lost_at), 'infinity') FROM installation"
+)
 _SELECT_OTHER_CHARGES = """
     WITH batch AS (
         SELECT * FROM unnest($1::text[], $2::int4[], $3::float8[]) AS batch (gateway_id, sub_band_hz, now)
@@ -42,9 +46,11 @@ async def exchange_airtime(
             _SELECT_OTHER_CHARGES, gateway_ids, sub_bands_hz, [report.now for report in reports], process_id
         ):
             other_charges[gateway_id, sub_band_hz] += zip(expiry_times, airtimes_s, strict=True)
+        loss_age_s = await connection.fetchval(_SELECT_LOSS_AGE)
         grants, rows = [], []
         for key, report in zip(keys, reports, strict=True):
-            grants.append(grant := grant_lease(report, other_charges[key]))
+            lost_lease = report.lease_charged_until - loss_age_s, report.limit_s
+            grants.append(grant := grant_lease(report, [*other_charges[key], lost_lease]))
             charges = [*report.charges, (report.lease_charged_until, grant.lease_s)]
             rows.append((*key, process_id, *zip(*charges, strict=True)))
         await connection.executemany(_REPLACE_CHARGES, rows)
@@ -54,10 +60,12 @@ async def exchange_airtime(
 async def renew_reserve(
     database: Database, process_id: UUID, max_fraction: float, total_fraction: float, charge_duration_s: float
 ) -> float:
-    """Return the process's share, which never falls. It is at most half of what the others leave."""
+    """Return the process's share, at most half of what the others leave. Only a restore lowers it."""
     async with database.write() as connection:
         await connection.execute("SELECT pg_advisory_xact_lock($1)", _LOCK_CLASS)
         await connection.execute("DELETE FROM airtime_reserves WHERE charged_until < now()")
+        if await connection.fetchval(_SELECT_LOSS_AGE) < charge_duration_s:
+            return 0.0
         fraction: float = await connection.fetchval(
             """
             INSERT INTO airtime_reserves AS stored

@@ -18,6 +18,7 @@ from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance.replaced_state import ReplacedState
+from cuesta.storage.maintenance.restored_airtime import mark_airtime_lost
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
@@ -89,6 +90,7 @@ async def finish_archive_restore(database: Database) -> None:
         await _advance_counters(connection, written_at, 0)
         await suspend_unknown_tokens(connection)
         await suspend_unknown_destinations(connection)
+        await mark_airtime_lost(connection)
         await connection.execute("UPDATE installation SET backed_up_at = NULL")
 
 

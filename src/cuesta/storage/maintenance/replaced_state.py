@@ -1,22 +1,25 @@
-"""What a restore keeps of the database that it replaces: its keys, revocations and notification URLs."""
+"""What a restore keeps of the database that it replaces: keys, revocations, notification URLs and airtime."""
 
 from dataclasses import dataclass
 from typing import Self
 
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.maintenance.keys import FleetKeyError, verify_fleet_key
+from cuesta.storage.maintenance.restored_airtime import keep_replaced_airtime
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 
 
 @dataclass(frozen=True)
 class ReplacedState:
-    """The rows of four tables as JSON, which is independent of the schema version."""
+    """The rows of six tables as JSON, which is independent of the schema version."""
 
     installation: str
     signing_keys: str
     tokens: str
     destinations: str
+    airtime_charges: str
+    airtime_reserves: str
 
     @classmethod
     async def fetch(cls, connection: Connection) -> Self:
@@ -40,6 +43,9 @@ class ReplacedState:
         )
         await suspend_unknown_tokens(connection, self.tokens)
         await suspend_unknown_destinations(connection, self.destinations)
+        await keep_replaced_airtime(
+            connection, self.installation, self.airtime_charges, self.airtime_reserves
+        )
 
 
 async def _dump_table(connection: Connection, table: str) -> str:

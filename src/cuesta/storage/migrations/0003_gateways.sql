@@ -41,3 +41,6 @@ CREATE TABLE airtime_reserves (
     fraction float8 NOT NULL,
     charged_until timestamptz NOT NULL
 );
+
+-- See storage/maintenance/restored_airtime.py.
+ALTER TABLE installation ADD airtime_lost_at timestamptz;
