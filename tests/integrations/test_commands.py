@@ -88,6 +88,20 @@ async def test_tts_check_says_what_to_change(tts, parameters, setting, expected_
     assert expected_advice in get_advice(findings)[setting]
 
 
+@pytest.mark.parametrize(
+    ("fields", "rights", "expected_status"),
+    [
+        ({"enforce_duty_cycle": True}, ["RIGHT_GATEWAY_INFO"], "ok"),
+        ({}, ["RIGHT_GATEWAY_INFO"], "change"),
+        ({}, [], "unknown"),
+    ],
+)
+async def test_tts_check_reports_a_gateway_without_a_duty_cycle(tts, fields, rights, expected_status):
+    tts.gateways, tts.gateway_rights = [{"ids": {"gateway_id": "tts-mast"}, **fields}], rights
+    _, findings = await run_command("tts", tts, *SETUP)
+    assert (findings[-1]["setting"], findings[-1]["status"]) == ("Duty cycle", expected_status)
+
+
 async def test_tts_check_waits_while_it_is_rate_limited(tts):
     await run_command("tts", tts, *SETUP)
     tts.rate_limited_count = 2
@@ -110,7 +124,7 @@ async def test_tts_settings_are_unknown_before_the_first_join(tts):
     tts.add_device("00C0FFEE00000011", {})
     tts.mac_parameters = None
     _, findings = await run_command("tts", tts, *SETUP)
-    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown"]
+    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown", "unknown"]
 
 
 async def test_invalid_key_gives_the_message_of_the_server(tts):
@@ -118,10 +132,11 @@ async def test_invalid_key_gives_the_message_of_the_server(tts):
         await run_command("tts", tts, "check", key="wrong")
 
 
-async def test_chirpstack_setup_can_be_repeated_and_checks_the_profile(chirpstack):
+@pytest.mark.parametrize("rx1_delay_s", [0, 6])
+async def test_chirpstack_setup_can_be_repeated_and_checks_the_profile(chirpstack, rx1_delay_s):
     chirpstack.add_device("00C0FFEE00000011", {})
     assert (await run_command("chirpstack", chirpstack, *SETUP, "--ranch", "north"))[0] == 0
-    chirpstack.profile.rx1_delay = 0
+    chirpstack.profile.rx1_delay = rx1_delay_s
     exit_code, findings = await run_command("chirpstack", chirpstack, *SETUP)
     assert (exit_code, list(get_advice(findings))) == (1, ["RX1 delay"])
     assert chirpstack.integration.event_endpoint_url == f"{CUESTA_URL}/v1/webhooks/chirpstack"

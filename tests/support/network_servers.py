@@ -29,6 +29,8 @@ class FakeTts:
         self.devices = []
         self.mac_parameters = {"rx1_delay": 5, "rx2_data_rate_index": 3}
         self.webhook = None
+        self.gateways = []
+        self.gateway_rights = ["RIGHT_GATEWAY_INFO"]
 
     def add_device(self, dev_eui, attributes):
         self.devices.append(
@@ -88,8 +90,12 @@ class FakeTts:
         if path == "/api/v3/as/webhooks/collars/cuesta":
             self.webhook = body["webhook"] if request.method == "PUT" else self.webhook
             return (200, self.webhook) if self.webhook else (404, {"message": "entity not found"})
-        if path == "/api/v3/gateways/tts-mast":
-            return 200, {"name": "Hill mast"}
+        if content := {
+            "/api/v3/gateways": {"gateways": self.gateways},
+            "/api/v3/gateways/tts-mast": {"name": "Hill mast"},
+            "/api/v3/gateways/tts-mast/rights": {"rights": self.gateway_rights},
+        }.get(path):
+            return 200, content
         if path == "/api/v3/applications/collars/devices":
             limit, page = int(request.query_params["limit"]), int(request.query_params["page"])
             devices = self.devices[(page - 1) * limit : page * limit]

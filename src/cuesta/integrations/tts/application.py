@@ -3,11 +3,12 @@
 import itertools
 import math
 from collections import Counter
+from contextlib import suppress
 from typing import Any
 
 from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
-from cuesta.integrations.errors import NotFoundError
+from cuesta.integrations.errors import NotFoundError, PermissionDeniedError
 from cuesta.integrations.findings import Finding
 from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_identifier
 from cuesta.integrations.tts.webhook import FIELD_MASK_PATHS
@@ -24,6 +25,7 @@ _PRIORITY_ADVICE = (
     "Keep ns.downlink-priorities.max-application-downlink at its default, high. "
     "A lower cap withholds up to 40% of each gateway's duty cycle."
 )
+_DUTY_CYCLE_REMEDY = "Enable enforce_duty_cycle on every gateway. The nodes rely on it."
 _UNHEALTHY_ADVICE = (
     "The server may be dropping every uplink. Check that it reaches the webhook's URL with the right token, "
     "then run `cuesta network-server setup`, which resets the status."
@@ -70,17 +72,40 @@ class TtsApplication:
             await self._check_webhook(),
             *await self._check_receive_windows(rx2_spreading_factor),
             Finding("Priority", "unknown", f"{DOWNLINK_PRIORITY} is requested", _PRIORITY_ADVICE),
+            await self._check_duty_cycle(),
         ]
 
     async def _fetch_devices(self) -> list[dict[str, Any]]:
-        path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id&limit={PAGE_SIZE}"
-        devices = []
+        path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id"
+        return await self._fetch_pages(path, "end_devices")
+
+    async def _fetch_pages(self, path: str, field_name: str) -> list[dict[str, Any]]:
+        entries = []
         for page_number in itertools.count(1):
-            page = (await self._api.fetch_json(f"{path}&page={page_number}")).get("end_devices", [])
-            devices += page
+            page = (await self._api.fetch_json(f"{path}&limit={PAGE_SIZE}&page={page_number}")).get(
+                field_name, []
+            )
+            entries += page
             if len(page) < PAGE_SIZE:
                 break
-        return devices
+        return entries
+
+    async def _check_duty_cycle(self) -> Finding:
+        gateways = []
+        with suppress(PermissionDeniedError, NotFoundError):
+            gateways = await self._fetch_pages(
+                "gateways?field_mask=enforce_duty_cycle&order=gateway_id", "gateways"
+            )
+        ids = [each["ids"]["gateway_id"] for each in gateways if not each.get("enforce_duty_cycle")]
+        if gateways and not ids:
+            return Finding("Duty cycle", "ok", f"enforced on {len(gateways)} gateways")
+        # The server also omits the field if the key may not read it.
+        for gateway_id in ids:
+            rights = await self._api.fetch_json(f"gateways/{validate_identifier(gateway_id)}/rights")
+            if "RIGHT_GATEWAY_INFO" in rights.get("rights", ()):
+                value = f"not enforced on {len(ids)} of {len(gateways)} gateways, such as {gateway_id}"
+                return Finding("Duty cycle", "change", value, _DUTY_CYCLE_REMEDY)
+        return Finding("Duty cycle", "unknown", "the key cannot list and view gateways", _DUTY_CYCLE_REMEDY)
 
     async def _check_webhook(self) -> Finding:
         field_mask = ",".join(("base_url", "paused", "health_status", *_MESSAGE_TYPES))
