@@ -100,7 +100,10 @@ SUITES = {
             "-gps-error": {"collar.gps_error_m": 5},
         }.items()
     ],
-    "week": [Case("week", "week", {}, ("default",)), Case("week-outage", "week", WEEK_OUTAGE, ("default",))],
+    "week": [
+        Case(f"week{name}", "week", overrides, ("default",))
+        for name, overrides in {"": {}, "-protocol-1": PROTOCOL_1, "-outage": WEEK_OUTAGE}.items()
+    ],
     "poor-clocks": [Case("storm-poor-clocks", "storm", POOR_CLOCKS, ("default",))],
     "large-downlinks": [
         Case("dawn-242", "dawn", {"collar.max_downlink_bytes": 242}, ("default",)),
@@ -176,6 +179,10 @@ def format_figures(report):
         f"per minute {report['confirmations_per_minute'] or 0:.0f}, "
         f"estimates {report['completion_estimates']['p90_within_25_percent_ratio']:.2f}, "
         f"on time {report['scheduled_moves']['within_5_s_ratio']}, "
+        f"protocol 1 {format_minutes(report['protocol_1_latency_s']['p99'])}, "
+        f"unfenced {report['unfenced_animal_s']:.0f} s, "
+        f"closing {report['handovers']['closing_delay_s']['max']} s, "
+        f"stimuli {report['handovers']['walking_stimulus_count']}, "
         f"unconfirmed {report['unconfirmed_count']}, violations {len(report['violations'])}"
     )
 
@@ -185,6 +192,7 @@ def main():
     parser.add_argument("suites", nargs="+", choices=SUITES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
     parser.add_argument("--policies", nargs="+", choices=POLICIES, help="replaces each suite's policies")
+    parser.add_argument("--cases", nargs="+", help="runs only the cases with these names")
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs")
     parser.add_argument("--in-process", action="store_true")
@@ -206,6 +214,7 @@ def main():
             executor.submit(execute_case, case, seed, policy_name)
             for suite in options.suites
             for case in SUITES[suite]
+            if not options.cases or case.name in options.cases
             for policy_name in options.policies or case.policies
             for seed in options.seeds
         ]

@@ -28,7 +28,7 @@ test failure. These points needed a guess:
 | Is the due flag sent without an activation time? | No |
 | Does a failure state expire, or block lower versions? | Neither |
 
-The two pages now cover each point, and explain the vectors' different names for states. There are no protocol 2 vectors.
+The two pages now cover each point, and explain the vectors' different names for states.
 
 ## Gaps in the conformance cases
 
@@ -59,6 +59,19 @@ Those cases were written for known survivors, so 22 new defects were then plante
 
 With cases for these too, all 198 defects fail with seed 0. The survival rate did not fall between the sets, so a third would
 probably find more gaps.
+
+### Later rules
+
+The same method, with another model that had not read the reference collar, added two rules. The C collar passed at its first run each time, and the
+conformance cases, written independently of the defects, detected all of them.
+
+| Rule | New defects | Guesses, now specified |
+|---|---|---|
+| [Tolerance during a handover](handover-stimuli.md) | 13 | A fix from before the activation counts as the preceding one, and so does an invalid fix |
+| Low-power hint, which replaced doubling and its 3 defects | 7 | None |
+
+That makes 215 defects. The reference collar produced the protocol 2 vectors, and the C collar reproduces their steps. Before the low-power hint, it also
+passed seeds 1 to 12 as a protocol 1 collar and with Cuesta's capabilities.
 
 ## Running the defects in the test suite
 

@@ -80,7 +80,4 @@ receipt would be shorter too, but a proof would then show tags that no collar ha
 - The checker first required a handover to keep all earlier fences open. A history does not record their closing, so every second move failed.
 - Storm stays about a minute above its target of 62. Over seeds 201 to 203, acknowledgements at doubling intervals gave 61.4, 61.3 and 62.7 min against
   62.1, 61.8 and 61.8, so the scheduler does not use them. They cannot gain much: the p99 until a collar *enforces* the fence is already 60.9.
-- With 5 m of GPS error, 0.3% of walks get a stimulus. In a sample of 9, all were within 10 m of the outer boundary, at least 26 m from the
-  opening, and before the previous fence had closed: they would happen at any fence. Ignoring them would need a perimeter that is 13 m
-  wider during a handover, which could reach a road. A few seemed to be in the passage even without GPS error. Replaying 34,200 walks
-  found one such case, in a thin notch of the perimeter 85 m from the opening, so the measure was corrected.
+- With 5 m of GPS error, 0.3% of walks got a stimulus. [handover-stimuli.md](handover-stimuli.md) has the causes and the rule that removed them.

@@ -31,6 +31,27 @@ Latency p50 / p99 / maximum in seconds.
 Downlinks per confirmation were identical on every seed. The clocks differ by at most 1 s, and the seeds' p99 by
 39 s. This is The Things Stack's dialect; ChirpStack's shorter deadline is more sensitive to an overloaded host.
 
+## Few large cells over days
+
+`season` and `week` took 20 to 35 minutes, and left half of 8 cores idle. They have four cells. The largest sends 0.5 to 1.1 million
+uplinks, which are about 0.3 simulated seconds apart, so each webhook is answered before the next is sent. A run is one chain of round trips from the
+simulator through nginx to a node. Reading back, checking 1.8 million events and the report took 22 s of a 16-minute `week`.
+
+The first guess was the nodes' 8 ms batch interval, but accelerated runs already disable it. One idle cell of 1,019 collars, on an 8-core
+virtual machine, two alternating samples of 30 s:
+
+| Option | Simulated minutes | |
+|---|---|---|
+| As it is | 132, 185 | 0.8 to 1.1 ms per uplink: 55% simulator, 31% node, 14% nginx |
+| Every process on the same two cores | 158, 136 | No gain |
+| 1 status read a second on each node, not 25 | 175, 160 | No gain |
+| Send the webhooks of 2 simulated seconds together | 304, 319 | Rejected: it adds up to 2 s to the backend's latency |
+
+Keeping idle cores awake did not help either: 82 s against 87 s for one rollout. The simulator's profile is flat. The radio model has 57%
+of it, and no single function has more than 6%. The host matters more than any option: one run went from 82 to 330 simulated minutes a
+minute, and stayed there through later rollouts. Nothing was changed. Batching only while no collar is pending was not built. It would apply to
+about half of `season`, and would assume that the backend is idle then, which is part of what a run checks.
+
 ## Faults
 
 Cells run in real time until the standbys have caught up and the probes succeed, not only for the fault's duration.
