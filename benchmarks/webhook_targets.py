@@ -4,7 +4,8 @@
 
 Each line is one phase: uplinks answered per second, failed webhooks, enqueues per uplink, p99 of webhooks and
 of enqueues, node CPU per uplink (and without the API), the busiest node's main process, and the cores of the
-nodes, the load balancers and the store. Collars speak protocol 1, which every checkout supports.
+nodes, the load balancers and the store. Collars speak protocol 1, which every checkout supports. For the
+conditions of production, add `--protocol-1-fraction=0 --tls`.
 """
 
 import argparse
@@ -17,7 +18,6 @@ from benchmarks.checkouts import use_checkout
 from cuesta.cli.simulation import bench as bench_command
 
 RAMP_RATES = [2000, 3000, 3400, 3800, 4200, 4600, 5000]  # Per node.
-TIMELINE_S = 15
 
 
 def list_rates(*rates):
@@ -49,7 +49,9 @@ def print_report(report):
         print_phase(phase, duration_s)
     if len(report.phases[0].services) > len(report.phases[-1].services):
         for name, start_s in [("start", 0), ("kill", len(report.timeline) - duration_s)]:
-            print(f" p99 from the {name}:", *map(format_p99, report.timeline[start_s : start_s + TIMELINE_S]))
+            for operation, timeline in [("webhook", report.timeline), ("enqueue", report.enqueue_timeline)]:
+                seconds = timeline[start_s : start_s + duration_s]
+                print(f" {operation} p99 from the {name}:", *map(format_p99, seconds))
     print(
         f" failures {report.failure_statuses}, slow path {report.slow_path_count},",
         f"wrong {len(report.violations)},",
