@@ -32,7 +32,9 @@ async def run_bench(*options, **environment):
     return process.returncode, stderr.decode() if process.returncode else json.loads(stdout)
 
 
-@pytest.mark.parametrize("options", [(), ("--dialect=chirpstack", "--mix=enqueue-heavy", "--no-deduplicate")])
+@pytest.mark.parametrize(
+    "options", [("--tls",), ("--dialect=chirpstack", "--mix=enqueue-heavy", "--no-deduplicate")]
+)
 async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed(options):
     status, report = await run_bench(*options, "--nodes=2", "--database-nodes=1", "--kill-node-at=1")
     assert status == 0, report
