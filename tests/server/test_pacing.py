@@ -43,7 +43,7 @@ async def test_work_in_progress_continues_while_the_batch_is_delayed(clock):
     assert clock.sleeps_s == []
 
 
-@pytest.mark.parametrize("connection_count", [1, 16])
+@pytest.mark.parametrize("connection_count", [2, 16])
 async def test_a_sender_that_waits_for_each_response_keeps_its_rate(clock, connection_count):
     pacer, round_trip_count, round_trip_s = pacing.BatchPacer(0.03, lambda: True), 2000, 0.004
     for _ in range(round_trip_count):

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 
 TARGET_BATCH_SIZE = 56  # A larger batch adds latency, and saves almost no CPU time.
-_MIN_BATCH_SIZE = 3  # At a lower rate, no batch is delayed.
+_MIN_BATCH_SIZE = 8  # At a lower rate a node uses little CPU time, so no batch is delayed.
 _RATE_WINDOW_S = 0.25
 _SETTLING_ITERATION_COUNT = 2  # In which the previous batch's tasks send their requests.
 _RECHECK_INTERVAL_S = 0.003
