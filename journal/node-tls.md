@@ -33,3 +33,19 @@ controlled comparison.
 | 1 s | About 31 | 63.2 s | 18.7 s |
 | 5 s | About 13 | 3.9 s | 37.1 s, of which the database took 19 |
 | 2.5 s (chosen) | No other work | 0.5 s | 18.7 s |
+
+## A step from idle
+
+With `cuesta bench --tls`, four nodes that went from idle to 4,000 uplinks a second had a p99 of 1.5 s for three seconds. Each
+webhook in progress needs its own connection, and a handshake costs as much as three uplinks, so the backlog grows until the
+connections suffice. At 1,100 a second on three nodes, the p99 of the whole run was the same as without TLS.
+
+| 800 consecutive requests through nginx, each on a new connection | Server and client, µs | nginx, µs |
+|---|---|---|
+| For comparison: one connection | 47 | 50 |
+| TLS 1.3, not resumed | 1,835 | 1,925 |
+| TLS 1.3, resumed (kept) | 1,337 | 1,225 |
+| The same, with only X25519 | 1,147 | 912 |
+| TLS 1.2, resumed | 651 | 550 |
+
+TLS 1.2 would halve the cost, but its resumed sessions have no new key exchange, and a node never replaces its ticket key.

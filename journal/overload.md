@@ -78,8 +78,20 @@ A webhook costs more under overload, about 130 µs against 95, because nginx ref
 then more often the first copy of its uplink, which needs the scheduling decision. The distinct uplinks answered hardly
 fall, so `cuesta bench` now reports them too.
 
-The limit is shared by all nodes, so the busiest one can make nginx refuse the webhooks of the others. nginx's limit per
-server, `max_conns`, would send the excess to the next node on the ring, to be forwarded, and was not tried.
-
 The node's deadline is now 0.9 s, which leaves a margin below nginx's read timeout. It applies only when a node has under
 a third of a core, or another load balancer admits more.
+
+## A limit that grows with the cluster
+
+The load balancers admitted 3,072 webhooks for any number of nodes. The backlog of the busiest of eight therefore made them
+refuse the webhooks of all, and eight nodes carried only 2.6 times the rate of two without a refusal.
+
+| Option | Result |
+|---|---|
+| `max_conns` for each node | Not tried: nginx sends the excess to the next node on the ring, which forwards it at four times the cost. |
+| A short queue in the node, and no refusals by nginx | Not tried: by calculation, refusing in the node leaves 57% of the goodput at twice the load with three copies. |
+| 1,536 per node in nginx, and a queue of 3,072 in the node | Chosen. nginx refuses first if all nodes are overloaded, and the node if it alone is. |
+
+In one run, eight nodes then answered 30,427 uplinks a second without a refusal, and two 8,512: 3.6 times. That run also had
+larger batches (`webhook-cost.md`). Ranches were not rebalanced: nginx must compute the same assignment as the nodes, and can only
+hash. With TLS, one nginx worker still admits only 1,024 (`node-tls.md`), which one node's backlog can fill.

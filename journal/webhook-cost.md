@@ -157,7 +157,7 @@ webhooks per read, and nginx does not pipeline requests to an upstream. `docs/pe
 
 ## Deduplicated uplinks and enqueues
 
-The target was half of release 0.1.0's CPU per uplink in the enqueue-heavy mix. **It is missed.** Meanwhile the reconciler
+The target was half of release 0.1.0's CPU per uplink in the enqueue-heavy mix. The first attempt reached 0.75 and 0.86. Meanwhile the reconciler
 gained shared airtime accounts, learned limits and expected uplinks, which took back most of what the I/O path saved.
 
 | Change | Gain by itself |
@@ -177,3 +177,67 @@ on it at 370 uplinks a second. That is not system calls: `perf` puts 79% of the 
 kernel, and an idle node uses 0.02 cores. The reconciler makes 200 to 375 Python calls per uplink, and no function has over 4%
 of its own. We again take it to be cold caches, without counters to confirm it. Halving the cost needs far fewer Python calls
 for an uncontested gateway, or compiled code.
+
+## Larger batches
+
+A `SIGPROF` profile of the enqueue-heavy mix, at 370 uplinks a second and 808 µs each, was flat:
+
+| Part | Share |
+|---|---|
+| Reconciling an uplink; its sent event | 36%; 7% |
+| The enqueue: task, request and response | 17% |
+| Reading webhooks; parsing them; answering them | 7%; 6%; 7% |
+| Contacts; other periodic work | 4%; 3% |
+
+So the reconciler cost the node about twice as much as in the replay. The replay reproduces that. With a sleep after every 2, 5,
+12 and 20 webhooks, an uplink took 605, 491, 386 and 368 µs, against 265 to 281 with none. The node's batches had five. It also
+delayed none while a transaction was in progress.
+
+Batches now start on a timer, whether or not the process may sleep. The interval collects 56 webhooks, up to a maximum. These
+four nodes ran at once on one 8-core machine; three identical nodes run that way differed by 0.1%.
+
+| Maximum interval | CPU per uplink, µs | Enqueue p99, ms | Webhook p99, ms |
+|---|---|---|---|
+| Release 0.1.0 | 1,403 | 17 | 13 |
+| 20 ms | 721 | 31 | 50 |
+| 30 ms (chosen) | 644 | 42 | 71 |
+| 40 ms | 601 | 56 | 92 |
+
+In consecutive runs, no interval took 1,212 µs and 8 ms took 907. 30 ms leaves room for a forwarded webhook, which waits on two
+nodes, within the 100 ms of a ChirpStack with its default RX1 delay. The price is latency: an API request that arrives during a
+sleep waits for its end too. Two further rules came from side effects:
+
+- A node with 60 uplinks a second had an enqueue p99 of 37 ms instead of 6. Below 270 webhooks a second, nothing is delayed.
+- A sender that awaits each response would get 33 a second per connection. If the first delays halve the rate, they stop for 5 s.
+
+| Smaller change | Gain by itself |
+|---|---|
+| A cached window per sent event, a cached fragment header, overlap checks without a list | 344 to 309 calls per uplink in the replay, and 513 to 446 for ChirpStack, with identical commands |
+| Contacts as one JSON parameter | 14.8 to 5.0 µs per contact in the node, and 16.4 to 22.2 in PostgreSQL |
+| One transaction for the leases of concurrent enqueues | Not measured alone. ChirpStack's enqueue p99 was 101 and 310 ms before, and 53 and 65 later. |
+| One decoded value per capability field; limit hypotheses allocated on first use | Not measured alone; 1.0% and 1.2% of a profile |
+
+| Tried without a gain | Result |
+|---|---|
+| Contacts as array literals | 6.9 µs in the node and 21.4 in PostgreSQL: no better than JSON |
+| Huge pages for the node's heap | 644 to 632 µs, and 399 to 403 with three copies. The wrong guess was that TLB misses were the cold cost. |
+| nginx without the `mirror` that reads the body first | 4% of nginx, for which stalled senders would use up its limit again |
+| nginx with larger pools and no response buffering | 3% of nginx |
+
+## The store
+
+With a million collars, the store used 3.1 to 3.5 cores. These figures are from `pg_stat_statements` and the processes' CPU clocks,
+in three runs of 38 s at 4,000 to 7,000 uplinks a second, in each of which the store used about 40 s. The changes were not measured
+one by one.
+
+| Cost | Seconds | Change |
+|---|---|---|
+| Replication: senders, receivers and replay | 10 to 11, for 5,100 to 7,200 commits | Up to 2,100 were for three receipts each. A receipt transaction is now followed by a pause of twice its duration. |
+| Contacts | 4.4 to 6.4 | None |
+| The check of collar conditions | Up to 4.3 | All nodes started it together. It is now spread over its minute. |
+| Planning the two status reads | About 2 | Cached plans |
+| Sorting all gateway links, every 2 s on every node | Up to 1.3 | Only after a link was added or deleted |
+| Planning the check for foreign versions | 0.5 | Skipped while no receipt has been refused |
+| etcd | 4 to 5.4 | None: it does not grow with the load. |
+
+The wrong guess was that a million collars outgrow `shared_buffers`. The contact upsert missed 254 of 2 million blocks.
