@@ -1,5 +1,7 @@
 """Individual fences."""
 
+import pytest
+
 from tests.support.api import allocate_dev_euis
 from tests.support.plans import list_names, name_fence
 
@@ -62,3 +64,18 @@ async def test_undoing_a_rejoin_pens_the_animals_new_collar(farmer, collars):
     await farmer.post(f"/collars/{collars[0]}/replace", {"dev_eui": allocate_dev_euis(1)[0]})
     await farmer.undo(rejoin)
     assert await farmer.deliver() == ["A", "A", "Pen"]
+
+
+@pytest.mark.parametrize("changes_herd", [True, False])
+async def test_a_pen_that_ended_under_a_later_one_stays_ended(farmer, collars, changes_herd):
+    await farmer.post("/herds", {"id": "other", "dev_euis": collars[2:]})
+    move = await farmer.move("B", day=2)
+    await farmer.move("Pen", collars[:1], scheduled_moves="keep")
+    later_pen = await farmer.move("C", collars[:1], day=1, until=farmer.get_time(9).isoformat())
+    farmer.set_day(3)
+    if changes_herd:
+        await farmer.post("/herds/other/collars", {"dev_euis": collars[:1]})
+    else:
+        await farmer.undo(move)
+    await farmer.undo(later_pen)
+    assert (await farmer.deliver())[0] == "A"

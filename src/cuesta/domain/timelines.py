@@ -111,7 +111,7 @@ def list_steps(herd_moves: Timeline, individual_moves: Timeline, now: float) -> 
 def drop_ended_moves(herd_moves: Timeline, individual_moves: Timeline, now: float) -> Timeline:
     """Forget individual moves that have ended, so that no change to `herd_moves` revives them."""
     if find_individual_move(herd_moves, individual_moves, now):
-        return drop_old_moves(individual_moves, now)
+        return tuple(_fix_past_end(move, herd_moves, now) for move in drop_old_moves(individual_moves, now))
     return list_pending_moves(individual_moves, now)
 
 
@@ -122,6 +122,13 @@ def drop_old_moves(timeline: Timeline, now: float) -> Timeline:
         return timeline
     index = indexes[-UNDO_DEPTH - 1]
     return structs.replace(timeline[index], is_oldest=True), *timeline[index + 1 :]
+
+
+def _fix_past_end(move: Move, herd_moves: Timeline, now: float) -> Move:
+    """A move can end while a later one hides it, and must stay ended if that one is undone."""
+    if move.ends_after is None or (ends_at := _get_end_time(move, herd_moves)) > now:
+        return move
+    return structs.replace(move, ends_at=ends_at, ends_after=None)
 
 
 def _get_end_time(move: Move, herd_moves: Timeline) -> float:
