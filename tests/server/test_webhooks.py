@@ -11,6 +11,7 @@ import pytest
 import pytest_asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.http.protocol import WEBHOOK_HEAD
@@ -258,3 +259,14 @@ async def test_alert_rules_use_only_exported_metrics(harness, collar):
         return used_names <= {key[0] for key in await harness.get_metrics(collar.list_nodes()[0])}
 
     await wait_until("every metric of the alert rules is exported", are_all_exported)
+
+
+async def test_uplink_waits_for_the_load_of_its_collars_registration(harness, collar):
+    assert await collar.send_uplink() == 204
+    collar.dev_eui = f"AA{collar.dev_eui[2:]}"
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        await connection.execute("LOCK receipts")  # A load reads it, and a registration does not.
+        await collar.ranch.register_collars([CollarRegistration(dev_eui=collar.dev_eui, herd_id="herd")])
+        uplink = asyncio.create_task(collar.send_uplink())
+        await asyncio.wait([uplink], timeout=0.1)
+    assert await uplink == 204

@@ -4,6 +4,7 @@ An event succeeds only if every receipt in it is durable. Its outcome also waits
 the network server is slow. The queue update never waits for a receipt.
 """
 
+import asyncio
 import time
 from collections.abc import Awaitable
 
@@ -15,7 +16,7 @@ from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.gateways.leases import AirtimeLeases
 from cuesta.server.membership.peers import Peers
 from cuesta.server.observability.metrics import Metrics
-from cuesta.server.ranches.registry import LoadedRanch, Ranches
+from cuesta.server.ranches.registry import CATCH_UP_TIMEOUT_S, LoadedRanch, Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.downlinks import Downlinks
@@ -58,6 +59,8 @@ class Ingestion:
         self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
         ranch.used_at = started_at
+        if ranch.load_task and not (ranch.is_stale or ranch.has_collar(event.dev_eui)):
+            return self._finish_load_and_apply(ranch, event, is_late, started_at)
         return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(
             ranch, event, is_late, started_at
         )
@@ -68,6 +71,14 @@ class Ingestion:
         await self._ranches.catch_up(ranch)
         if ranch.revision is None:
             raise build_store_error(f"ranch {ranch.ranch_id!r} is not loaded yet")
+        return await await_attempt(self._apply_event(ranch, event, is_late, started_at))
+
+    async def _finish_load_and_apply(
+        self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
+    ) -> Outcome | None:
+        """The load in progress can be that of the collar's registration."""
+        if ranch.load_task and self._ranches.is_store_available:
+            await asyncio.wait([ranch.load_task], timeout=CATCH_UP_TIMEOUT_S)
         return await await_attempt(self._apply_event(ranch, event, is_late, started_at))
 
     def _apply_event(
