@@ -131,6 +131,7 @@ class Faults:
         for ranch, (model, snapshots) in zip(world.ranches, self._backup, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))
             ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
+            ranch.restored_change_count = len(model.changes)
         world.advance_time(1)
         world.backup_versions = dict(self._backup_versions)
         for device in world.devices.values():

@@ -38,13 +38,15 @@ async def check_ranch(world, ranch):
 
 def _check_lost_version(world, ranch, name, previous):
     """A collar keeps a version that a restore has lost, until another move is due or it needs a repair."""
+    model, collar = ranch.model, ranch.collars[name]
+    move = model.get_due_move(model.collars[name], model.now_s)
+    if move.sequence >= ranch.restored_change_count and world.has_restored_fence(collar):
+        raise MismatchError("version from before a restore", f"move {move.name} of {collar}")
     if not previous or "unknown_version" not in previous["flags"] or not world.has_restored_fence(previous):
         return
-    model, ([previous_move, *_], _) = ranch.model, ranch.checked_plans[name]
-    is_unchanged = previous_move == model.get_due_move(model.collars[name], model.now_s)
-    if is_unchanged and world.devices[name].faults.isdisjoint({"storage_lost", "wrong_clock"}):
-        due_version = ranch.collars[name]["due_version"]
-        require_equal("due_version after a restore", name, due_version, previous["due_version"])
+    [previous_move, *_], _ = ranch.checked_plans[name]
+    if move == previous_move and world.devices[name].faults.isdisjoint({"storage_lost", "wrong_clock"}):
+        require_equal("due_version after a restore", name, collar["due_version"], previous["due_version"])
 
 
 def _check_progress(world, ranch, herd):

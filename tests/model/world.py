@@ -37,6 +37,7 @@ class Ranch:
     translator: Translator
     model: RanchModel = field(default_factory=RanchModel)
     snapshots: tuple = ()  # The model at earlier times, none of which is the time of a change.
+    restored_change_count: float = inf  # A move of this `sequence` or above is from after the latest restore.
     tokens: dict = field(default_factory=dict)  # By author.
     collars: dict = field(default_factory=dict)  # As the API last listed them.
     checked_plans: dict = field(default_factory=dict)  # By collar: the inputs of its last compared plan.
