@@ -84,8 +84,10 @@ async def test_a_collar_with_a_slow_clock_gets_the_fence_that_is_due(farmer, col
     await farmer.move("B", day=1)
     await farmer.deliver()
     farmer.set_day(1.1)
-    assert await farmer.deliver() == ["A", "B", "B"]
-    await farmer.ranch.check_rollouts()
+    for report_span_s in (0, 600):  # A single report can be a delayed one.
+        farmer.devices[collars[0]].late_activation_s = report_span_s
+        assert await farmer.deliver() == ["A", "B", "B"]
+        await farmer.ranch.check_rollouts()
     assert await farmer.deliver() == ["B"] * 3
 
 

@@ -144,6 +144,21 @@ def test_collar_with_a_wrong_clock_gets_each_move_when_it_is_due(ranch):
         ranch.now += DAY_S
 
 
+def test_only_repeated_reports_of_the_old_fence_measure_a_late_activation(ranch):
+    def measure_lateness(uplink):
+        ranch.handle_event(uplink)
+        return ranch.reconciler.drain_contacts()[0].late_activation_s
+
+    collar = ranch.add_collar(FIRST, MOVES[0])
+    ranch.run_transfer(collar)
+    collar.clock_offset_s = -DAY_S
+    delayed_uplinks = [ranch.build_uplink(collar, after_s=300) for _ in range(3)]
+    ranch.now = MOVES[0].activate_at + 3600
+    assert list(map(measure_lateness, delayed_uplinks)) == [0, 0, 0]
+    assert measure_lateness(select_section(ranch.build_uplink(collar, after_s=300), "telemetry")) == 0
+    assert measure_lateness(ranch.build_uplink(collar, after_s=300)) == 600
+
+
 def test_position_keeps_its_time_while_the_collar_has_no_fix(ranch):
     collar = ranch.add_collar()
     ranch.handle_event(ranch.build_uplink(collar))

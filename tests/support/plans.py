@@ -39,6 +39,7 @@ class Device:
     active: Assignment = _UNASSIGNED
     stored: Assignment = _UNASSIGNED
     clock_error_s: float = 0.0
+    late_activation_s: int = 0
 
     def advance(self, now):
         if self.stored.version and (self.stored.activate_at or 0) <= now + self.clock_error_s:
@@ -139,4 +140,5 @@ class Farmer:
             containment=Containment.CONTAINED,
             reported_version=device.active.version,
             reported_stored_version=device.stored.version,
+            late_activation_s=device.late_activation_s,
         )

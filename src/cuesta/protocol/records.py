@@ -96,4 +96,5 @@ class Contact(Struct, frozen=True, gc=False):
     capabilities: int | None = None  # The protocol's field. None replaces an earlier value.
     has_valid_time: bool | None = None
     handover: HandoverState | None = None
+    late_activation_s: int = 0  # The span of the reports that have shown a due move as not active.
     ranch_id: str = ""  # The ranch that handled the uplink. The server sets it before a write.

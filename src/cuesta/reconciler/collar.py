@@ -56,6 +56,8 @@ class CollarState(Struct, gc=False):
     battery_percent: int | None = None
     is_escaped: bool = False
     is_malformed: bool = False
+    late_since: float = 0.0  # The time of the first report that showed a due move as not active.
+    late_activation_s: int = 0  # From then to the latest such report.
     # Verdicts that `record` does not show, so that repeating the acknowledgement costs no query.
     settled_receipts: tuple[Receipt, ...] = ()
     settled_loss_version: int = 0
@@ -121,6 +123,16 @@ class CollarState(Struct, gc=False):
         self.bandwidth_hz = uplink.bandwidth_hz
         if report is not None:
             self._apply_report(report)
+            if report.active and self.record.assignments:
+                self._measure_late_activation(report.active.receipt.version, received_at)
+
+    def _measure_late_activation(self, active_version: int, received_at: float) -> None:
+        move = self.record.assignments[0]
+        self.late_activation_s = 0
+        if move.activate_at and move.activate_at <= received_at and active_version < move.version:
+            if self.late_since < move.activate_at:
+                self.late_since = received_at
+            self.late_activation_s = int(received_at - self.late_since)
 
     def _normalize_receptions(self, uplink: Uplink) -> list[Reception]:
         """Return the receptions of `uplink`, with the `signal_dbm` that full transmit power would give."""
@@ -278,6 +290,7 @@ class CollarState(Struct, gc=False):
             capabilities=self.announced_capabilities.to_int() if self.announced_capabilities else None,
             has_valid_time=self.status.has_valid_time if self.status else None,
             handover=self.status.handover if self.status else None,
+            late_activation_s=self.late_activation_s,
         )
 
 

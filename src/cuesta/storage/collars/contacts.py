@@ -13,7 +13,7 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 _COPIED_COLUMNS = """
     dev_eui, seen_at, containment, position_at, battery_percent, reported_version, reported_stored_version,
     gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, capabilities, has_valid_time,
-    handover
+    handover, late_activation_s
 """
 # The parameter is a list of `Contact`s. As JSON, it costs a node a third as much as an array per column.
 _UPSERT_CONTACTS = f"""
@@ -22,7 +22,8 @@ _UPSERT_CONTACTS = f"""
             dev_eui text, ranch_id text, seen_at float8, containment int2, position int4[],
             battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
             rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
-            uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8
+            uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
+            late_activation_s int4
         )
     ), written AS (
         INSERT INTO contacts AS stored (
@@ -53,6 +54,7 @@ _UPSERT_CONTACTS = f"""
             received_fragment_count = excluded.received_fragment_count,
             fragment_count = excluded.fragment_count,
             condition = excluded.condition,
+            late_activation_s = excluded.late_activation_s,
             capabilities = excluded.capabilities,
             has_valid_time = coalesce(
                 excluded.has_valid_time, stored.has_valid_time OR excluded.capabilities IS NULL

@@ -11,6 +11,9 @@ from cuesta.storage.plans.loading import load_collar_plans
 from cuesta.storage.plans.saving import save_reissue
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot, write_ranch
 
+# Two idle report intervals, less their jitter. One report can be a delayed webhook from before the move.
+_MIN_LATE_REPORT_SPAN_S = 500
+
 
 async def reissue_plans(ranch: LockedRanch, spent_versions: Mapping[str, int]) -> None:
     """Assign their plans again to the collars whose due version is at most that of `spent_versions`."""
@@ -80,6 +83,7 @@ async def find_slow_clocks(ranch: RanchSnapshot) -> dict[str, int]:
         WHERE c.ranch_id = $1 AND stored_version > confirmed_version AND stored_version = versions[1]
             AND reported_stored_version = stored_version AND reported_version < stored_version
             AND seen_at > start_times[1] + CASE WHEN has_wrong_clock THEN 0 ELSE {LATE_ACTIVATION_S} END
+            AND (has_wrong_clock OR late_activation_s >= {_MIN_LATE_REPORT_SPAN_S})
         """,
         ranch.ranch_id,
     )

@@ -4,3 +4,6 @@ ALTER TABLE contacts
 
 -- Schema 1 stored the network server's timestamps, which can be in the future.
 UPDATE contacts SET seen_at = date_part('epoch', now()) WHERE seen_at > date_part('epoch', now());
+
+-- The span of the reports that have shown a due move as not active.
+ALTER TABLE contacts ADD late_activation_s integer;
