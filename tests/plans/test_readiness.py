@@ -83,8 +83,8 @@ async def test_a_collar_with_a_slow_clock_gets_the_fence_that_is_due(farmer, col
     farmer.devices[collars[0]].clock_error_s = -4 * DAY_S
     await farmer.move("B", day=1)
     await farmer.deliver()
-    farmer.set_day(1.1)
     for report_span_s in (0, 600):  # A single report can be a delayed one.
+        farmer.set_day(1.1 + report_span_s / DAY_S)
         farmer.devices[collars[0]].late_activation_s = report_span_s
         assert await farmer.deliver() == ["A", "B", "B"]
         await farmer.ranch.check_rollouts()
