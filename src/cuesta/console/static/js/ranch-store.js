@@ -68,9 +68,10 @@ export class RanchStore {
 
   /** Apply the change feed to the previous result, which stays unchanged because loads can overlap. */
   async #loadCollars(previousFeed) {
-    const { items: collars = [], cursor } =
-      previousFeed ?? (await takePrefetchedResponse("ranches", this.#ranchId, "collar-changes")) ?? {};
-    const page = await this.#api.get(["collar-changes"], { cursor });
+    const { items: collars = [], cursor } = previousFeed ?? {};
+    const page =
+      (await takePrefetchedResponse("ranches", this.#ranchId, "collar-changes")) ??
+      (await this.#api.get(["collar-changes"], { cursor }));
     const changedDevEuis = new Set([...page.removed, ...page.items.map((collar) => collar.dev_eui)]);
     const unchanged = page.is_reset ? [] : collars.filter((collar) => !changedDevEuis.has(collar.dev_eui));
     const feed = { items: [...unchanged, ...page.items], cursor: page.cursor };

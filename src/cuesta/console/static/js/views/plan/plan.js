@@ -41,6 +41,7 @@ export function createPlanView(context, herdId) {
   const step = createStack(form);
   let moveCount = PAGE_SIZE;
   let isMapFitted = false;
+  map.fitHerd(herd);
 
   async function buildRequest() {
     const { version, moves } = await api.get(path);
