@@ -212,3 +212,13 @@ def test_a_redraw_keeps_the_queue_position_of_the_edit_that_it_supersedes():
     assert not ranch.exchange_frames(straggler, after_s=20)
     start_transfers(ranch, NEW, 160)
     assert ranch.exchange_frames(straggler, after_s=9.5)
+
+
+def test_an_immediate_enqueue_does_not_take_the_slot_of_a_delayed_one():
+    ranch = Ranch()
+    start_transfers(ranch, NEW, 5, receptions=[Reception("b", -90, 9)])
+    for reception in (DISTANT, Reception("c", -117, -11)):
+        assert ranch.handle_event(ranch.build_uplink(ranch.add_collar(NEW), 0.1, [reception])).enqueue_at
+    # The server still has a slot on b. The backend could offer only RX1 on c, whose RX2 is reserved.
+    receptions = [Reception("b", -90, 9), Reception("c", -95, 9)]
+    assert not ranch.request_payload(ranch.add_collar(NEW), after_s=0.1, receptions=receptions)

@@ -146,7 +146,11 @@ class DownlinkAccounting:
         self.sent_events.are_enabled = True
         if event.is_own(PORT):
             is_reserved = self.reservations.record_sent(event, collar.uplink_at)
-            if not is_reserved and self.queues.is_withdrawn(event.dev_eui):
+            if (
+                not is_reserved
+                and event.sent_at >= collar.uplink_at
+                and self.queues.is_withdrawn(event.dev_eui)
+            ):
                 self._charge_other_downlink(collar, event, MAX_FRAGMENT_BYTES)
             self.queues.record_sent(event.dev_eui, event.sent_at)
         elif not self.other_downlinks:

@@ -109,13 +109,18 @@ class Router:
             if rx2_routes and (must_wait or rx2_routes[0].success_probability > route.success_probability):
                 rx2_routes[0].enqueue_at = now + self._rx1_delay_s + _RX2_ENQUEUE_OFFSET_S
                 return rx2_routes
-        return routes
+        return [] if must_wait else routes
 
     def _would_overtake(self, route: Route, candidates: Sequence[Reception], now: float) -> bool:
         """Return whether the server could give an immediate enqueue the slot of a delayed one."""
         for reception in candidates:
-            is_contested = reception is not route.reception or route.free_slot_count < 2 or route.start > now
-            if is_contested and self._table[reception.gateway_id].last_enqueue_at > now:
+            gateway = self._table[reception.gateway_id]
+            # The server counts this frame against the limit of the delayed one's earlier minute too.
+            if gateway.last_enqueue_at > now and (
+                reception is not route.reception
+                or route.start > now
+                or gateway.get_free_frame_count(now - self._rx1_delay_s) < 1
+            ):
                 return True
             if reception is route.reception:
                 break
