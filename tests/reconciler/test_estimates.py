@@ -57,3 +57,29 @@ def test_a_gateway_with_two_antennas_counts_once():
     single, dual = Ranch(), Ranch()
     collars = create_herd(dual, receptions=[structs.replace(STRONG, rssi_dbm=-95.0), STRONG])
     assert assign_herd(dual, collars, OLD) == assign_herd(single, create_herd(single), OLD)
+
+
+@pytest.mark.parametrize(("spreading_factor", "min_ratio", "max_ratio"), [(7, 1, 1.25), (11, 1.7, 2.2)])
+def test_a_later_edit_delays_an_estimate_where_uplinks_collide(spreading_factor, min_ratio, max_ratio):
+    ranch = Ranch()
+    first, second = (create_herd(ranch, spreading_factor=spreading_factor) for _ in range(2))
+    alone = assign_herd(ranch, first, OLD)
+    assign_herd(ranch, second, NEW)
+    overtaken = ranch.reconciler.estimator.estimate_version(OLD.version, ranch.now)
+    assert min_ratio < overtaken.p90_s / alone.p90_s < max_ratio
+
+
+def test_edits_in_quick_succession_predict_further_ones():
+    estimates = []
+    for first_age_s in (10, 3000):
+        ranch = Ranch()
+        first, second, *_ = [create_herd(ranch, spreading_factor=10) for _ in range(4)]
+        assign_herd(ranch, first, replace(OLD, assigned_at=ranch.now - first_age_s))
+        estimates.append(assign_herd(ranch, second, replace(NEW, assigned_at=ranch.now)))
+    assert estimates[0].p90_s > 1.5 * estimates[1].p90_s
+
+
+def test_a_herd_that_exhausts_the_hourly_allowance_waits_for_the_next_hours():
+    ranch = Ranch(max_downlinks_per_minute=0, rx2_spreading_factor=12, rx_window=2)
+    collars = [collar for _ in range(3) for collar in create_herd(ranch)]
+    assert 7200 * 0.9 < assign_herd(ranch, collars, NEW).p90_s < 9000  # 360 fragments, and 150 an hour.

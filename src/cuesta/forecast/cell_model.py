@@ -129,11 +129,8 @@ class CellModel:
         # A cell runs only while it has an edit to deliver, so it gets one that is never saved.
         edit = PlannedEdit(0, 0, *next(iter(self.herds)), MAX_LATENCY_S, (), False, None, False)
         run = self._create_run(replace(self._radio, frame_loss_probability=0), 0, [edit], None)
-        surveys = [reconciler.link_survey for reconciler in run.reconcilers.values()]
-        for survey, reconciler in zip(surveys, run.reconcilers.values(), strict=True):
-            survey.sample_size = reconciler.collar_count
         run.advance(_CALIBRATION_S)
-        return sum_counts(survey.counts for survey in surveys)
+        return sum_counts(reconciler.link_survey.counts for reconciler in run.reconcilers.values())
 
     def _create_run(
         self, radio: RadioSettings, seed: int, edits: list[PlannedEdit], new_gateway: Point | None

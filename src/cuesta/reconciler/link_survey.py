@@ -1,4 +1,4 @@
-"""Measures fading and loss bursts on the strongest links of a sample of a ranch's collars, for forecasts."""
+"""Measures fading and loss bursts on the strongest links of a sample of a ranch's collars."""
 
 from collections.abc import Collection, Iterable
 from itertools import islice
@@ -11,6 +11,9 @@ from cuesta.reconciler.collar import CollarState
 _MAX_LOSS_RUN = 20  # A longer run is an outage, or the animal has left the gateway's range.
 _SWITCH_MARGIN_DB = 8.0
 _MAX_FRAME_COUNT = 20_000  # About two days. All counts are then halved.
+_SAMPLE_SIZE = 32
+_INITIAL_SAMPLE_SIZE = 512  # A new owner needs the loss for its first estimates.
+_INITIAL_FRAME_COUNT = 2000
 _MAX_OBSERVED_COLLARS = 1500  # Listing them blocks the event loop for about 3 ms.
 _MAX_OBSERVATION_AGE_S = 1800.0
 
@@ -20,6 +23,7 @@ class LinkCounts(Struct):
     lost_count: float = 0.0
     burst_count: float = 0.0
     fading_variance_sum: float = 0.0  # In dB squared, with one term for each heard frame.
+    ended_burst_count: float = 0.0
 
 
 def sum_counts(counts: Iterable[LinkCounts]) -> LinkCounts:
@@ -46,22 +50,28 @@ class _Link(Struct, gc=False):
 
 class LinkSurvey:
     def __init__(self) -> None:
-        self.sample_size = 32
+        self._sample_size = _INITIAL_SAMPLE_SIZE
         self.counts = LinkCounts()
+        self.frequencies_hz: set[int] = set()  # Of each sampled collar's first uplink.
         self._links: dict[str, _Link] = {}
 
     def record_uplink(self, collar: CollarState, frame_gap: int) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
         link = self._links.get(collar.record.dev_eui)
-        if (link is None and len(self._links) >= self.sample_size) or not collar.receptions:
+        if (link is None and len(self._links) >= self._sample_size) or not collar.receptions:
             return
         strongest = collar.receptions[0]
-        if link and 0 < frame_gap <= _MAX_LOSS_RUN - link.loss_run:
-            link.loss_run += frame_gap
+        if link is None:
+            self.frequencies_hz.add(collar.frequency_hz)
+        elif 0 < frame_gap <= _MAX_LOSS_RUN - link.loss_run:
             reception = next((each for each in collar.receptions if each.gateway_id == link.gateway_id), None)
+            if lost_count := frame_gap - (reception is not None):
+                self.counts.lost_count += lost_count
+                self.counts.burst_count += not link.loss_run
+                link.loss_run += lost_count
             if reception is None:
                 return
-            self._count_frames(link.loss_run - 1, reception.signal_dbm - link.signal_dbm)
+            self._count_heard_frame(link, reception.signal_dbm)
             if strongest.signal_dbm < reception.signal_dbm + _SWITCH_MARGIN_DB:
                 strongest = reception
         self._links[collar.record.dev_eui] = _Link(strongest.gateway_id, strongest.signal_dbm)
@@ -86,11 +96,12 @@ class LinkSurvey:
         ]
         return RanchSurvey(self.counts, observations)
 
-    def _count_frames(self, lost_count: int, signal_change_db: float) -> None:
+    def _count_heard_frame(self, link: _Link, signal_dbm: float) -> None:
         counts = self.counts
         counts.heard_count += 1
-        counts.lost_count += lost_count
-        counts.burst_count += lost_count > 0
-        counts.fading_variance_sum += signal_change_db**2 / 2
+        counts.ended_burst_count += link.loss_run > 0
+        counts.fading_variance_sum += (signal_dbm - link.signal_dbm) ** 2 / 2
+        if counts.heard_count > _INITIAL_FRAME_COUNT and self._sample_size > _SAMPLE_SIZE:
+            self._sample_size, self._links = _SAMPLE_SIZE, dict(islice(self._links.items(), _SAMPLE_SIZE))
         if counts.heard_count > _MAX_FRAME_COUNT:
             self.counts = LinkCounts(*(value / 2 for value in astuple(counts)))

@@ -57,12 +57,12 @@ class RanchReconciler:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways | None = None) -> None:
         if gateways is None:
             gateways = RanchGateways(GatewayTable(settings))
+        self._collars: dict[str, CollarState] = {}
         self.link_survey = LinkSurvey()
         self._dispatcher = Dispatcher(settings, gateways)
-        self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey)
+        self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey, self._collars)
         self.other_downlinks = self._dispatcher.accounting.other_downlinks
         self._encoding = settings.encoding
-        self._collars: dict[str, CollarState] = {}
         self._contacted: dict[str, CollarState] = {}
 
     @property

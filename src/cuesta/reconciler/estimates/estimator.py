@@ -1,13 +1,12 @@
 """Collects the pending versions of all ranches that share gateways, and caches their estimates."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 from math import inf
-from typing import NamedTuple
 
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
-from cuesta.reconciler.estimates.model import CellQueue, Estimate
-from cuesta.reconciler.estimates.workload import Workload, summarize_deliveries
+from cuesta.reconciler.estimates.model import CellSummary, Estimate, QueuedVersion, estimate_versions
+from cuesta.reconciler.estimates.workload import summarize_deliveries
 from cuesta.reconciler.link_survey import LinkSurvey, sum_counts
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -17,18 +16,15 @@ _SILENCE_S = 3600.0  # A collar unheard for this long since its assignment is no
 _UNRESPONSIVE_NOTICE_S = 12 * 3600.0  # How long before its time a move that such a collar lacks is at risk.
 
 
-class _QueuedVersion(NamedTuple):
-    rank: tuple[bool, float]
-    workload: Workload
-    late_count: float
-
-
 class CompletionEstimator:
-    def __init__(self, settings: DeliverySettings, dispatcher: Dispatcher, survey: LinkSurvey) -> None:
+    def __init__(
+        self, settings: DeliverySettings, dispatcher: Dispatcher, survey: LinkSurvey, collars: Sized
+    ) -> None:
         self._settings = settings
         self._dispatcher = dispatcher
         self._survey = survey
-        self._versions: dict[int, _QueuedVersion | None] = {}
+        self._collars = collars
+        self._versions: dict[int, QueuedVersion | None] = {}
         self._estimates: dict[int, Estimate] = {}
         self._computed_at = -inf
         dispatcher.gateways.table.estimators[id(dispatcher.gateways)] = self
@@ -68,25 +64,32 @@ class CompletionEstimator:
                     versions.append(version)
         return versions
 
-    def _serve_versions(self, versions: dict[int, _QueuedVersion], now: float) -> dict[int, Estimate]:
+    def _serve_versions(self, versions: dict[int, QueuedVersion], now: float) -> dict[int, Estimate]:
         gateways = self._dispatcher.gateways
         neighbours = [
             other
             for other in gateways.table.estimators.values()
             if other is not self and not gateways.keys().isdisjoint(other._dispatcher.gateways)
         ]
-        entries: list[tuple[int | None, _QueuedVersion]] = list(versions.items())
+        entries: list[tuple[int | None, QueuedVersion]] = list(versions.items())
         entries += [
             (None, queued) for other in neighbours for queued in other._describe_versions(now).values()
         ]
-        queue = CellQueue(self._settings, sum_counts(each._survey.counts for each in (self, *neighbours)))
-        estimates = {
-            version: queue.add_workload(queued.workload, queued.late_count)
-            for version, queued in sorted(entries, key=lambda entry: entry[1].rank)
+        entries.sort(key=lambda entry: (not entry[1].is_urgent, entry[1].queued_at))
+        ranches = [self, *neighbours]
+        links = (link for each in ranches for link in each._dispatcher.gateways.values())
+        cell = CellSummary(
+            sum(len(each._collars) for each in ranches),
+            len({link.gateway for link in links if link.last_seen_at}),
+            max(len(each._survey.frequencies_hz) for each in ranches),
+            sum_counts(each._survey.counts for each in ranches),
+        )
+        estimates = estimate_versions(self._settings, cell, [queued for _, queued in entries])
+        return {
+            entry[0]: each for entry, each in zip(entries, estimates, strict=True) if entry[0] is not None
         }
-        return {version: estimates[version] for version in versions}
 
-    def _describe_versions(self, now: float) -> dict[int, _QueuedVersion]:
+    def _describe_versions(self, now: float) -> dict[int, QueuedVersion]:
         backlog = self._dispatcher.backlog
         if abs(now - self._computed_at) > _CACHE_LIFETIME_S:
             self._versions, self._estimates, self._computed_at = {}, {}, now
@@ -105,15 +108,15 @@ class CompletionEstimator:
 
     def _describe_deliveries(
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float
-    ) -> _QueuedVersion | None:
+    ) -> QueuedVersion | None:
         responsive = [delivery for delivery in sample if _is_responsive(delivery, now)]
         if not (responsive and pending_count):
             return None
         collar_count = pending_count * len(responsive) / len(sample)
         workload = summarize_deliveries(self._settings, self._dispatcher, responsive, collar_count)
-        return _QueuedVersion(
-            (not sample[0].assignment.urgent, sample[0].queued_at), workload, total_count / 10
-        )
+        assignment, queued_at = sample[0].assignment, max(delivery.queued_at for delivery in sample)
+        age_s = max(now - assignment.assigned_at, 0)
+        return QueuedVersion(assignment.urgent, queued_at, workload, total_count, age_s)
 
 
 def _is_responsive(delivery: Delivery, now: float) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from statistics import fmean
 from typing import NamedTuple
 
+from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.reconciler.airtime_scheduler import MIN_FALLBACK_SUCCESS
 from cuesta.reconciler.delivery import Delivery
@@ -12,9 +13,13 @@ from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
 
+_TYPICAL_REPORT_BYTES = 12
+_MIN_SUCCESS = 0.05
+
 
 class GatewayReach(NamedTuple):
-    collar_fraction: float  # Of the version's collars, those that it can serve.
+    uplink_fraction: float  # Of the version's uplinks, those that it can answer.
+    success_probability: float  # That its downlink is strong enough.
     max_frame_rate: float  # Per second, like the next.
     duty_cycle_rate: float
 
@@ -23,38 +28,48 @@ class Workload(NamedTuple):
     collar_count: float
     fragments_per_collar: float
     frames_per_uplink: float
+    success_probability: float  # That a downlink of the best gateway is strong enough.
+    uplink_airtime_s: float
     reaches: dict[str, GatewayReach]  # By gateway id. Empty if no collar has been heard.
 
 
 def summarize_deliveries(
     settings: DeliverySettings, dispatcher: Dispatcher, sample: Sequence[Delivery], collar_count: float
 ) -> Workload:
-    link_rates: defaultdict[str, list[float]] = defaultdict(list)
-    heard_count = 0
+    links: defaultdict[str, list[tuple[float, float, float]]] = defaultdict(list)
+    best_successes, airtimes_s, payload_bytes = [], [], sample[0].plan.payload_bytes
     for delivery in sample:
         collar = delivery.collar
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
-        if not (windows and collar.receptions):
+        if not windows:
             continue
-        heard_count += 1
-        rate = compute_duty_cycle_rate(settings, windows, sample[0].plan.payload_bytes)
-        for rank, reception in enumerate(
-            dispatcher.router.list_candidates(collar.receptions, collar.spreading_factor)
-        ):
-            _, success = dispatcher.router.select_window(reception, windows, sample[0].plan.payload_bytes)
-            if rank == 0 or success >= MIN_FALLBACK_SUCCESS:
-                link_rates[reception.gateway_id].append(rate)
-    reaches = {
-        gateway_id: GatewayReach(
-            len(rates) / heard_count,
+        successes: dict[str, float] = {}
+        for reception in dispatcher.router.list_candidates(collar.receptions, collar.spreading_factor):
+            _, success = dispatcher.router.select_window(reception, windows, payload_bytes)
+            if not successes or success >= MIN_FALLBACK_SUCCESS:
+                successes[reception.gateway_id] = max(success, _MIN_SUCCESS)
+        best_successes += list(successes.values())[:1]
+        data_rate = DataRate(collar.spreading_factor, collar.bandwidth_hz)
+        airtimes_s.append(compute_uplink_airtime_s(_TYPICAL_REPORT_BYTES, data_rate))
+        rate = compute_duty_cycle_rate(settings, windows, payload_bytes)
+        for gateway_id, success in successes.items():
+            # The Things Stack tries each gateway, and ChirpStack draws one.
+            share = 1 if settings.network_server == "tts" else 1 / len(successes)
+            links[gateway_id].append((share, success, rate))
+    reaches = {}
+    for gateway_id, rows in links.items():
+        shares, gateway_successes, rates = zip(*rows, strict=True)
+        reaches[gateway_id] = GatewayReach(
+            sum(shares) / len(best_successes),
+            fmean(gateway_successes),
             dispatcher.gateways.table[gateway_id].downlink_limit / MINUTE_S,
             fmean(rates),
         )
-        for gateway_id, rates in link_rates.items()
-    }
     return Workload(
         collar_count,
         fmean(delivery.missing_count for delivery in sample),
         fmean(dispatcher.loss_model.estimate_frames_per_uplink(delivery.collar.link) for delivery in sample),
+        fmean(best_successes or [1]),
+        fmean(airtimes_s or [0]),
         reaches,
     )
