@@ -217,6 +217,7 @@ def test_a_redraw_keeps_the_queue_position_of_the_edit_that_it_supersedes():
 def test_an_immediate_enqueue_does_not_take_the_slot_of_a_delayed_one():
     ranch = Ranch()
     start_transfers(ranch, NEW, 5, receptions=[Reception("b", -90, 9)])
+    ranch.now += 2
     for reception in (DISTANT, Reception("c", -117, -11)):
         assert ranch.handle_event(ranch.build_uplink(ranch.add_collar(NEW), 0.1, [reception])).enqueue_at
     # The server still has a slot on b. The backend could offer only RX1 on c, whose RX2 is reserved.
