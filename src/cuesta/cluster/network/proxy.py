@@ -11,20 +11,22 @@ client's socket. Standard input is a socket on which each line is a ProxyState, 
 import asyncio
 import contextlib
 import functools
+import multiprocessing
 import resource
 import socket
 import sys
+from concurrent.futures import Executor, ProcessPoolExecutor
 
 import msgspec
 import uvloop
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
-from cuesta.cluster.network.socket_owners import find_socket_name, list_open_files
+from cuesta.cluster.network.socket_owners import find_owners
 
 CHUNK_BYTES = 65536
 MAX_STATE_BYTES = 2**24
 LISTEN_BACKLOG = 4096
-LISTENER_COUNT = 8  # libuv accepts one connection per listening descriptor and loop iteration.
+LISTENER_COUNT = 64  # libuv accepts one connection per listening descriptor and loop iteration.
 MAJORITY_SIDE = -1  # The side of everything that is in no partition, such as external clients.
 
 
@@ -63,7 +65,10 @@ class Connection:
 
 
 class Proxy:
-    def __init__(self) -> None:
+    def __init__(self, scanner: Executor) -> None:
+        self._scanner = scanner
+        self._scan_lock = asyncio.Lock()
+        self._has_new_connections = asyncio.Event()
         self._state = ProxyState(routes=[], partitions=[])
         self._servers: dict[Route, list[asyncio.Server]] = {}
         self._connections: set[Connection] = set()
@@ -79,16 +84,23 @@ class Proxy:
                     for _ in range(LISTENER_COUNT)
                 ]
         self._unclassified |= self._connections
-        self._classify_connections()
+        await self._classify_connections()
 
-    def _classify_connections(self) -> None:
+    async def classify_new_connections(self) -> None:
+        while True:
+            await self._has_new_connections.wait()
+            self._has_new_connections.clear()
+            await self._classify_connections()
+
+    async def _classify_connections(self) -> None:
         """Block or unblock each unclassified connection. They share one scan of the isolated processes."""
-        connections, self._unclassified = self._unclassified, set()
-        if connections and self._state.partitions:
-            self._identify_isolated_clients(connections)
-        sides: dict[str | None, int] = {
-            name: index for index, side in enumerate(self._state.partitions) for name in side
-        }
+        async with self._scan_lock:
+            connections, self._unclassified = list(self._unclassified), set()
+            partitions = self._state.partitions
+            reaper_pids = {name: pid for side in partitions for name, pid in side.items() if pid}
+            if connections and reaper_pids:
+                await self._identify_isolated_clients(connections, reaper_pids)
+        sides: dict[str | None, int] = {name: index for index, side in enumerate(partitions) for name in side}
         for connection in connections:
             client_side = sides.get(connection.client_service_name, MAJORITY_SIDE)
             if client_side == sides.get(connection.route.service_name, MAJORITY_SIDE):
@@ -96,17 +108,13 @@ class Proxy:
             else:
                 connection.unblocked.clear()
 
-    def _identify_isolated_clients(self, connections: set[Connection]) -> None:
-        owners: dict[str | None, str] = {
-            file_name: service_name
-            for side in self._state.partitions
-            for service_name, reaper_pid in side.items()
-            if reaper_pid
-            for file_name in list_open_files(reaper_pid)
-        }
-        for connection in connections:
-            if owner := owners.get(find_socket_name(connection.client_port, connection.route.port)):
-                connection.client_service_name = owner
+    async def _identify_isolated_clients(
+        self, connections: list[Connection], reaper_pids: dict[str, int]
+    ) -> None:
+        ports = [(connection.client_port, connection.route.port) for connection in connections]
+        owners = await asyncio.wrap_future(self._scanner.submit(find_owners, reaper_pids, ports))
+        for connection, owner in zip(connections, owners, strict=True):
+            connection.client_service_name = owner or connection.client_service_name
 
     async def _handle_connection(
         self, route: Route, client_reader: asyncio.StreamReader, client_writer: asyncio.StreamWriter
@@ -119,7 +127,7 @@ class Proxy:
             self._connections.add(connection)
             cleanup.callback(self._connections.remove, connection)
             self._unclassified.add(connection)
-            asyncio.get_running_loop().call_soon(self._classify_connections)
+            self._has_new_connections.set()
             await connection.unblocked.wait()
             server_reader, server_writer = await asyncio.open_connection(LOOPBACK_HOST, route.target_port)
             cleanup.callback(server_writer.close)
@@ -129,17 +137,27 @@ class Proxy:
             )
 
 
-async def main() -> None:
+async def serve_control_socket(scanner: Executor) -> None:
     # Every connection attempt holds a descriptor until the partition heals.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     control_socket = socket.socket(fileno=sys.stdin.fileno())
     reader, writer = await asyncio.open_unix_connection(sock=control_socket, limit=MAX_STATE_BYTES)
-    proxy = Proxy()
-    async for line in reader:
-        await proxy.apply_state(msgspec.json.decode(line, type=ProxyState))
-        writer.write(b"\n")
+    proxy = Proxy(scanner)
+    async with asyncio.TaskGroup() as tasks:
+        classification = tasks.create_task(proxy.classify_new_connections())
+        async for line in reader:
+            await proxy.apply_state(msgspec.json.decode(line, type=ProxyState))
+            writer.write(b"\n")
+        classification.cancel()
+
+
+def main() -> None:
+    # On the event loop, the scans would delay all traffic between healthy services (journal/fault-runs.md).
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as scanner:
+        scanner.submit(find_owners, {}, [])  # Forks now, so that the process inherits no connection.
+        uvloop.run(serve_control_socket(scanner))
 
 
 if __name__ == "__main__":
-    uvloop.run(main())
+    main()

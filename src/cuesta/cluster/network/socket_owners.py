@@ -21,7 +21,16 @@ RESPONSE_BODY = struct.Struct("=68xI")  # inet_diag_msg: inode
 MAX_RESPONSE_BYTES = 8192
 
 
-def find_socket_name(local_port: int, remote_port: int) -> str | None:
+def find_owners(root_pids: dict[str, int], port_pairs: list[tuple[int, int]]) -> list[str | None]:
+    """For each (local port, remote port), return the key in `root_pids` of the tree that has that socket."""
+    socket_names = [_find_socket_name(*ports) for ports in port_pairs]
+    owners: dict[str | None, str] = {
+        name: key for key, pid in root_pids.items() for name in _list_open_files(pid)
+    }
+    return [owners.get(name) for name in socket_names]
+
+
+def _find_socket_name(local_port: int, remote_port: int) -> str | None:
     """Return the name that the socket has in /proc/PID/fd, or None if there is no such socket."""
     host = socket.inet_aton(LOOPBACK_HOST)
     addresses = ADDRESSES.pack(local_port, remote_port, host, host)
@@ -35,7 +44,7 @@ def find_socket_name(local_port: int, remote_port: int) -> str | None:
     return f"socket:[{RESPONSE_BODY.unpack_from(response, MESSAGE_HEADER.size)[0]}]"
 
 
-def list_open_files(root_pid: int) -> set[str]:
+def _list_open_files(root_pid: int) -> set[str]:
     """Return the names of the files that a process and its descendants have open."""
     names = set()
     pids = [str(root_pid)]
