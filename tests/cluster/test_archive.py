@@ -1,6 +1,7 @@
 """The rules of a restore from the archive. benchmarks/production_hosts runs whole restores with Barman."""
 
 import asyncio
+import json
 import subprocess
 from datetime import UTC, datetime
 
@@ -17,6 +18,7 @@ from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_director
 from cuesta.deploy.archive.exposure import check_archive_privacy
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import write_private_file
+from cuesta.deploy.hosts.reset import verify_target
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.programs import find_program
 
@@ -45,6 +47,21 @@ async def test_no_empty_database_is_created_unless_the_archive_is_known_to_be_em
     with pytest.raises(ClusterError, match="barman-cloud"):
         await create_data_directory(mock_archive(tmp_path, scripts), tmp_path / "data", finish_restore=None)
     assert not (tmp_path / "data").exists()
+
+
+@pytest.mark.parametrize(
+    ("status", "target", "expected_message"),
+    [
+        ("FAILED", RecoveryTarget(), "no base backup"),
+        ("DONE", RecoveryTarget(datetime(2026, 1, 8, tzinfo=UTC)), "precedes the first base backup"),
+        ("DONE", RecoveryTarget(timeline=9), "finding timeline 9"),
+    ],
+)
+async def test_target_that_the_archive_lacks_is_refused(tmp_path, status, target, expected_message):
+    backup = {"backup_id": "first", "timeline": 1, "end_time_iso": "2027-01-01T00:00:00Z", "status": status}
+    scripts = {"backup-list": f"echo '{json.dumps({'backups_list': [backup]})}'", "wal-restore": "exit 1"}
+    with pytest.raises(ClusterError, match=expected_message):
+        await verify_target(mock_archive(tmp_path, scripts), target)
 
 
 async def test_segments_are_not_padded_while_uploads_fail(postgres):

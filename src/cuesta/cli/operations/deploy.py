@@ -18,7 +18,7 @@ from cuesta.deploy.archive.bootstrap import RecoveryTarget
 from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts.installation import install_host
-from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH, MANIFEST_PATH
+from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH
 from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, SETTINGS_FILE, write_deployment
 from cuesta.deploy.hosts.reset import reset_host
 from cuesta.deploy.hosts.rotation import RotatableSecret, advance_rotation
@@ -146,5 +146,5 @@ def _read_valid_settings(path: Path) -> dict[str, str]:
 
 
 def _require_installed_host() -> None:
-    if not MANIFEST_PATH.exists() or os.geteuid() != 0:
-        raise CommandError("run this command as root, on a host that `cuesta deploy install` has set up")
+    if os.geteuid() != 0 or not DATABASE_START_PATH.exists():
+        raise CommandError("run this command as root, on one of the three installed database hosts")

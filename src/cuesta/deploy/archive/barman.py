@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import tempfile
 from datetime import datetime
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -57,6 +58,14 @@ class Archive(msgspec.Struct, frozen=True):
     async def download_base_backup(self, backup: "BaseBackup", data_directory: Path) -> None:
         arguments = [*self._build_arguments("restore"), backup.backup_id, str(data_directory)]
         await run_command(f"downloading base backup {backup.backup_id}", Command(arguments))
+
+    async def verify_timeline(self, timeline: int) -> None:
+        """Raise ClusterError unless the archive has `timeline`. The first has no history file."""
+        if timeline > 1:
+            with tempfile.TemporaryDirectory() as directory:
+                restore = self._build_arguments("wal-restore", f"--spool-dir={directory}/spool")
+                command = Command([*restore, f"{timeline:08X}.history", f"{directory}/history"])
+                await run_command(f"finding timeline {timeline} in {self.url}", command)
 
     async def verify_empty(self) -> None:
         await self._run_barman("check-wal-archive")

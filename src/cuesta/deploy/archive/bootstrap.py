@@ -38,6 +38,8 @@ class RecoveryTarget(msgspec.Struct, frozen=True):
             is_earlier = self.time is None or backup.finished_at < self.time
             if is_earlier and (self.timeline is None or backup.timeline <= self.timeline):
                 return backup
+        if not backups:
+            raise ClusterError("the archive has no base backup to restore")
         first = backups[0]
         raise ClusterError(
             f"the target precedes the first base backup ({first.finished_at}, timeline {first.timeline})"
@@ -51,13 +53,11 @@ async def create_data_directory(
     shutil.rmtree(staging_directory, ignore_errors=True)
     target_path = data_directory.with_name(TARGET_FILE)
     target = read_state(target_path, RecoveryTarget) if target_path.exists() else None
-    if backups := await archive.list_base_backups():
+    if (backups := await archive.list_base_backups()) or target:
         target = target or RecoveryTarget()
         await archive.download_base_backup(target.select_backup(backups), staging_directory)
         with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
             await _replay_wal(archive, target, staging_directory, Path(scratch_directory), finish_restore)
-    elif target:
-        raise ClusterError(f"{archive.url} has no base backup to restore")
     else:
         await archive.verify_empty()  # A new database would overwrite the segments of the previous one.
         options = "--username=postgres", "--encoding=UTF8", "--locale=C.UTF-8"

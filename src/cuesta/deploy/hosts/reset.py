@@ -1,15 +1,16 @@
 """Empties a host for a point-in-time restore. Once all three are empty, they start from the archive."""
 
 import asyncio
+import os
 import shutil
 from datetime import UTC, datetime
 from pathlib import Path
 
-from cuesta.deploy.archive.barman import read_archive
+from cuesta.deploy.archive.barman import Archive, read_archive
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import read_state, sync_directory, write_state
+from cuesta.deploy.files import read_environment, read_state, sync_directory, write_state
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.installation import run_program
 from cuesta.deploy.probes import create_client
@@ -21,8 +22,10 @@ STORE_UNITS = "cuesta-backend", "cuesta-database", "cuesta-etcd"
 
 def reset_host(target: RecoveryTarget) -> list[Path]:
     """Return the new paths of the previous data directories."""
-    if read_archive(layout.ARCHIVE_PATH) is None:
+    if (archive := read_archive(layout.ARCHIVE_PATH)) is None:
         raise ClusterError("this deployment has no archive.env, so there is nothing to restore")
+    os.environ.update(read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
+    asyncio.run(verify_target(archive, target))
     if names := asyncio.run(_list_running_members(read_state(layout.ETCD_START_PATH, EtcdStartConfig))):
         raise ClusterError(
             f"still running: {', '.join(names)}; run `systemctl stop {' '.join(STORE_UNITS)}` on all hosts"
@@ -38,6 +41,12 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
         sync_directory(directory.parent)
     run_program("systemctl", "start", *STORE_UNITS)
     return moved_directories
+
+
+async def verify_target(archive: Archive, target: RecoveryTarget) -> None:
+    target.select_backup(await archive.list_base_backups())
+    if target.timeline:
+        await archive.verify_timeline(target.timeline)
 
 
 async def _list_running_members(config: EtcdStartConfig) -> list[str]:
