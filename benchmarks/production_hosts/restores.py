@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from benchmarks.production_hosts.outages import URLS
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, RetryPolicy
-from cuesta.cluster.tasks import run_concurrently
+from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.archive.barman import SEGMENT_INTERVAL_S
 from cuesta.deploy.configuration import format_database_url
 from cuesta.schema.collars import CollarRegistration
@@ -79,6 +79,12 @@ async def restore_an_earlier_time(operator, ranch):
     await asyncio.sleep(1)
     target_time = datetime.now(UTC)
     undone_edit = await ranch.save_edit(EDIT)
+    for options, expected_message in [
+        ("--time 2020-01-01T00:00Z", "precedes"),
+        ("--timeline 999", "timeline 999"),
+    ]:
+        output = await operator.hosts[0].run(f"cuesta deploy restore {options} 2>&1", check=False)
+        assert expected_message in output, output
     timeline, started_at = await operator.get_timeline(), time.time()
     await operator.restore_archive(f"--time {target_time.isoformat(timespec='seconds')}")
     assert max([edit.version async for edit in ranch.list_edits()]) == kept_edit.version
@@ -86,8 +92,21 @@ async def restore_an_earlier_time(operator, ranch):
     print(f"restore_an_earlier_time: saved again after {time.time() - started_at:.0f} s", flush=True)
     await operator.wait_until_checks_pass()
     await operator.restore_archive(f"--timeline {timeline}")
+    await cut_power_during_the_restore(operator)
     assert max([edit.version async for edit in ranch.list_edits()]) == undone_edit.version
     await operator.wait_until_checks_pass()
+
+
+async def cut_power_during_the_restore(operator):
+    async def find_restoring_host():
+        for host in operator.hosts:
+            if await host.run("ls /var/lib/cuesta/database/data.incomplete", check=False):
+                return host
+        return None
+
+    host = await wait_until("a host restores the archive", find_restoring_host)
+    await host.cut_power()
+    await host.power_on()
 
 
 async def is_accepted(token):

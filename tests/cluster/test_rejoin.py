@@ -1,14 +1,17 @@
 """A database node that restarts with an old or empty disk is not promoted, whichever nodes are down."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
 import pytest
 
+from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.programs import find_program
+from cuesta.deploy.recovery.leader_state import fetch_leader_state
 from cuesta.deploy.recovery.wal_position import read_last_record_position
 from tests.support.cluster import RowWriter, connect_database, find_roles, restore_disk_image, take_disk_image
 
@@ -134,3 +137,50 @@ async def test_standby_with_more_wal_is_promoted_so_that_no_commit_waits_for_a_r
     await store.database.wait_until_healthy()
     assert b"pg_rewind" not in advanced.log_path.read_bytes()[log_offset:]
     assert await query_condition(lagging.superuser_url, "TABLE half_replicated")
+
+
+async def test_elected_standby_first_receives_the_wal_that_the_other_got_during_the_election(store):
+    primary, elected, advanced = (store.database.nodes[index] for index in await find_roles(store.database))
+    log_offset = advanced.log_path.stat().st_size
+    client, etcd_addresses = store.context.http_client, [store.database.etcd_members[0].endpoint.address]
+
+    async def has_won_election():
+        state = await fetch_leader_state(client, etcd_addresses)
+        if state and state.values["leader"] == primary.name:
+            await state.compare_and_set(client, {"leader": None, "failover": {"member": elected.name}})
+        return state and state.values["leader"] == elected.name
+
+    async with connect_database(primary.superuser_url) as connection:
+        query = "SELECT pid FROM pg_stat_replication WHERE application_name = $1"
+        wal_sender_pid = await connection.fetchval(query, elected.name)
+        for pid in (primary.pid, wal_sender_pid):
+            os.kill(pid, signal.SIGSTOP)
+        await connection.execute("SET synchronous_commit = local; CREATE VIEW sent_late AS SELECT true")
+    await wait_until("the lagging standby has the lease", has_won_election)
+    await asyncio.sleep(1.5)  # A promotion without the wait would end within this time.
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(wal_sender_pid, signal.SIGCONT)
+    await wait_until(
+        "it is promoted", lambda: query_condition(elected.superuser_url, "SELECT NOT pg_is_in_recovery()")
+    )
+    await primary.kill()
+    await primary.start()
+    await store.database.wait_until_healthy()
+    assert b"pg_rewind" not in advanced.log_path.read_bytes()[log_offset:]
+
+
+async def test_first_start_that_was_killed_during_initdb_can_be_repeated(tmp_path):
+    config = ClusterConfig(tmp_path, node_count=0)
+    interrupted = LocalCluster(config)
+    start = asyncio.create_task(interrupted.start())
+
+    async def has_partial_data():
+        return any(tmp_path.glob("database-*/data/global/pg_control"))
+
+    await wait_until("initdb runs", has_partial_data)
+    for node in interrupted.database.nodes:
+        node.send_signal(signal.SIGKILL)
+    await asyncio.gather(start, return_exceptions=True)
+    await interrupted.stop()
+    async with LocalCluster(config) as cluster:
+        assert await query_condition(cluster.database.url, "SELECT true")

@@ -49,6 +49,12 @@ def render_template(name: str, /, **variables: object) -> str:
     return _templates.get_template(f"{name}.j2").render(variables)
 
 
+def render_patroni_files(**variables: object) -> dict[str, str]:
+    """Render patroni.yml and the files that it names, all from the variables of the former."""
+    names = "patroni.yml", "postgres.sh", "pre_promote.sh", "bootstrap.sql"
+    return {name: render_template(name, **variables) for name in names}
+
+
 def format_database_url(
     addresses: Iterable[str], role: str, password: str, authority_path: Path | None = None
 ) -> str:

@@ -19,8 +19,8 @@ from cuesta.deploy.hosts.layout import ARCHIVE_PATH, DATABASE_START_PATH
 from cuesta.deploy.probes import query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
 from cuesta.deploy.recovery.etcd_start import EtcdStartConfig, prepare_etcd_start
-from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
-from cuesta.deploy.recovery.standby_repair import CHECK_INTERVAL_S, repair_standby_forever
+from cuesta.deploy.recovery.maintenance import run_recovery_tasks
+from cuesta.deploy.recovery.standby_repair import CHECK_INTERVAL_S
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import BackupError, SchemaError, StoreUnavailableError
 from cuesta.storage.maintenance.backup import finish_archive_restore
@@ -77,13 +77,12 @@ def bootstrap_database(data_directory: Path, archive_path: Path = ARCHIVE_PATH) 
 @app.command("maintain", hidden=True)
 @translate_cluster_errors()
 def maintain_database() -> None:
-    """Take base backups on the primary. On a standby, repair it, and end the lease of a failed primary."""
+    """Run the recovery tasks and, on the primary, take base backups."""
     config = read_state(DATABASE_START_PATH, DatabaseStartConfig)
 
     async def run_tasks() -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(repair_standby_forever(config))
-            tasks.create_task(expire_leases_forever(config))
+            tasks.create_task(run_recovery_tasks(config))
             if archive := read_archive(ARCHIVE_PATH):
                 tasks.create_task(_maintain_archive(archive, config))
 

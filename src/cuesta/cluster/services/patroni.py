@@ -6,16 +6,14 @@ from typing import Literal
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.cluster.services.postgres import DatabaseNode
-from cuesta.cluster.tasks import run_concurrently
-from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_template
+from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_patroni_files
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
-from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
+from cuesta.deploy.recovery.maintenance import run_recovery_tasks
 from cuesta.deploy.recovery.peer import Peer
-from cuesta.deploy.recovery.standby_repair import repair_standby_forever
 
 # Patroni and its subprocesses need absolute paths, but the service account may be unable to traverse the
 # ancestors of the service directory. The shell opens the directory as descriptor 9 and execs Patroni ($1),
@@ -47,11 +45,8 @@ class PatroniNode(DatabaseNode):
     async def prepare_command(self) -> Command:
         with self.log_path.open("a") as log:
             await prepare_database_start(await self.build_start_config(), log)
-        bin_directory = (await find_program("postgres")).parent
         files = {
-            "patroni.yml": await self.render_config(),
-            "postgres.sh": render_template("postgres.sh", bin_directory=bin_directory),
-            "bootstrap.sql": render_template("bootstrap.sql", secrets=self._context.secrets),
+            **await self._render_files(),
             "sitecustomize.py": SITE_CUSTOMIZATION,
             **self._context.identity.to_files(),
         }
@@ -60,8 +55,7 @@ class PatroniNode(DatabaseNode):
         return Command(["/bin/sh", "-c", LAUNCH_SCRIPT, "sh", program], ISOLATED_ENVIRONMENT, self.directory)
 
     async def run_maintenance(self) -> None:
-        config = await self.build_start_config()
-        await run_concurrently([repair_standby_forever(config), expire_leases_forever(config)])
+        await run_recovery_tasks(await self.build_start_config())
 
     async def build_start_config(self) -> DatabaseStartConfig:
         password = self._context.secrets.superuser_password
@@ -82,9 +76,8 @@ class PatroniNode(DatabaseNode):
             required_parameters={},
         )
 
-    async def render_config(self) -> str:
-        return render_template(
-            "patroni.yml",
+    async def _render_files(self) -> dict[str, str]:
+        return render_patroni_files(
             name=self.name,
             api=self.api_endpoint,
             postgres=self.endpoint,

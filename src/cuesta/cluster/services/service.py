@@ -54,7 +54,7 @@ class Service(ABC):
         """Return whether the service accepts requests."""
 
     async def run_maintenance(self) -> None:  # noqa: B027 - Most services need none.
-        """Run for as long as the service is supervised."""
+        """Run while the service starts, and again for as long as it is supervised."""
 
     @property
     def pid(self) -> int | None:
@@ -73,7 +73,12 @@ class Service(ABC):
         """Start the service, unless it is supervised already, and wait until it is ready."""
         if self._supervisor is None:
             tree = await self._spawn_process()
-            await wait_until(f"{self.name} is ready (see {self.log_path})", self._check_startup)
+            maintenance = asyncio.create_task(self.run_maintenance())
+            try:
+                await wait_until(f"{self.name} is ready (see {self.log_path})", self._check_startup)
+            finally:
+                maintenance.cancel()
+                await asyncio.wait([maintenance])
             self._supervisor = asyncio.create_task(self._supervise(tree))
 
     async def stop(self) -> None:

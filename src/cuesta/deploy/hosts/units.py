@@ -10,7 +10,12 @@ from typing import get_args
 import msgspec
 
 from cuesta.deploy.archive.barman import Archive
-from cuesta.deploy.configuration import build_tls_parameters, format_database_url, render_template
+from cuesta.deploy.configuration import (
+    build_tls_parameters,
+    format_database_url,
+    render_patroni_files,
+    render_template,
+)
 from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE, Secrets, TlsIdentity
 from cuesta.deploy.endpoint import Endpoint
 from cuesta.deploy.files import format_environment
@@ -117,8 +122,7 @@ class Deployment:
         archive = None
         if self.archive_url:
             archive = Archive(self.archive_url, str(BIN_DIRECTORY), self.secrets.database_password)
-        config = render_template(
-            "patroni.yml",
+        patroni_files = render_patroni_files(
             name=f"database-{index}",
             api=self._get_endpoint(index, "patroni"),
             postgres=self._get_endpoint(index, "postgres"),
@@ -131,11 +135,9 @@ class Deployment:
             state_directory=f"{STATE_ROOT}/database",
         )
         files = {
-            "patroni.yml": config,
+            **patroni_files,
             layout.DATABASE_START_PATH.name: msgspec.json.encode(self._build_start_config(index)).decode(),
             layout.ARCHIVE_PATH.name: msgspec.json.encode(archive).decode(),
-            "postgres.sh": render_template("postgres.sh", bin_directory=BIN_DIRECTORY),
-            "bootstrap.sql": render_template("bootstrap.sql", secrets=self.secrets),
             **self.identity.to_files(),
         }
         command = (

@@ -11,6 +11,7 @@ each commit is on two of them, so the longest WAL is complete even if one disk i
 """
 
 import asyncio
+import time
 from pathlib import Path
 from typing import TextIO
 
@@ -55,6 +56,8 @@ async def _attempt_start(client: Client, config: DatabaseStartConfig) -> None:
     state = await fetch_leader_state(client, config.etcd_addresses)
     if state is None:
         raise StartBlockedError("etcd has no quorum")
+    if state.is_bootstrap_unfinished:
+        _move_partial_data_aside(Path(config.data_directory))
     changes = _build_withdrawal(state, config.name) | _build_settings_update(state, config)
     if state.get_object("sync").get("leader") != config.name:
         await _apply_changes(client, state, changes)
@@ -65,6 +68,12 @@ async def _attempt_start(client: Client, config: DatabaseStartConfig) -> None:
     successor = state.values["leader"] or await _request_failover(client, config, state)
     if successor != config.name:
         raise StartBlockedError(f"{successor} has not been promoted yet")
+
+
+def _move_partial_data_aside(data_directory: Path) -> None:
+    """Patroni would adopt a half-initialized database. A restored one is complete, and has a history file."""
+    if data_directory.exists() and not any(data_directory.glob("pg_wal/*.history")):
+        data_directory.rename(data_directory.with_suffix(f".unfinished-{time.time_ns()}"))
 
 
 def _build_withdrawal(state: LeaderState, name: str) -> Changes:

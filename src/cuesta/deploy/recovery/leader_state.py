@@ -9,7 +9,7 @@ from cuesta.deploy.probes import Client, fetch_json
 
 KEY_PREFIX = "/service/cuesta/"  # Patroni's default namespace, and the scope in patroni.yml.
 
-Key = Literal["leader", "sync", "failover", "config"]
+Key = Literal["leader", "sync", "failover", "config", "initialize"]
 Changes = dict[Key, dict[str, Any] | None]  # None deletes the key.
 
 
@@ -20,6 +20,10 @@ class LeaderState:
     transaction_url: str
     values: dict[Key, str]
     revisions: dict[Key, int]
+
+    @property
+    def is_bootstrap_unfinished(self) -> bool:
+        return self.revisions["initialize"] > 0 and not self.values["initialize"]
 
     def get_object(self, key: Key) -> dict[str, Any]:
         return dict(json.loads(self.values[key] or "{}"))

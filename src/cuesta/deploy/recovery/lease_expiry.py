@@ -8,7 +8,7 @@ import asyncio
 
 import structlog
 
-from cuesta.deploy.probes import Client, create_client, fetch_json
+from cuesta.deploy.probes import Client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.leader_state import encode_key
 from cuesta.deploy.recovery.peer import is_disconnected_standby
@@ -19,11 +19,10 @@ RENEWAL_TIMEOUT_S = 10  # Patroni renews every second, and within about 6 s if i
 logger = structlog.get_logger()
 
 
-async def expire_leases_forever(config: DatabaseStartConfig) -> None:
-    async with create_client(config.identity) as client:
-        while True:
-            await asyncio.sleep(CHECK_INTERVAL_S)
-            await _revoke_overdue_lease(client, config)
+async def expire_leases_forever(client: Client, config: DatabaseStartConfig) -> None:
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        await _revoke_overdue_lease(client, config)
 
 
 async def _revoke_overdue_lease(client: Client, config: DatabaseStartConfig) -> None:

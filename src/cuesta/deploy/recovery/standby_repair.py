@@ -6,7 +6,7 @@ from pathlib import Path
 import structlog
 
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.probes import Client, create_client, fetch_body, query_value
+from cuesta.deploy.probes import Client, fetch_body, query_value
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.peer import is_disconnected_standby
 from cuesta.deploy.recovery.wal_position import WalPosition, read_last_record_position
@@ -25,18 +25,15 @@ OLDEST_PRIMARY_LSN = """
 logger = structlog.get_logger()
 
 
-async def repair_standby_forever(config: DatabaseStartConfig) -> None:
+async def repair_standby_forever(client: Client, config: DatabaseStartConfig) -> None:
     previous_position = None
-    async with create_client(config.identity) as client:
-        while True:
-            await asyncio.sleep(CHECK_INTERVAL_S)
-            position = await _find_unrecoverable_position(client, config)
-            if position and position == previous_position:
-                logger.warning("standby_reinitializing", node=config.name, lsn=position.lsn)
-                await fetch_body(
-                    client, f"https://{config.local_node.api_address}/reinitialize", {"force": True}
-                )
-            previous_position = position
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        position = await _find_unrecoverable_position(client, config)
+        if position and position == previous_position:
+            logger.warning("standby_reinitializing", node=config.name, lsn=position.lsn)
+            await fetch_body(client, f"https://{config.local_node.api_address}/reinitialize", {"force": True})
+        previous_position = position
 
 
 async def _find_unrecoverable_position(client: Client, config: DatabaseStartConfig) -> WalPosition | None:

@@ -1,0 +1,15 @@
+"""The recovery tasks that run beside each Patroni, in local clusters and in production."""
+
+import asyncio
+
+from cuesta.deploy.probes import create_client
+from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.deploy.recovery.interrupted_bootstrap import release_bootstrap_lock_forever
+from cuesta.deploy.recovery.lease_expiry import expire_leases_forever
+from cuesta.deploy.recovery.standby_repair import repair_standby_forever
+
+
+async def run_recovery_tasks(config: DatabaseStartConfig) -> None:
+    async with create_client(config.identity) as client, asyncio.TaskGroup() as tasks:
+        for run_forever in (repair_standby_forever, expire_leases_forever, release_bootstrap_lock_forever):
+            tasks.create_task(run_forever(client, config))
