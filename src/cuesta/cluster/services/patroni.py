@@ -12,6 +12,7 @@ from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig, prepare_database_start
+from cuesta.deploy.recovery.leader_state import fetch_leader_state
 from cuesta.deploy.recovery.maintenance import run_recovery_tasks
 from cuesta.deploy.recovery.peer import Peer
 
@@ -96,4 +97,8 @@ class PatroniNode(DatabaseNode):
         """Return whether etcd records the server in `role` and, for a standby, whether it is streaming."""
         url = f"https://{self.api_endpoint.listen_address}/{role}"
         status = await fetch_json(self._context.http_client, url)
-        return bool(status) and (role == "primary" or status.get("replication_state") == "streaming")
+        if not status or role == "synchronous":
+            return status.get("replication_state") == "streaming"
+        # A partitioned primary can claim its role for some seconds after its successor's promotion.
+        state = await fetch_leader_state(self._context.http_client, list(self._etcd_addresses))
+        return state is None or state.values["leader"] == self.name
