@@ -1,10 +1,13 @@
 """A partition is silent in both directions, and its connections continue when it heals."""
 
 import asyncio
+import random
+import socket
 
 import pytest
 
 from cuesta.cluster.local import LocalCluster
+from cuesta.cluster.network.relay import Relay
 from cuesta.deploy.errors import ClusterError
 from tests.support.cluster import send_request
 
@@ -44,6 +47,30 @@ async def test_inbound_connections_stall_and_then_continue(create_config):
         await cluster.recover_fault(fault)
         assert await end_of_stream == b""
         writer.close()
+
+
+async def test_relay_keeps_every_byte_across_congestion_and_blocking():
+    data, received, closed = random.Random(1).randbytes(2**24), asyncio.Future(), asyncio.Event()
+
+    async def handle_connection(reader, writer):
+        first_byte = await reader.readexactly(1)
+        relay.set_blocked(True)
+        remainder = asyncio.create_task(reader.read())
+        await asyncio.wait([remainder], timeout=OBSERVATION_PERIOD_S)
+        was_blocked = not remainder.done()
+        relay.set_blocked(False)
+        received.set_result((was_blocked, first_byte + await remainder))
+        writer.close()
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1") as server:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            _, client = await asyncio.open_connection(*listener.getsockname())
+            relay = Relay(listener.accept()[0], server.sockets[0].getsockname()[1], closed.set)
+        client.write(data)
+        client.close()
+        relay.set_blocked(False)
+        assert await received == (True, data)
+        await closed.wait()
 
 
 async def test_only_the_isolated_node_loses_the_network_server(create_config):

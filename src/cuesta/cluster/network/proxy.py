@@ -10,23 +10,22 @@ client's socket. Standard input is a socket on which each line is a ProxyState, 
 
 import asyncio
 import contextlib
-import functools
 import multiprocessing
 import resource
 import socket
 import sys
 from concurrent.futures import Executor, ProcessPoolExecutor
+from dataclasses import dataclass
 
 import msgspec
 import uvloop
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
+from cuesta.cluster.network.relay import Relay
 from cuesta.cluster.network.socket_owners import find_owners
 
-CHUNK_BYTES = 65536
 MAX_STATE_BYTES = 2**24
 LISTEN_BACKLOG = 4096
-LISTENER_COUNT = 64  # libuv accepts one connection per listening descriptor and loop iteration.
 MAJORITY_SIDE = -1  # The side of everything that is in no partition, such as external clients.
 
 
@@ -42,26 +41,13 @@ class ProxyState(msgspec.Struct):
     """For each isolated side, the reaper pids of its services by service name."""
 
 
+@dataclass(eq=False)
 class Connection:
-    def __init__(self, route: Route, client_port: int) -> None:
-        self.route = route
-        self.client_port = client_port
-        self.client_service_name: str | None = None
-        """Known once the client has been isolated, and retained after the client closes its socket."""
-        self.unblocked = asyncio.Event()
-        self._task = asyncio.current_task()  # The event loop references tasks only weakly.
-
-    async def relay_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        try:
-            while chunk := await reader.read(CHUNK_BYTES):
-                await self.unblocked.wait()
-                writer.write(chunk)
-                await writer.drain()
-            await self.unblocked.wait()
-            writer.write_eof()
-        except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
-            await self.unblocked.wait()
-            writer.close()
+    route: Route
+    client_port: int
+    relay: Relay
+    client_service_name: str | None = None
+    """Known once the client has been isolated, and retained after the client closes its socket."""
 
 
 class Proxy:
@@ -70,19 +56,16 @@ class Proxy:
         self._scan_lock = asyncio.Lock()
         self._has_new_connections = asyncio.Event()
         self._state = ProxyState(routes=[], partitions=[])
-        self._servers: dict[Route, list[asyncio.Server]] = {}
+        self._listeners: dict[Route, socket.socket] = {}
         self._connections: set[Connection] = set()
         self._unclassified: set[Connection] = set()
 
     async def apply_state(self, state: ProxyState) -> None:
         self._state = state
-        for route in set(state.routes) - self._servers.keys():
-            handler = functools.partial(self._handle_connection, route)
-            with socket.create_server((LOOPBACK_HOST, route.port)) as listener:
-                self._servers[route] = [
-                    await asyncio.start_server(handler, sock=listener.dup(), backlog=LISTEN_BACKLOG)
-                    for _ in range(LISTENER_COUNT)
-                ]
+        for route in set(state.routes) - self._listeners.keys():
+            self._listeners[route] = socket.create_server((LOOPBACK_HOST, route.port), backlog=LISTEN_BACKLOG)
+            self._listeners[route].setblocking(False)
+            asyncio.get_running_loop().add_reader(self._listeners[route], self._accept_connections, route)
         self._unclassified |= self._connections
         await self._classify_connections()
 
@@ -103,10 +86,9 @@ class Proxy:
         sides: dict[str | None, int] = {name: index for index, side in enumerate(partitions) for name in side}
         for connection in connections:
             client_side = sides.get(connection.client_service_name, MAJORITY_SIDE)
-            if client_side == sides.get(connection.route.service_name, MAJORITY_SIDE):
-                connection.unblocked.set()
-            else:
-                connection.unblocked.clear()
+            connection.relay.set_blocked(
+                client_side != sides.get(connection.route.service_name, MAJORITY_SIDE)
+            )
 
     async def _identify_isolated_clients(
         self, connections: list[Connection], reaper_pids: dict[str, int]
@@ -116,25 +98,18 @@ class Proxy:
         for connection, owner in zip(connections, owners, strict=True):
             connection.client_service_name = owner or connection.client_service_name
 
-    async def _handle_connection(
-        self, route: Route, client_reader: asyncio.StreamReader, client_writer: asyncio.StreamWriter
-    ) -> None:
-        with contextlib.ExitStack() as cleanup, contextlib.suppress(ConnectionError):
-            cleanup.callback(client_writer.close)
-            if not (client_address := client_writer.get_extra_info("peername")):
-                return
-            connection = Connection(route, client_port=client_address[1])
-            self._connections.add(connection)
-            cleanup.callback(self._connections.remove, connection)
-            self._unclassified.add(connection)
-            self._has_new_connections.set()
-            await connection.unblocked.wait()
-            server_reader, server_writer = await asyncio.open_connection(LOOPBACK_HOST, route.target_port)
-            cleanup.callback(server_writer.close)
-            await asyncio.gather(
-                connection.relay_stream(client_reader, server_writer),
-                connection.relay_stream(server_reader, client_writer),
-            )
+    def _accept_connections(self, route: Route) -> None:
+        self._has_new_connections.set()
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                client, (_, client_port) = self._listeners[route].accept()
+                self._add_connection(route, client, client_port)
+
+    def _add_connection(self, route: Route, client: socket.socket, client_port: int) -> None:
+        relay = Relay(client, route.target_port, lambda: self._connections.remove(connection))
+        connection: Connection = Connection(route, client_port, relay)
+        self._connections.add(connection)
+        self._unclassified.add(connection)
 
 
 async def serve_control_socket(scanner: Executor) -> None:
