@@ -48,7 +48,9 @@ Things Stack (`24f72ab29`) and ChirpStack 4.20.2. They were tested against stand
 | Must every enqueue list the queue? | No. After a sent event the backend has no item there, and one push suffices. |
 | Never rewrite a queue that holds another service's item? | Rejected: the superseded fragment would be sent, with no airtime reserved for it. |
 
-An update can now be two requests, so those of one device are serialized. Only the newest waiting one is kept.
+Listing and replacing raced with other services' pushes; [shared-device-queue.md](shared-device-queue.md) has the repair.
+
+An update can now be several requests, so those of one device are serialized. Only the newest waiting one is kept.
 
 ## Rate limits and slow servers
 

@@ -41,8 +41,18 @@ covered then, except by the reserve.
 - The in-process driver gave queue items no id, so every `txack` looked like another service's. Each fragment was charged twice,
   and 17 frames went out in two hours. That was the driver's defect, and the accounting had failed on the safe side.
 
-## What remains
+- Once three items had missed their windows, every claim needed room in all sub-bands. If other traffic filled one for good,
+  no item was ever tried again. The two lifetimes now alternate every 82 minutes while that lasts.
 
-ChirpStack reports no MAC-only downlink. Gaps in `fCntDown` reveal them, but only through the backend's own sent events, of which
-SF12 permits about 26 an hour. By calculation, a prior that is safe for 1% of uplinks would take a third of the allowance from every network
-without such traffic, so the prior is zero and the estimate has a margin of three standard deviations.
+[Unreported downlinks](unreported-downlinks.md) has the frames that are not fragments.
+
+## After a restore
+
+A backup lacks what was spent after it. Running nodes report their own charges again, but stopped ones cannot.
+
+| Option | Outcome |
+|---|---|
+| Keep the rows of the database that is replaced | Chosen where it is the same installation. It is exact and costs no time. |
+| Otherwise, count every allowance as leased at the restore | Chosen. Delivery waits 82 minutes, less what the operator can vouch for. |
+| Leave the reserve usable meanwhile | Rejected. Nodes spend their reserves exactly when their database is lost. |
+| Ramp up over the hour | Rejected. A whole allowance can have been spent in the last five minutes. |

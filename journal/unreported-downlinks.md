@@ -1,0 +1,44 @@
+# Downlinks that no event reports
+
+## Problem
+
+ChirpStack sends no event for a frame without a payload. The backend estimated them from gaps in the `fCntDown` of its own sent
+events, of which SF12 permits about 26 an hour. That was wrong in both directions:
+
+- Too low: 114 downlinks exceeded the duty cycle in the runs below.
+- Too high: `interop` behind the real ChirpStack stalled at 275 of 400 confirmations, with the gateways at 44%. The probable cause is
+  that the MAC commands after each join were taken for a lasting rate. The stall ended with the estimate.
+
+Devices that were not registered collars were not counted at all, and LoRaWAN 1.1 counts such frames apart from `fCntDown`.
+
+## Options
+
+From the source of ChirpStack 4.20.2:
+
+| Source | Outcome |
+|---|---|
+| A conservative prior, and a durable rate | Not built. At SF12, sent events reveal about 100 uplinks in the first hour. By calculation, a 95% bound leaves 78% of four hours' airtime on a network without MAC traffic. No rate covers a burst. |
+| `GatewayService.GetMetrics` | Not built. It covers other tenants, but has only counts by clock hour, 30 s late, without lengths. |
+| `InternalService.StreamGatewayFrames` | Not built. It is exact, but an internal API with little history, so every gateway would need a permanent stream that repeats all uplinks. |
+| `DeviceService.GetActivation` at the next uplink | Not built. A burst would be seen 300 s late. |
+| `GetActivation` 7 s after each uplink | Chosen. It gives the number of frames, and the uplink gives their sub-band and data rate. They become ordinary durable charges. |
+
+It costs one gRPC call for each uplink without a `txack`, and only where the backend keeps the duty cycle.
+
+## Results
+
+In process, seeds 1 to 10, at most 12 hours. Each cell has the downlinks beyond the duty cycle, and in parentheses the unconfirmed
+collars of all ten runs.
+
+| Network | Uplinks with a MAC command | Estimate | Counters |
+|---|---|---|---|
+| SF12, 30 collars, 1 gateway | 1% / 5% / 10% | 1 / 7 / 18 (64) | 0 / 0 / 0 |
+| SF12, 60 collars, 3 gateways | | 2 / 2 / 4 | 0 / 0 / 0 (9) |
+| SF11, 50 collars, 1 gateway | | 0 / 24 / 29 (8) | 0 / 0 / 0 (19) |
+| SF11, 120 collars, 3 gateways | | 0 / 3 / 24 (51) | 0 / 0 / 0 (424) |
+
+The last cell is the price of a bound. The counter shows neither a frame's length nor which gateway sent it. There, 15 bytes of
+commands for each frame and three standard deviations fill both sub-bands, although the simulated commands have 5 bytes.
+
+In a first hour, fragments take the allowance within minutes, and the server's later frames come on top: up to 1.6 times the
+allowance at 10%, with either method. From then on the previous hour's frames hold their share.
