@@ -23,4 +23,23 @@ A tenth of `dawn` in process; geometric means of p99 over the seeds, in minutes.
 | 3 | Of release 0.1.0 | 1 to 6 | 108.1 | 111.0; seed 6 was 137 against 121 |
 | 6 | Of release 0.1.0 | 1 to 6 | 49.8 | 50.1 |
 
+## Items that stay queued
+
+Before a limit is learned, about 15 items per ranch stay unsent. They [are not removed](shared-device-queue.md), and later take
+slots without a reservation. The hypotheses did not see those frames. Seeds 1 to 8, as above:
+
+| Variant | Limit 3 | Limit 6 |
+|---|---|---|
+| Configured | 100.7 | 47.1 |
+| Learned | 105.8 | 47.9 |
+| Remove such items at the next uplink | 106.1 | 47.9 |
+| An unsent item with capacity takes a slot, as if its event were lost | 104.8 | 48.7 |
+| Every sent event is an outcome, and is charged to the first gateway with capacity (chosen) | 103.4 | 48.2 |
+| The same, with evidence that lasts three times as long | 103.2 | 47.7 |
+| The same, where a miss on a full gateway does not count against RX2 | 104.7 | 48.1 |
+| The same, also learning from missed RX2 items | 102.9 | 47.2 |
+
+The last was rejected without a further measurement: behind a slow API such items always miss, and would teach a false limit.
+The median latency stays 11% to 18% above the configured one in every variant.
+
 `docs/performance.md` has the present scheduler on a real cluster.

@@ -56,10 +56,11 @@ async def test_downlinks_to_unregistered_devices_count_against_the_duty_cycle(tm
             "faults=[]",
             "backend.node_count=1",
             "fleet.collar_count=16",
-            "fleet.unregistered_devices_per_ranch=25",
+            "fleet.unregistered_devices_per_ranch=40",
         ),
         *(f"fleet.{key}=1" for key in ("ranch_count", "gateway_count", "ranches_per_cell")),
-        *(f"network_server.{key}_probability=0.02" for key in ("mac_command", "other_downlink")),
+        "network_server.mac_command_probability=0.005",
+        "network_server.other_downlink_probability=0.02",
         "edits.start_s=3000",
     ]
     report = await run_scenario("shared_duty_cycle", tmp_path, overrides)

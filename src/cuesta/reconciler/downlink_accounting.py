@@ -8,6 +8,7 @@ from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime_ledger import MAX_ITEM_LIFETIME_S, TRANSMIT_DELAY_S, AirtimeClaim
 from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.device_queues import DeviceQueues
+from cuesta.reconciler.downlink_limit import record_outcome
 from cuesta.reconciler.downlink_routes import Router, Transmission
 from cuesta.reconciler.duty_cycle_guard import ITEM_LIFETIME_S, DutyCycleGuard
 from cuesta.reconciler.gateways import RanchGateways
@@ -160,9 +161,16 @@ class DownlinkAccounting:
         settings = self._settings
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
         window = find_window(settings, event) or next(iter(windows), None)
-        gateway_id = event.gateway_id or next((item.gateway_id for item in collar.receptions), None)
-        if window and gateway_id:
-            airtime_s = window.compute_airtime_s(payload_bytes)
-            self.reservations.charge_transmission(
-                Transmission(self._gateways.table[gateway_id], window, event.sent_at, airtime_s)
-            )
+        candidates = self.router.list_candidates(collar.receptions, collar.spreading_factor)
+        gateway_ids = [event.gateway_id] if event.gateway_id else [item.gateway_id for item in candidates]
+        if not (window and gateway_ids):
+            return
+        gateways = [self._gateways.table[gateway_id] for gateway_id in gateway_ids]
+        gateway = next(
+            (each for each in gateways if each.get_free_frame_count(event.sent_at) >= 1), gateways[0]
+        )
+        self.reservations.charge_transmission(
+            Transmission(gateway, window, event.sent_at, window.compute_airtime_s(payload_bytes))
+        )
+        if not settings.max_downlinks_per_minute and event.sent_at >= collar.uplink_at:
+            record_outcome([each.limit_estimator for each in gateways], collar.uplink_at, is_sent=True)
