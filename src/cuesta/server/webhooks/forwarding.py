@@ -41,12 +41,12 @@ class WebhookRouter:
         """Wait for `attempt`, and look the collar up if it is not in the assumed ranch."""
         if outcome := await await_attempt(attempt):
             return outcome
-        if webhook.is_forwarded:
-            raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
         ranch_id = await self._directory.look_up(event.dev_eui)
-        if ranch_id == NOT_REGISTERED:
+        if ranch_id == NOT_REGISTERED:  # The owner gets here first, and its leases must reflect the airtime.
             self._ingestion.counter_reads.record_unknown_device(webhook.ranch_id, event)
             return "unknown_collar"
+        if webhook.is_forwarded:
+            raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
         if ranch_id and (outcome := await await_attempt(self._send_to_owner(ranch_id, webhook, event))):
             return outcome
         raise build_store_error(f"collar {event.dev_eui} is not loaded")
