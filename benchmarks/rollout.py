@@ -130,6 +130,10 @@ SUITES = {
         for name, value in (("configured", "true"), ("learned", "false"))
     ],
     "redraws": [Case("redraws", "dawn", REDRAWS)],
+    "no-limit": [
+        Case(f"{name}-no-limit", name, VARIATIONS["no-rate-limit"], ("default",))
+        for name in ("dawn", "storm", "field", "rotation")
+    ],
     "planned": [Case("planned", "planned", {}, ("default",))],
     "variations": [Case(name, "dawn", TENTH_SIZE | overrides) for name, overrides in VARIATIONS.items()],
     "steps": [

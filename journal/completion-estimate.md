@@ -57,3 +57,39 @@ What remains:
   storm without a limit, those estimates were up to 5 times too early. A running fleet has that history.
 - The loss is that of uplinks on the strongest links. A few weak collars decide the 90% time of some herds, at 300 s a retry.
 - Later edits take some slots from earlier ones.
+
+## Storm, and short surveys
+
+The inputs and outcomes of 4,925 edits were recorded in process: 120 generated scenarios, and six seeds of parts of the packaged ones. They showed two systematic errors.
+
+- **Storm is not served in order.** Every herd's 90% time was 42 to 52 min, whether it was saved first or last, while the estimates rose from 10 to 74.
+  A herd's last collars are heard so rarely that later herds take the slots. The model now adds a share of later work, which grows with the cell's
+  channel load. It includes edits that are extrapolated from the last minutes.
+- **The survey missed bursts.** It counted a burst when it ended, from a link that had just been heard. With 16% loss in bursts of 3, it showed 6% and 1.5
+  when edits were saved. It now counts transitions at once, and samples 512 collars for its first 2,000 frames.
+
+The share of 90% times within 25%, and of last collars in the range, on the edits that the constants were fitted to:
+
+| | Generated | Storm | Storm, no limit | Field, no limit |
+|---|---|---|---|---|
+| The earlier model and survey, with 256 collars (three quarters of the runs) | 64%, 76% | 44%, 72% | 24%, 51% | 55%, 48% |
+| The new survey alone | 66%, 77% | 31%, 58% | 24%, 52% | 65%, 70% |
+| Later work alone, refitted (three quarters of the runs) | 66%, 80% | 85%, 100% | 89%, 98% | 58%, 43% |
+| Both, with 39 free constants | 70%, 83% | 88%, 100% | 94%, 94% | 75%, 71% |
+| The same, with 112 collars per sample instead of 28 | 70%, 83% | 88%, 100% | 90%, 94% | 72%, 71% |
+| Both, with the terms that were kept | 69%, 82% | 87%, 92% | 78%, 94% | 66%, 76% |
+
+The free fit reached its storm figures with three times the real congestion, and a retry exponent of 5, which would be far too late for a single edit. We
+first took congestion from observed loss. That is low until the rush begins: after 30 quiet minutes, 15% to 29% of storm's estimates without a limit held.
+Computing it from collars, airtime and channels gives 76%.
+
+### What cannot be predicted
+
+| A predictor of the generated scenarios that also knows | Within 25% |
+|---|---|
+| The true loss and burst length | 71% |
+| The same, with gradient boosting on 42 features of the cell | 72% |
+| The same, and the edits that are not saved yet | 78% |
+| Three other runs of the same scenario, with 0.03 to 0.09 dB more or less path loss | 90% |
+
+So 80% needs the future edits and more than a sample of the links. Even the last predictor's range contains only 87% of last collars, and 79% in `field`.

@@ -31,3 +31,9 @@ therefore also gives `server_routing_p99_s`, which keeps the server's choice and
 
 The statistical margin also costs much where the tail is heavy. For about 2,000 assignments it turns p99 into p98, which
 was 24.6 against 30.8 min in the third column.
+
+## Why the server's choice is not part of the bound
+
+ChirpStack never passes over a gateway, so its choice seemed to bind every scheduler. It does not provably: a gateway that is transmitting, or whose copy
+of the uplink collides, is no candidate, and a scheduler causes both. We found no useful limit on that, so the bound is unchanged. In the
+[surrogate](scheduling-by-cell.md#where-the-remaining-minutes-go), a free choice of gateway shortens the generated scenarios' p99 by 21%.

@@ -71,3 +71,35 @@ Of 30 unseen scenarios, three had a p99 over 1.1 times the release's. Three repe
 the two worst. Seed 1030 gave 37 to 42 min against 37 to 44, which is noise. Seed 1028 gave 128 to 135 against 117 to 120. We suspected
 yielding, but without it p99 was still 125. With protocol 1 collars it was 117: one redrawn fence takes three fragments in protocol 2. Seed 1012
 was repeated only in the surrogate, where both policies gave 29.
+
+## Where the remaining minutes go
+
+A second surrogate, written anew, gave the same figures as the first. Here it runs 3 seeds of `dawn`, 12 of `field`, 8 of `storm` and 96
+generated scenarios. The first rows remove a constraint that no backend can remove.
+
+| | dawn | field | storm | Generated |
+|---|---|---|---|---|
+| The policy | 48.1 | 27.3 | 61.0 | 26.0 |
+| Independent losses instead of bursts | 48.1 | 23.9 | 61.0 | 22.0 |
+| No frame loss | 45.3 | 19.3 | 57.1 | 17.6 |
+| No limit per minute | 10.8 | 25.4 | 40.2 | 18.8 |
+| The backend chooses the gateway | 48.1 | 23.6 | 61.1 | 20.5 |
+| The last two together | 11.7 | 14.3 | 40.0 | 13.8 |
+| Not built: a hint for a data rate two steps slower, which more gateways hear | 48.3 | 26.8 | 61.0 | 25.9 |
+| Not built: polls every 12 s | 48.3 | 27.2 | 61.0 | 26.2 |
+| Not built: bodies 4 bytes shorter; 8 bytes | 48.1 | 27.0; 25.7 | 61.0 | 25.8; 25.7 |
+| Not built: predicting from a link's mean signal | 48.3 | 26.9 | 61.1 | 25.6 |
+| Not built: predicting which of two overlapping downlinks survives | 48.1 | 27.3 | 60.6 | 25.7 |
+| Not built: first fragments earlier, the longer the bursts | 48.3 | 26.8 | 61.2 | 25.8 |
+| Not built: weak links too, if their gateway is idle | 48.1 | 27.7 | 61.3 | 26.4 |
+| Not built: serving collars last once they have waited 45 min | 49.0 | 27.3 | 63.1 | 26.2 |
+
+The generated scenarios' p99 is a queue followed by a tail of retries at 300 s each. The [bound](lower-bound.md) takes about the larger of the two, and lets each retry
+use another gateway. A collar that has lost its first fragment knows nothing of it, so no hint and no capability can shorten those retries.
+
+Searches over about 40 constants, among them a price for each gateway and a collar's number of alternatives, reached 25.7 on the generated scenarios, and gained
+nothing on `dawn`. We expected a jitter that the backend can compute to make slot holds cheap. With its own search it gained 0.5%. In the simulator,
+three sets of constants from these searches changed `dawn` from 47.2 to between 47.0 and 47.2, for 3% to 13% more uplinks, and were not kept.
+
+What did help was found by comparing the surrogate with the simulator ([gateway prediction](gateway-prediction.md)), and by silencing
+collars in it ([the low-power hint](low-power-hint.md)).

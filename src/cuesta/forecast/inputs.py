@@ -9,7 +9,7 @@ from cuesta.reconciler.settings import DeliverySettings
 
 
 class HerdMove(Struct, frozen=True):
-    start_s: float | None  # None draws a time.
+    start_s: float | None  # None assumes a time.
     fence: Fence | None  # None draws a new paddock like the herd's present one.
 
 

@@ -16,7 +16,7 @@ class ForecastMove(RequestModel):
     paddock_id: ResourceId | None = Field(
         default=None, description="Null assumes a new paddock with as many corners as the herd's fence."
     )
-    start_s: _Seconds | None = Field(default=None, description="Null draws a time within `spread_s`.")
+    start_s: _Seconds | None = Field(default=None, description="Null assumes a time within `spread_s`.")
 
 
 class ForecastRequest(RequestModel):
