@@ -100,6 +100,35 @@ iteration. It now accepts eight.
 |---|---|
 | 0.1.0 | The first partition (34 s) had recovered after 45 to 100 s, and once never |
 | Queue bound, proxy, and the [failover changes](database-failover.md#reserve-for-the-30-s) but the lease | 40 to 44 s in all eight runs. One later partition of 26 s took 58 s. |
-| With the 10 s lease; the four worst seeds, on 6 cores that other jobs also used | 23 of 24 write gaps were 13.8 to 20.9 s. One was 30.1 s, with the store back after about 17 s; it was not traced. |
+| With the 10 s lease; the four worst seeds, on 6 cores that other jobs also used | 23 of 24 write gaps were 13.8 to 20.9 s. One was 30.1 s, with the store back after about 17 s; see [below](#the-301-s-partition). |
 
 The last two rows include other changes to the nodes. Their runs were stopped after the faults, so the checker did not run.
+
+## The 30.1 s partition
+
+The question needed a machine that could be overloaded without disturbing other work. Each row ran the first seeds of
+`python benchmarks/system_runs.py partitions` on 8-core virtual machines, four whole clusters with their simulators at once,
+at a load average of 30 to 50, and traced every probe. Two clusters at once showed nothing: 16 gaps of 11.4 to 18.7 s. With
+eight at once, no run on 8 cores had recovered from its first partition after three minutes.
+
+| Code | Partitions | Gap over 30 s | Did not recover |
+|---|---|---|---|
+| Before | 49 | 6, up to 76.7 s | 5 |
+| With changes 1 and 2 | 23 | 2, up to 62.1 s | 1 |
+| With 1 to 4 | 52 | 0; up to 29.0 s | 3, in two of which the proxy ran out of descriptors |
+| With 1 to 5 | 64 | 0; 63 up to 22.3 s, and one 29.3 s | 0 |
+
+| | Cause | Change |
+|---|---|---|
+| 1 | Without a primary, each of a node's four processes connected to each host up to four times a second, at 14 ms of CPU each. | A standby is polled on one connection. Fewer SCRAM iterations saved only 3 of the 14 ms, and were not kept. |
+| 2 | As in the original run, the store was back after 20 s, and edits timed out for 12 s more. A full queue leaves each 2 s. A timeout discards the connection, so the next edit needs even longer. | After a timeout, a ranch's queue refuses those that have waited. In `test_overload.py`, no transaction commits without that. |
+| 3 | The partition healed during the election. The former primary sent its last WAL to the loser but not to the winner, so both other nodes needed a rewind: 30.8 s, of which the rewind took 13. | `pre_promote.sh` waits up to 5 s until a standby follows the winner from behind. Commits need that standby anyway; the traced waits took 0.03 to 0.4 s. |
+| 4 | The proxy's scans of `/proc` took up to 90% of its time during a partition, and delayed each packet between healthy services by 50 to 300 ms. Patroni allows etcd 1 s, including a TLS handshake. | The scans have their own process. |
+| 5 | When 2,500 stalled connections continued at once, the proxy delayed all traffic by 0.4 to 3 s. The timeouts opened new connections faster than it could relay them. Accepting 64 per iteration instead of 8 did not help. | It relays with socket callbacks instead of tasks and streams. Its worst mean delay over 3 s was then 71 ms. |
+
+So the earlier verdict on the proxy was wrong: no stall had reached 1 s, but a request crosses the proxy many times. Changes 4 and
+5 correct the fault injector. The independent checker compared it with the previous one, and found it as strict.
+
+In the run of 29.3 s, the store was back after 17 s. The probes were then waiting on the silent load balancer, and after healing
+they queued behind their own abandoned requests. That showed one more cause, which the probes' timeout of 10 s had hidden: the
+Python client would wait 30 s there. It now moves to the next URL after 12 s, once per request.

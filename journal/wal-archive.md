@@ -23,6 +23,8 @@ Only the last was built.
 | Barman exits with 2 after a network error. PostgreSQL takes that for the end of the WAL, and promotes. | The restore command maps every status but "not found" to 255. |
 | A new installation would overwrite the archive's segments. | The first start restores the archive if it has a backup, and creates a database only if it is empty. |
 | With Patroni's own recovery, a crash before `post_bootstrap` leaves a primary whose versions were not advanced. | The recovery runs in a staging directory without a TCP port, and is renamed after the counters have advanced. |
+| Patroni's bootstrap lock has no lease. The independent check restarted a host during a restore, and all three then waited for ever. | The lock is removed once all three nodes have reported for 4 s that they are idle and empty. A timeout was rejected, because a partitioned node may still be restoring. |
+| A target before the first backup emptied all three hosts, and then failed in a loop. | `cuesta deploy restore` first looks for the backup and the timeline. |
 | While uploads fail, padded segments take 46 GB a day. | `archive_timeout` is suspended above 16 pending segments. Dropping segments would leave a gap. |
 
 ## Secrets in the archive

@@ -78,6 +78,16 @@ async def test_a_silent_server_is_abandoned_after_the_attempt_timeout():
     assert [attempt.status for attempt in attempts] == [None, 200]
 
 
+async def test_a_silent_server_is_abandoned_sooner_if_there_is_another():
+    async with (
+        serve_responses(NO_RESPONSE) as (silent_url, _),
+        serve_responses(build_response(200)) as (url, _),
+        asyncio.timeout(60),
+    ):
+        attempts, _ = await send_write([silent_url, url], attempt_timeout_s=600, failover_timeout_s=0.5)
+    assert [attempt.status for attempt in attempts] == [None, 200]
+
+
 async def test_url_that_timed_out_is_skipped_after_a_503():
     async with (
         serve_responses(NO_RESPONSE, NO_RESPONSE) as (silent_url, _),

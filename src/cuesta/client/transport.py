@@ -50,6 +50,8 @@ class RetryPolicy:
     # Whether a 429 response is repeated after its Retry-After, instead of raised.
     wait_for_queue: bool = False
     sleep: Callable[[float], Awaitable[object]] = asyncio.sleep
+    # With several URLs, this limits attempt_timeout_s until one of a request's attempts is unanswered.
+    failover_timeout_s: float = 12.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,8 +146,13 @@ class Transport:
             request = replace(request, idempotency_key=str(uuid.uuid4()))
         deadline = time.monotonic() + self._retry.timeout_s
         attempt_count, may_be_saved = 0, False
+        timeout_s = self._retry.attempt_timeout_s
+        if len(self._base_urls) > 1 and self._retry.failover_timeout_s < self._retry.timeout_s:
+            timeout_s = min(timeout_s, self._retry.failover_timeout_s)
         while True:
-            attempt = await self._send_with_failover(request)
+            attempt = await self._send_with_failover(request, timeout_s)
+            if attempt.status is None:
+                timeout_s = self._retry.attempt_timeout_s
             attempt_count += 1
             if attempt.status is not None and attempt.status < HTTPStatus.MULTIPLE_CHOICES:
                 return attempt.body
@@ -164,11 +171,11 @@ class Transport:
         doublings = min(attempt_count // len(self._base_urls), _MAX_BACKOFF_DOUBLINGS)
         return random.uniform(0.5, 1.0) * _INITIAL_BACKOFF_S * 2.0**doublings
 
-    async def _send_with_failover(self, request: Request) -> Attempt:
+    async def _send_with_failover(self, request: Request, timeout_s: float) -> Attempt:
         url_index = self._url_index
         # Without the shield, pyreqwest loses a cancellation that races with the response.
-        attempt = await asyncio.shield(self._send_once(request, self._base_urls[url_index]))
-        shortest_timeout_s = min(_CONNECT_TIMEOUT.total_seconds(), self._retry.attempt_timeout_s)
+        attempt = await asyncio.shield(self._send_once(request, self._base_urls[url_index], timeout_s))
+        shortest_timeout_s = min(_CONNECT_TIMEOUT.total_seconds(), timeout_s)
         if attempt.status is None and attempt.finished_at - attempt.started_at >= shortest_timeout_s:
             self._url_backoff_deadlines[url_index] = attempt.finished_at + _UNRESPONSIVE_URL_BACKOFF_S
         if attempt.is_indefinite:
@@ -183,10 +190,10 @@ class Transport:
         indexes = [(failed_index + offset) % url_count for offset in range(1, url_count + 1)]
         return next((index for index in indexes if self._url_backoff_deadlines[index] <= now), indexes[0])
 
-    async def _send_once(self, request: Request, base_url: str) -> Attempt:
+    async def _send_once(self, request: Request, base_url: str, timeout_s: float) -> Attempt:
         builder = self._client.request(request.method, base_url + request.path).bearer_auth(self._token)
         upload_time_s = len(request.body or b"") / _MIN_UPLOAD_BYTES_PER_S
-        builder = builder.timeout(timedelta(seconds=self._retry.attempt_timeout_s + upload_time_s))
+        builder = builder.timeout(timedelta(seconds=timeout_s + upload_time_s))
         if request.query:
             builder = builder.query(request.query)
         if request.idempotency_key is not None:
