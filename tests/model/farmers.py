@@ -156,6 +156,9 @@ class Farmers:
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s
             if "changes" in reply.json:
                 ranch.translator.record_ids(step.operation.label, reply.json)
+            for warning in reply.json.get("warnings", ()):
+                if warning["code"] == "restores_fences":
+                    world.warned_names.update(warning["dev_euis"])
 
     def _check_reply(self, ranch, before, step, reply):
         if self._is_optional_refusal(before, step, reply.refusal):

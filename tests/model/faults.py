@@ -133,6 +133,6 @@ class Faults:
             ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
             ranch.restored_change_count = len(model.changes)
         world.advance_time(1)
-        world.backup_versions = dict(self._backup_versions)
+        world.backup_versions, world.warned_names = dict(self._backup_versions), set()
         for device in world.devices.values():
             device.add_fault("unknown_version")
