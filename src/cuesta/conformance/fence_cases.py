@@ -179,6 +179,8 @@ def check_power_and_storage_loss(script: Script) -> None:
     script.send_payloads([probe])
     script.restart("erase")
     script.send_payloads([*first, probe, *second])
+    challenge = encode_fragment(Fragment(Transfer(MAX_VERSION, True, 1), 0, NO_HINT, b"\x80" + bytes(4)))
+    script.send_payloads([challenge])
     script.send_fence(fences[0], base=fences[0])
 
 
