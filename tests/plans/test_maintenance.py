@@ -76,6 +76,19 @@ async def test_a_restored_herd_is_ready_only_after_its_collars_have_reported(far
     assert await get_readiness() == ("ready", 3, 1)
 
 
+async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, collars, tmp_path):
+    await farmer.move("B", day=5)
+    await farmer.move("Pen", collars[:1], scheduled_moves="keep")
+    await farmer.deliver()
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await farmer.move("D", collars[:1], scheduled_moves="keep")
+    await farmer.deliver()
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await farmer.deliver()
+    warning = (await farmer.move("C", scheduled_moves="cancel"))["warnings"][-1]
+    assert (warning["code"], warning["dev_euis"]) == ("restores_fences", collars[:1])
+
+
 async def test_a_long_plan_is_kept_at_once_after_each_restore(farmer, collars, tmp_path):
     for day in range(100, 160):
         await farmer.move("B", day=day)

@@ -10,13 +10,19 @@ from cuesta.storage.edits.edit_records import Edit
 from cuesta.storage.ranches.transactions import LockedRanch
 
 
-def list_loss_warnings(change_set: ChangeSet) -> list[dict[str, Any]]:
+def list_loss_warnings(change_set: ChangeSet, reverted: list[str]) -> list[dict[str, Any]]:
     """Repeat the losses in `change_set` for clients that read only an edit's warnings."""
     replaced, kept = change_set.unpenned_dev_euis, change_set.penned_dev_euis
     warnings = [
         ("drops_moves", "This edit drops {} scheduled moves.", len(change_set.dropped_moves), []),
         ("replaces_individual_fences", "This edit replaces {} individual fences.", len(replaced), replaced),
         ("keeps_individual_fences", "{} collars keep their individual fence.", len(kept), kept),
+        (
+            "restores_fences",
+            "{} collars return to the fence of the restored backup.",
+            len(reverted),
+            reverted,
+        ),
     ]
     return [_build_warning(code, text, count, dev_euis) for code, text, count, dev_euis in warnings if count]
 

@@ -25,7 +25,7 @@ from cuesta.storage.plans.change_records import (
 )
 from cuesta.storage.plans.edit_warnings import find_handover_warning, list_loss_warnings
 from cuesta.storage.plans.queue import check_queue
-from cuesta.storage.plans.restored_fences import check_restored_fences
+from cuesta.storage.plans.restored_fences import RestoredFenceError, list_reverted_collars
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
 from cuesta.storage.plans.versions import allocate_versions
 from cuesta.storage.plans.writing import write_plans
@@ -49,12 +49,16 @@ async def save_change(
         raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
     await copy_edits(ranch, after)
     issue = issue_versions(before, after, ranch.version_floor)
-    await check_restored_fences(ranch, before, issue, change_set)
+    reverted_dev_euis = await list_reverted_collars(ranch, before, issue, change_set)
+    is_edit = kind in ("edit", "transit")
+    if reverted_dev_euis and not (is_edit and change_set.fences):
+        raise RestoredFenceError(reverted_dev_euis)
     edit_ids = change_set.list_edit_ids()
     known_edits = await fetch_edits(ranch, edit_ids | {edit.source_edit_id for edit in issue.edits})
     edits = _build_edits(after, issue, submission.author, known_edits)
-    if kind in ("edit", "transit"):
-        edits[0] = replace(edits[0], warnings=[*edits[0].warnings, *list_loss_warnings(change_set)])
+    if is_edit:
+        warnings = list_loss_warnings(change_set, reverted_dev_euis)
+        edits[0] = replace(edits[0], warnings=[*edits[0].warnings, *warnings])
     known_edits |= {edit.edit_id: edit for edit in edits}
     if not edit_ids <= known_edits.keys():
         raise HistoryUnavailableError

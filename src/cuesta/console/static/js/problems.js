@@ -99,6 +99,11 @@ const WARNINGS = {
       "{count} animal has no fence until it has walked in.|{count} animals have no fence until they have walked in.",
       parameters,
     ),
+  restores_fences: ({ parameters }) =>
+    translate(
+      "{count} animal returns to the fence in the server's backup.|{count} animals return to the fence in the server's backup.",
+      parameters,
+    ),
   no_water: () => translate("None of the ranch's water points is inside this fence."),
   acute_corner: () => translate("An animal can be trapped in the sharp corner at the red circle."),
   narrow_corridor: () => translate("The fence is too narrow for animals at the red circle."),
