@@ -97,11 +97,11 @@ async def fetch_patches(ranch: RanchSnapshot, change_ids: Collection[str]) -> di
 
 
 async def replace_collar_in_patches(ranch: LockedRanch, dev_eui: str, new_dev_eui: str) -> None:
-    """Make an undo of the animal's earlier changes apply to its new collar."""
+    """Make undo apply the earlier changes of `dev_eui` to `new_dev_eui`, instead of its own."""
     await ranch.connection.execute(
         """
-        UPDATE changes SET patch = replace(patch::text, $2, $3)::json
-        WHERE ranch_id = $1 AND strpos(patch::text, $2) > 0
+        UPDATE changes SET patch = replace(replace(patch::text, $3, '""'), $2, $3)::json
+        WHERE ranch_id = $1 AND (strpos(patch::text, $2) > 0 OR strpos(patch::text, $3) > 0)
         """,
         *(ranch.ranch_id, f'"{dev_eui}"', f'"{new_dev_eui}"'),
     )
