@@ -1,7 +1,11 @@
 """Reads herds in their public form."""
 
+import asyncio
 from collections.abc import Sequence
+from itertools import repeat
 from typing import Any, NamedTuple
+
+from msgspec import Raw
 
 from cuesta.domain.state import HerdNotFoundError
 from cuesta.schema.herds import Herd, Plan
@@ -13,6 +17,8 @@ from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
 from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
 from cuesta.storage.ranches.transactions import RanchSnapshot
+
+_ESTIMATED_COUNT = 2  # Only the due fence and the next move can be in delivery.
 
 
 class HerdRecord(NamedTuple):
@@ -29,8 +35,8 @@ async def read_herds(
     herd_id: str | None = None,
     after: str | None = None,
     limit: int = 1,
-) -> tuple[list[HerdRecord], RanchView | None]:
-    """Return the herd `herd_id`, or a page of herds, and their estimates."""
+) -> list[HerdRecord]:
+    """Return the herd `herd_id`, or a page of herds."""
     async with context.read_ranch(ranch_id) as ranch:
         statuses = await (
             fetch_herds(ranch, [herd_id]) if herd_id else list_herds(ranch, after=after, limit=limit)
@@ -38,7 +44,7 @@ async def read_herds(
         records = await fetch_herd_records(ranch, statuses, move_limit)
     if herd_id and not records:
         raise HerdNotFoundError(herd_id)
-    return records, await fetch_herd_estimates(context, ranch_id, records)
+    return records
 
 
 async def fetch_herd_records(
@@ -76,8 +82,7 @@ async def fetch_herd_records(
 async def fetch_herd_estimates(
     context: ApiContext, ranch_id: str, records: Sequence[HerdRecord]
 ) -> RanchView | None:
-    # Only the due fence and the next move can be in delivery.
-    delivered = (edit for record in records for edit in record.edits[:2] if edit)
+    delivered = (edit for record in records for edit in record.edits[:_ESTIMATED_COUNT] if edit)
     return await fetch_estimates(context.live_view, ranch_id, delivered)
 
 
@@ -95,9 +100,23 @@ def convert_plan(record: HerdRecord, view: RanchView | None) -> Plan:
     )
 
 
-def describe_herd(record: HerdRecord, view: RanchView | None) -> dict[str, Any]:
-    """Return a `Herd` as a value for `msgspec.json`, which can embed the edits that are already encoded."""
-    status, (current_edit, *scheduled_edits), last_change = record
+async def describe_herds(
+    context: ApiContext, ranch_id: str, records: Sequence[HerdRecord]
+) -> list[dict[str, Any]]:
+    """Return each `Herd` as a value for `msgspec.json`, which can embed edits that are already encoded."""
+    view, later_moves = await asyncio.gather(
+        fetch_herd_estimates(context, ranch_id, records),
+        asyncio.to_thread(lambda: [_encode_edits(each.edits[_ESTIMATED_COUNT:], None) for each in records]),
+    )
+    return await asyncio.to_thread(lambda: list(map(_describe_herd, records, later_moves, repeat(view))))
+
+
+def _encode_edits(edits: Sequence[EditStatus | None], view: RanchView | None) -> list[Raw]:
+    return [encode_edit(edit, view) for edit in edits if edit]
+
+
+def _describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView | None) -> dict[str, Any]:
+    status, edits, last_change = record
     counts = status.readiness_counts
     herd = Herd.model_validate(
         {
@@ -114,11 +133,11 @@ def describe_herd(record: HerdRecord, view: RanchView | None) -> dict[str, Any]:
             "is_released": status.due_move.release_id is not None,
             "version": status.herd.version,
             "last_change": last_change and last_change._asdict(),
-            "current_edit": current_edit and convert_edit(current_edit, view),
+            "current_edit": edits[0] and convert_edit(edits[0], view),
             "scheduled_count": len(status.pending_moves),
             "scheduled_edits": [],
             "stored_until": status.stored_until,
         }
     )
-    encoded_edits = [encode_edit(edit, view) for edit in scheduled_edits if edit]
+    encoded_edits = _encode_edits(edits[1:_ESTIMATED_COUNT], view) + later_moves
     return herd.model_dump(mode="json") | {"scheduled_edits": encoded_edits}

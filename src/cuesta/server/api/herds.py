@@ -29,7 +29,7 @@ from cuesta.server.api.drafts import prepare_plan
 from cuesta.server.api.herd_views import (
     HerdRecord,
     convert_plan,
-    describe_herd,
+    describe_herds,
     fetch_herd_estimates,
     fetch_herd_records,
     read_herds,
@@ -59,8 +59,8 @@ async def list_herds(
     limit: Limit = DEFAULT_PAGE_SIZE,
 ) -> Response:
     limit = min(limit, MAX_EDIT_PAGE_SIZE)
-    records, view = await read_herds(context, ranch_id, move_limit, after=cursor, limit=limit + 1)
-    items = await asyncio.to_thread(lambda: [describe_herd(record, view) for record in records])
+    records = await read_herds(context, ranch_id, move_limit, after=cursor, limit=limit + 1)
+    items = await describe_herds(context, ranch_id, records)
     return _encode_response(dict(build_page(items, limit, itemgetter("id"))))
 
 
@@ -68,8 +68,9 @@ async def list_herds(
 async def get_herd(
     context: Context, ranch_id: RanchId, herd_id: ResourceId, move_limit: MoveLimit = None
 ) -> Response:
-    [record], view = await read_herds(context, ranch_id, move_limit, herd_id=herd_id)
-    return _encode_response(await asyncio.to_thread(describe_herd, record, view))
+    records = await read_herds(context, ranch_id, move_limit, herd_id=herd_id)
+    [herd] = await describe_herds(context, ranch_id, records)
+    return _encode_response(herd)
 
 
 @router.post("/herds", status_code=201, responses={200: {"model": ChangeResult}})
@@ -107,7 +108,8 @@ async def merge_herds(operation: Operation, herd_id: ResourceId, request: HerdMe
 
 @router.get("/herds/{herd_id}/plan")
 async def get_plan(context: Context, ranch_id: RanchId, herd_id: ResourceId) -> Plan:
-    [record], view = await read_herds(context, ranch_id, None, herd_id=herd_id)
+    [record] = await read_herds(context, ranch_id, None, herd_id=herd_id)
+    view = await fetch_herd_estimates(context, ranch_id, [record])
     return await asyncio.to_thread(convert_plan, record, view)
 
 

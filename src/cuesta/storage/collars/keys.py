@@ -1,5 +1,7 @@
 """The keys that verify collars' receipt tags."""
 
+from functools import lru_cache
+
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -13,6 +15,7 @@ _SELECT_KEYS = """
 """
 
 
+@lru_cache(maxsize=8192)  # Each edit loads its collars again.
 def resolve_key(stored_key: bytes | None, fleet_key: bytes, dev_eui: str) -> bytes:
     return stored_key or derive_collar_key(fleet_key, dev_eui)
 
