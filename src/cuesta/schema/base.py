@@ -41,7 +41,7 @@ _KEY_PATTERN = r"^[0-9A-Fa-f]{32}$"
 _PATTERN_MESSAGES = {
     _RANCH_ID_PATTERN: "must be ASCII letters, digits, '.', '_' and '-', and start with a letter or digit",
     _RESOURCE_ID_PATTERN: "must not be empty, contain '/' or control characters, or start with '.' or ' '",
-    _NAME_PATTERN: "must not be blank, and must not contain a control character",
+    _NAME_PATTERN: "must not contain a control character, and must not be blank",
     _DEV_EUI_PATTERN: "must be 16 hexadecimal digits",
     _KEY_PATTERN: "must be 32 hexadecimal digits",
 }
