@@ -3,6 +3,7 @@
 import pytest
 from shapely.geometry import shape
 
+from cuesta.server.api import edits as edit_routes
 from cuesta.storage.collars.changes import load_ranch
 from tests.support.api import FLEET_KEY, HERD_ID, ConstantLiveView, allocate_dev_euis
 from tests.support.plans import PADDOCKS, list_names
@@ -168,3 +169,19 @@ async def test_rows_grow_with_the_moves_and_not_with_moves_times_collars(farmer)
         await farmer.post("/collars", {"collars": [registration]})
         await farmer.move("C", scheduled_moves="keep")
     assert await count_rows() - row_count < 500
+
+
+async def test_a_transit_is_built_again_if_a_new_plan_has_no_fence_at_its_start(farmer, monkeypatch):
+    prepare_transit_move = edit_routes.prepare_transit_move
+
+    async def prepare_before_other_edits(*arguments):
+        monkeypatch.undo()
+        prepared = await prepare_transit_move(*arguments)
+        await farmer.move(None, day=1.5)
+        await farmer.move("D", day=1.99)
+        return prepared
+
+    await farmer.move("B", day=1)
+    monkeypatch.setattr(edit_routes, "prepare_transit_move", prepare_before_other_edits)
+    move = await farmer.move("C", day=2, path="/transit-moves")
+    assert move["transit"]["activate_at"] > farmer.get_time(1.99).isoformat()

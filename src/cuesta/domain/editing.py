@@ -72,18 +72,19 @@ def add_transit_move(
     policy: ScheduledMovePolicy | None,
 ) -> PlanState:
     """`drafts` are the transit fence and the destination."""
+    if basis.herd_version != herd.version:
+        raise TransitOutdatedError
     state, [corridor, destination] = _create_moves(state, drafts, herd.key)
     if destination.starts_at <= corridor.starts_at:
         raise InvalidInputError("the destination must activate after the transit starts", "end_before_start")
-    origin_digest = get_transit_origin(herd.moves, state.now, corridor.starts_at).fence_digest
-    if basis != (herd.version, origin_digest):
+    if basis.origin_digest != get_transit_origin(herd.moves, state.now, corridor.starts_at).fence_digest:
         raise TransitOutdatedError
     moves = tuple(move for move in herd.moves if move.starts_at != destination.starts_at)
     if policy == "keep" and any(
         corridor.starts_at < move.starts_at < destination.starts_at for move in moves
     ):
         raise ConflictError("a move during the transit cannot be kept", "move_during_transit")
-    transit = Transit(origin_digest, destination.fence_digest, destination.starts_at)
+    transit = Transit(basis.origin_digest, destination.fence_digest, destination.starts_at)
     moves = _insert_move(moves, structs.replace(corridor, transit=transit), policy)
     return set_moves(state, herd, [*moves, destination])
 
