@@ -83,6 +83,9 @@ The free fit reached its storm figures with three times the real congestion, and
 first took congestion from observed loss. That is low until the rush begins: after 30 quiet minutes, 15% to 29% of storm's estimates without a limit held.
 Computing it from collars, airtime and channels gives 76%.
 
+Those constants were 30% to 70% too late for a lone urgent edit in a shared cell. They had been fitted to rushes, and had absorbed the edits that follow. Adding 435
+widely spaced edits to the fit took those of `dawn` from 55% to 78%, and those of generated scenarios from 67% to 74%. No rush lost more than 4 points.
+
 ### What cannot be predicted
 
 | A predictor of the generated scenarios that also knows | Within 25% |

@@ -12,11 +12,11 @@ from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.reconciler.estimates.workload import Workload
 from cuesta.reconciler.settings import DeliverySettings
 
-OFFER_INTERVAL_S = 360.0  # Between the uplinks on which a missing fragment can be sent.
-SHARING_EXPONENT = 0.15  # Several gateways of one herd leave some of each other's slots unused.
+OFFER_INTERVAL_S = 320.0  # Between the uplinks on which a missing fragment can be sent.
+SHARING_EXPONENT = 0.06  # Several gateways of one herd leave some of each other's slots unused.
 DUTY_CYCLE_BURST = 20.0  # A gateway can spend its hourly airtime this many times faster than it earns it.
-CONGESTION_S = 12.0  # Per fragment, for each uplink that collides per one heard.
-_TYPICAL_GATEWAY_COUNT = 1.15  # Of a herd that has not been heard.
+CONGESTION_S = 12.5  # Per fragment, for each uplink that collides per one heard.
+_TYPICAL_GATEWAY_COUNT = 1.2  # Of a herd that has not been heard.
 _TYPICAL_DUTY_CYCLE_RATE = 0.3  # What EU868 sustains with RX2 at SF9.
 
 

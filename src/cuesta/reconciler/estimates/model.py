@@ -17,20 +17,20 @@ from cuesta.reconciler.expected_uplinks import IDLE_INTERVAL_S
 from cuesta.reconciler.link_survey import LinkCounts
 from cuesta.reconciler.settings import DeliverySettings
 
-TYPICAL_LOSS = 0.05
-PRIOR_FRAME_COUNT = 340.0
+TYPICAL_LOSS = 0.09
+PRIOR_FRAME_COUNT = 400.0
 TYPICAL_PERSISTENCE = 0.5  # The probability that a loss follows a loss.
 PRIOR_LOSS_COUNT = 10.0
 COLLISION_FACTOR = 3.0  # Collided uplinks per one heard, for each unit of load on a gateway's channel.
-OVERTAKING_FACTOR = 7.0  # Scales the share of later work that precedes a version's last collars.
-RECENT_EDIT_S = 300.0  # The time constant of an edit's weight in the extrapolation.
-RUSH_FACTOR = 15.0  # Collars that are expected to get an edit, for each one that recently has.
+OVERTAKING_FACTOR = 9.5  # Scales the share of later work that precedes a version's last collars.
+RECENT_EDIT_S = 340.0  # The time constant of an edit's weight in the extrapolation.
+RUSH_FACTOR = 12.5  # Collars that are expected to get an edit, for each one that recently has.
 RETRY_EXPONENT = 2.0  # Losses come in bursts, and slow the poll hints.
-POLL_S = 11.0  # For each fragment, beyond its time in the queue.
-P90_QUEUE_WEIGHT = 0.92
+POLL_S = 7.5  # For each fragment, beyond its time in the queue.
+P90_QUEUE_WEIGHT = 0.93
 LAST_QUEUE_WEIGHT = 1.2
 LAST_TAIL_WEIGHT = 0.95
-RANGE_START = 0.6
+RANGE_START = 0.61
 RANGE_RATIO = 2.99
 _MAX_PERSISTENCE = 0.9
 _TYPICAL_COLLARS_PER_GATEWAY = 143
@@ -86,7 +86,7 @@ def estimate_versions(
         later_s = queues.get_busy_s(service.shares) - service.busy_s
         later_s += expected_collar_count * workload.fragments_per_collar / service.fragment_rate
         if version.is_urgent:  # Slots are kept free for it, which helps unless its uplinks are lost.
-            later_s *= overtaking_share
+            later_s *= overtaking_share**2
         frames_per_uplink = max(workload.frames_per_uplink, 1 + congestion)
         failure = min(1 - delivery_ratio * workload.success_probability / frames_per_uplink, _MAX_PERSISTENCE)
         estimates.append(
