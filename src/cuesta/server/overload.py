@@ -19,7 +19,7 @@ LISTEN_QUEUE_LENGTH = 4096
 
 # Webhooks.
 MAX_BATCH_SIZE = 64  # Per iteration of the event loop; about 3 ms of work.
-# Twice a node's share of what the load balancers admit (nginx.conf.j2). It must fit in the listen queue, or a
+# Below what the load balancers admit for three nodes (nginx.conf.j2). It must fit in the listen queue, or a
 # connection times out, the node is marked as failed, and its peers forward all its webhooks.
 MAX_QUEUE_LENGTH = 3072
 MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 30 ms.
