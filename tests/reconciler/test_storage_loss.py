@@ -69,6 +69,13 @@ def test_collar_that_activated_an_unknown_version_before_its_loss_is_repaired(ra
     check_reissue_is_delivered(ranch, collar)
 
 
+def test_challenge_discards_the_part_of_a_lost_fence_that_blocks_an_unfenced_collar(ranch, collar):
+    lost = Assignment(2**23, LOST_IN_RESTORE.fence)
+    deliver_unreported(ranch, collar, lost, fragment_count=1)
+    ranch.update_record(collar, may_be_ahead_of_backup=True)
+    assert (run_until_loss(ranch, collar, 15), collar.flash.active) == (None, FIRST)
+
+
 def test_reissues_that_do_not_help_are_rate_limited(ranch, collar):
     deliver_unreported(ranch, collar, LOST_IN_RESTORE)
     collar.erase_storage()

@@ -261,7 +261,9 @@ class CollarState(Struct, gc=False):
     def may_ignore_versions(self) -> bool:
         """The highest version ever activated survives a storage loss, and no report shows it."""
         record = self.record
-        if not self.lacks_fences(self.active):
+        # A small report has no room for the active section until a partial transfer ends.
+        is_hidden = self.active is None and self.progress.state is TransferState.RECEIVING
+        if not (is_hidden or self.lacks_fences(self.active)):
             return False
         has_later_version = len(record.assignments) > 1 or record.may_be_ahead_of_backup
         return bool(record.confirmed_version) or (has_later_version and not self.holds_withdrawn_move)

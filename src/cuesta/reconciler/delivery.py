@@ -142,7 +142,8 @@ class Delivery(Struct, gc=False):
             if self._checksum_failure_count >= _KEY_MISMATCH_FAILURE_COUNT:
                 self._back_off(Condition.KEY_MISMATCH, now)
         elif self._expected_arrival_count >= _MAX_BURST_ARRIVAL_COUNT:
-            self._back_off(Condition.NOT_RECEIVING, now)
+            if self._answer_arrival_count is None or self.is_ignored:
+                self._back_off(Condition.NOT_RECEIVING, now)
         elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT and self.condition is None:
             self.condition, self._condition_since = Condition.NOT_RECEIVING, now
 
