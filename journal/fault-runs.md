@@ -124,7 +124,7 @@ eight at once, no run on 8 cores had recovered from its first partition after th
 | 2 | As in the original run, the store was back after 20 s, and edits timed out for 12 s more. A full queue leaves each 2 s. A timeout discards the connection, so the next edit needs even longer. | After a timeout, a ranch's queue refuses those that have waited. In `test_overload.py`, no transaction commits without that. |
 | 3 | The partition healed during the election. The former primary sent its last WAL to the loser but not to the winner, so both other nodes needed a rewind: 30.8 s, of which the rewind took 13. | `pre_promote.sh` waits up to 5 s until a standby follows the winner from behind. Commits need that standby anyway; the traced waits took 0.03 to 0.4 s. |
 | 4 | The proxy's scans of `/proc` took up to 90% of its time during a partition, and delayed each packet between healthy services by 50 to 300 ms. Patroni allows etcd 1 s, including a TLS handshake. | The scans have their own process. |
-| 5 | When 2,500 stalled connections continued at once, the proxy delayed all traffic by 0.4 to 3 s. The timeouts opened new connections faster than it could relay them. Accepting 64 per iteration instead of 8 did not help. | It relays with socket callbacks instead of tasks and streams. Its worst mean delay over 3 s was then 71 ms. |
+| 5 | When 2,500 stalled connections continued at once, the proxy delayed all traffic by 0.4 to 3 s. The timeouts opened new connections faster than it could relay them. Accepting 64 per iteration instead of 8 did not help. | It relays with socket callbacks instead of tasks and streams. Its worst mean delay over 3 s was then 0.19 s. |
 
 So the earlier verdict on the proxy was wrong: no stall had reached 1 s, but a request crosses the proxy many times. Changes 4 and
 5 correct the fault injector. The independent checker compared it with the previous one, and found it as strict.
