@@ -93,3 +93,10 @@ def test_one_full_sub_band_does_not_stop_delivery_after_missed_windows():
         driver.read_counters(0)
     assert not any(payloads[4:16])
     assert payloads[-1]
+
+
+def test_contact_shows_that_a_collar_waits_for_airtime():
+    driver = Driver(Assignment(1, create_paddock(1)))
+    driver.account.others.add_charge(driver.now + 3600, 36)
+    assert driver.send_uplink() is None
+    assert driver.reconciler.drain_contacts()[0].fragment_count == 2

@@ -1,4 +1,6 @@
 from dataclasses import replace
+from math import inf
+from random import Random
 
 import pytest
 from msgspec import structs
@@ -157,6 +159,19 @@ def test_there_is_no_limit_per_minute_until_items_stay_unsent():
     assert all(start_transfers(ranch, NEW, 20, receptions=[Reception("b", -90, 9)]))
     loads = ranch.reconciler.get_gateway_loads(ranch.now)
     assert {load.gateway_id: load.downlink_limit_per_minute for load in loads} == {"near": 4, "b": None}
+
+
+def test_limit_that_lost_events_imitated_is_dropped_within_minutes():
+    ranch, stream = Ranch(max_downlinks_per_minute=0), Random(2)
+    limits = []
+    for index in range(300):
+        collar = ranch.add_collar(NEW)
+        is_reported = index == 0 or (index > 15 and stream.random() > 0.1)
+        if ranch.request_payload(collar, after_s=3) and is_reported:
+            ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 1))
+        ranch.reconciler.remove_collar(collar.dev_eui)
+        limits.append(ranch.gateways["near"].downlink_limit)
+    assert (min(limits), set(limits[200:])) == (1, {inf})
 
 
 def test_collars_are_told_to_report_at_different_free_slots():

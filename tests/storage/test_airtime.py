@@ -55,22 +55,32 @@ async def test_concurrent_owners_that_crash_and_lose_answers_stay_within_the_all
     assert sent_times[-1] > 3 * 3600
 
 
-@pytest.mark.parametrize(("is_released", "expected_count"), [(True, 92), (False, 82)])
+@pytest.mark.parametrize(("is_released", "expected_count"), [(True, 92), (False, 89)])
 async def test_successor_gets_all_but_the_lease_of_a_crashed_owner(database, is_released, expected_count):
     owner, successor = Process(database), Process(database)
     await owner.renew_lease(0)
-    sent_count = owner.send_frames(0, 4)
+    sent_count = owner.send_frames(0, 1)
+    await owner.renew_lease(0)
+    sent_count += owner.send_frames(0, 1)
     if is_released:
         await owner.renew_lease(1, is_in_use=False)
-    for now in range(2, 12):
+    for now in range(2, 22):
         await successor.renew_lease(now)
         sent_count += successor.send_frames(now, 20)
     assert sent_count == expected_count
 
 
+async def test_crash_loop_leaves_most_of_an_idle_gateway(database):
+    for now in range(10):
+        await Process(database).renew_lease(now)
+    assert await spend_airtime(database, 10) > 65
+
+
 async def test_without_the_database_a_node_spends_its_lease_until_it_expires_and_then_its_reserve(database):
     process = Process(database)
-    await process.renew_lease(0)
+    for _ in range(4):  # The lease grows with use.
+        process.send_frames(0, 5)
+        await process.renew_lease(0)
     assert process.send_frames(LEASE_DURATION_S - 1, 5) == 5
     assert process.send_frames(LEASE_DURATION_S, 5) == 0
     assert process.send_frames(LEASE_DURATION_S, 5, reserve_fraction=0.025) == 2
@@ -85,19 +95,19 @@ async def test_reserve_is_never_overcommitted_by_restarts(database):
     assert await renew_reserve(database, process_ids[-1], 0.01, 0.04, 60) > 0.005
 
 
-async def spend_airtime(database, now, lease_count=10):
+async def spend_airtime(database, now, max_count=100):
     """Return the number of frames that a new process sends before it stops."""
     process, sent_count = Process(database), 0
-    for _ in range(lease_count):
+    for _ in range(20):
         await process.renew_lease(now)
-        sent_count += process.send_frames(now, 10)
+        sent_count += process.send_frames(now, max_count - sent_count)
     await process.renew_lease(now, is_in_use=False)
     return sent_count
 
 
 async def test_replacing_restore_keeps_the_airtime_of_stopped_nodes(database, tmp_path):
     await write_backup(database, tmp_path / "backup.zip")
-    assert await spend_airtime(database, 0, lease_count=5) == 50
+    assert await spend_airtime(database, 0, max_count=50) == 50
     await renew_reserve(database, uuid4(), 0.02, 0.04, 60)
     await restore_backup(database, tmp_path / "backup.zip", replace=True)
     assert await spend_airtime(database, 1) == 42

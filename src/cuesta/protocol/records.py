@@ -89,7 +89,7 @@ class Contact(Struct, frozen=True, gc=False):
     gateway_id: str | None  # The gateway with the strongest signal.
     rssi_dbm: float | None
     received_fragment_count: int
-    fragment_count: int  # 0 unless a transfer is in progress.
+    fragment_count: int  # 0 unless the collar awaited a fragment.
     condition: Condition | None
     position_at: float | None = None  # The time of the uplink that reported `position`.
     uplink_order: bytes = b""  # Only the reconciler interprets it.

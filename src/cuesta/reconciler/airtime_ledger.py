@@ -18,7 +18,8 @@ from cuesta.lorawan.regions import SubBand
 
 # The part of each allowance that is never leased. Nodes share it while the database is unavailable.
 RESERVE_FRACTION = 0.045
-LEASE_FRACTION = 0.15  # Of the allowance. A failed node's lease is lost for an hour.
+# Of the allowance. A failed node's lease is lost for an hour, so it grows only with what the node has spent.
+MIN_LEASE_FRACTION, MAX_LEASE_FRACTION = 0.02, 0.15
 LEASE_DURATION_S = 600.0
 MAX_ITEM_LIFETIME_S = 700.0  # Two idle intervals with their jitter.
 TRANSMIT_DELAY_S = 20.0  # From the last read of a queue to the end of the frame, with any RX1 delay.
@@ -72,10 +73,11 @@ class AirtimeAccount:
         self.paid_from_reserve = Charges()
         self.unread = Charges()  # Frames that the network server may just have sent by itself.
         self._variance = Charges()  # Of `own`, in square seconds.
+        self.claimed_s = 0.0  # By the latest item.
         self.last_frame = (-inf, 0.0)  # Its start and airtime, which set an off time.
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
-        self._max_lease_s = LEASE_FRACTION * self.allowance_s * is_leased
+        self._max_lease_s = MAX_LEASE_FRACTION * self.allowance_s * is_leased
         self._reported_at = -inf
         self._is_enforced = is_enforced
 
@@ -107,8 +109,14 @@ class AirtimeAccount:
     def needs_report(self, now: float, used_at: float) -> bool:
         if used_at < self._reported_at - TRANSMIT_DELAY_S:
             return False
-        is_lease_low = self.lease_s < self._max_lease_s / 2 and self.lease_s < self.get_free_s(now) / 2
+        is_lease_low = self.lease_s < min(self._compute_request_s(now), self.get_free_s(now)) / 2
         return is_lease_low or now >= self._reported_at + _REPORT_INTERVAL_S
+
+    def _compute_request_s(self, now: float) -> float:
+        spare_s = min(
+            MIN_LEASE_FRACTION * self.allowance_s + self.own.get_total_s(now), self.get_free_s(now) / 2
+        )
+        return min(self.claimed_s + max(spare_s, 0.0), self._max_lease_s)
 
     def build_report(self, now: float, is_in_use: bool) -> AirtimeReport:
         """Request a lease if `is_in_use`, and otherwise give it up."""
@@ -124,7 +132,7 @@ class AirtimeAccount:
             self._limit_s,
             charges,
             held_lease_s=min(self.lease_s, self._max_lease_s),
-            requested_lease_s=self._max_lease_s * is_in_use,
+            requested_lease_s=self._compute_request_s(now) * is_in_use,
             lease_charged_until=now + LEASE_CHARGE_DURATION_S,
         )
 
@@ -155,6 +163,8 @@ class AirtimeClaim(Struct, gc=False):
         """
         if self.is_paid or self.is_released:
             return not self.is_released
+        for account, airtime_s in self.airtimes_s.items():
+            account.claimed_s = airtime_s
         for account, airtime_s in self.airtimes_s.items():
             if airtime_s > account.get_lease_s(now) and (
                 airtime_s + account.paid_from_reserve.get_total_s(now)

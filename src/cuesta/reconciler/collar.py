@@ -268,7 +268,7 @@ class CollarState(Struct, gc=False):
         has_later_version = len(record.assignments) > 1 or record.may_be_ahead_of_backup
         return bool(record.confirmed_version) or (has_later_version and not self.holds_withdrawn_move)
 
-    def build_contact(self, condition: Condition | None) -> Contact:
+    def build_contact(self, condition: Condition | None = None, missing_count: int = 0) -> Contact:
         active, progress = self.active, self.progress
         transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
         reception = self.receptions[0] if self.receptions else None
@@ -286,7 +286,7 @@ class CollarState(Struct, gc=False):
             gateway_id=reception.gateway_id if reception else None,
             rssi_dbm=reception.rssi_dbm if reception else None,
             received_fragment_count=progress.bitmap.bit_count(),
-            fragment_count=transfer.fragment_count if transfer else 0,
+            fragment_count=transfer.fragment_count if transfer else missing_count,
             condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
             uplink_order=encode_order(self.order),
             capabilities=self.announced_capabilities.to_int() if self.announced_capabilities else None,

@@ -20,7 +20,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.windows import find_window, list_windows
 
-_MAX_EXPIRED_ITEM_COUNT = 2
+_MAX_EXPIRED_ITEM_COUNT = 3
 
 
 class DownlinkAccounting:

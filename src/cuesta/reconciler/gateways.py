@@ -54,7 +54,8 @@ class Gateway:
     @property
     def downlink_limit(self) -> float:
         """Downlinks per minute, as configured or else as learned."""
-        return self._settings.max_downlinks_per_minute or self.limit_estimator.limit
+        estimator = self.limit_estimator
+        return self._settings.max_downlinks_per_minute or estimator.limit + estimator.test_excess
 
     @property
     def backlog_s(self) -> float:

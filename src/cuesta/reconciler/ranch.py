@@ -168,7 +168,11 @@ class RanchReconciler:
 
     def _build_contact(self, collar: CollarState) -> Contact:
         delivery = self._dispatcher.backlog.by_collar.get(collar.record.dev_eui)
-        return collar.build_contact(delivery.condition if delivery else None)
+        return (
+            collar.build_contact(delivery.condition, delivery.missing_count)
+            if delivery
+            else collar.build_contact()
+        )
 
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
         report = _read_report(uplink)
