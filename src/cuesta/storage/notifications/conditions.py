@@ -16,15 +16,20 @@ RECHARGED_BATTERY_PERCENT = 25  # A solar collar's charge varies during a day.
 
 # A collar's silence starts to count at the age at which a gateway is announced as silent, and only while its
 # gateway is not. So neither a gateway's failure nor its recovery yields an event for each collar.
+# OFFSET 0 keeps each lookup an index scan, whatever the statistics say.
 _UPDATE_CONDITIONS = f"""
     WITH present AS (
         SELECT ranch_id, dev_eui, type, now + delay_s AS due_at, may_start
         FROM (VALUES ($1::text, $2::float8)) AS times (ranch_id, now)
-        JOIN collars USING (ranch_id) JOIN contacts USING (dev_eui) LEFT JOIN gateways g USING (gateway_id),
+        JOIN collars USING (ranch_id)
+        JOIN LATERAL (SELECT * FROM contacts WHERE dev_eui = collars.dev_eui OFFSET 0) c USING (dev_eui),
         LATERAL (SELECT seen_at < now - {links.SILENCE_S} AS is_unheard) AS silence,
         LATERAL (VALUES
             ('collar_silent', {SILENCE_S - links.SILENCE_S}, is_unheard,
-                (g.last_seen_at < now - {links.SILENCE_S}) IS NOT TRUE),
+                is_unheard AND NOT EXISTS (
+                    SELECT FROM gateways g
+                    WHERE gateway_id = c.gateway_id AND g.last_seen_at < now - {links.SILENCE_S} OFFSET 0
+                )),
             ('animal_not_entered', {ENTRY_TIMEOUT_S},
                 (containment = {Containment.NOT_ENTERED} OR handover <> {HandoverState.NONE})
                     AND NOT is_unheard, true),
