@@ -27,7 +27,8 @@ from cuesta.simulator.world.layout import build_layout
 
 OBSERVER = SimpleNamespace(show_message=lambda message: None, show_progress=lambda *counts: None)
 # Only late ranches get advice, so placing several gateways needs an earlier deadline than the default.
-PLACEMENT_DEADLINE_S = 2700
+PLACEMENT_DEADLINE_S = 2100
+PLACEMENT_LABEL = "herds and an early deadline"
 
 
 async def request_forecasts(scenario, forecasts, access):
@@ -39,8 +40,11 @@ async def request_forecasts(scenario, forecasts, access):
         for move, edit in zip(moves, edits, strict=True)
     ]
     requests = {
-        "herds": ForecastRequest(moves=moves, spread_s=wave.spread_s, deadline_s=PLACEMENT_DEADLINE_S),
+        "herds": ForecastRequest(moves=moves, spread_s=wave.spread_s),
         "herds, times and paddocks": ForecastRequest(moves=detailed_moves),
+        PLACEMENT_LABEL: ForecastRequest(
+            moves=moves, spread_s=wave.spread_s, deadline_s=PLACEMENT_DEADLINE_S
+        ),
     }
     async with access.create_client() as client:
         for edit in edits:
@@ -88,7 +92,7 @@ def main():
         report = asyncio.run(run_simulation(scenario, RunOptions(pause=pause), directory, OBSERVER))
         print(
             f"{name}: p99 {report.latency_s.p99 / 60:.1f} min, {len(report.violations)} violations,",
-            f"{sum(ranch.gateway_count for ranch in report.ranches)} gateways, {report.wall_time_s:.0f} s",
+            f"{report.wall_time_s:.0f} s",
             flush=True,
         )
         return report
@@ -107,9 +111,10 @@ def main():
         )
     if options.gateways:
         for name, placement in (
-            ("placed-by-forecast", place_by_forecast(forecasts["herds"], options.gateways)),
+            ("placed-by-forecast", place_by_forecast(forecasts[PLACEMENT_LABEL], options.gateways)),
             ("placed-by-collar-count", place_by_collar_count(dawn, options.gateways)),
         ):
+            print(placement)
             simulate_dawn(name, replace(dawn, fleet=replace(dawn.fleet, **placement)))
 
 

@@ -98,7 +98,7 @@ The generated scenarios' p99 is a queue followed by a tail of retries at 300 s e
 use another gateway. A collar that has lost its first fragment knows nothing of it, so no hint and no capability can shorten those retries.
 
 Searches over about 40 constants, among them a price for each gateway and a collar's number of alternatives, reached 25.7 on the generated scenarios, and gained
-nothing on `dawn`. We expected a jitter that the backend can compute to make slot holds cheap. With its own search it gained 0.5%. In the simulator,
+nothing on `dawn`. We expected a jitter that the backend can compute to make slot holds cheap. It gained at most 0.8%, also when second fragments were booked into the gaps between first ones. In the simulator,
 three sets of constants from these searches changed `dawn` from 47.2 to between 47.0 and 47.2, for 3% to 13% more uplinks, and were not kept.
 
 What did help was found by comparing the surrogate with the simulator ([gateway prediction](gateway-prediction.md)), and by silencing

@@ -1,7 +1,7 @@
 """Predicts each ranch's rollout, and tries the remedies for one that is late."""
 
 from collections.abc import Mapping, Sequence
-from functools import cache
+from functools import cache, partial
 from math import ceil, inf
 
 from cuesta.forecast.cell_model import CellModel
@@ -13,7 +13,7 @@ from cuesta.simulator.report.percentiles import compute_quantiles
 _Latencies = Mapping[tuple[str, str], list[float]]  # By ranch id and herd id.
 
 # A small cell's p99 depends on the luck of a few collars, so it is run more often.
-_SIMULATED_COLLAR_COUNT = 800
+_SIMULATED_COLLAR_COUNT = 600
 _MAX_RUN_COUNT = 4
 _SIMULATED_SITE_COUNT = 2
 _GOOD_LINK_LOSS_DB = 133.0  # An RX1 downlink at SF7 then has a margin of 5 dB.
@@ -30,19 +30,17 @@ def predict_cell(forecast: ForecastInput, ranches: Sequence[ObservedRanch]) -> l
         return results
     model = CellModel(forecast, ranches)
     collar_count = sum(len(herd.capabilities) for herd in model.herds.values())
-    seeds = range(min(ceil(_SIMULATED_COLLAR_COUNT / collar_count), _MAX_RUN_COUNT))
-
-    @cache
-    def simulate_moves(new_gateway: Point | None = None, is_planned: bool = False) -> list[_Latencies]:
-        return [model.simulate_moves(seed, new_gateway=new_gateway, is_planned=is_planned) for seed in seeds]
+    run_count = min(ceil(_SIMULATED_COLLAR_COUNT / collar_count), _MAX_RUN_COUNT)
+    runs = [model.simulate_moves(seed) for seed in range(run_count)]
+    simulate_remedy = cache(partial(model.simulate_moves, 0))
 
     def predict_ranch(result: RanchForecast) -> RanchForecast:
-        result = _summarize_runs(result, simulate_moves(), forecast.deadline_s)
+        result = _summarize_runs(result, runs, forecast.deadline_s)
         if not result.is_late:
             return result
         sites = []
-        for herd_id, location in _rank_sites(model, result.ranch_id, simulate_moves()[0]):
-            outcome = _summarize_runs(result, simulate_moves(location), forecast.deadline_s)
+        for herd_id, location in _rank_sites(model, result.ranch_id, runs[0]):
+            outcome = _summarize_runs(result, [simulate_remedy(new_gateway=location)], forecast.deadline_s)
             if outcome.late_collar_count < result.late_collar_count:
                 sites.append(
                     GatewayAdvice(
@@ -53,7 +51,7 @@ def predict_cell(forecast: ForecastInput, ranches: Sequence[ObservedRanch]) -> l
                     )
                 )
         gateway = min(sites, key=lambda site: (site.late_collar_count, site.p99_s or inf), default=None)
-        lead_s = _round_latency(max(_list_latencies(result.ranch_id, simulate_moves(is_planned=True))))
+        lead_s = _round_latency(max(_list_latencies(result.ranch_id, [simulate_remedy(is_planned=True)])))
         advice = "plan_ahead" if lead_s else "add_gateway" if gateway else None
         return result.model_copy(update={"gateway": gateway, "planning_lead_s": lead_s, "advice": advice})
 
