@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from shapely import Point, Polygon
 
+from benchmarks.in_process import run_cell
 from cuesta.protocol.fence import Fence
 from cuesta.simulator.scenario import ScenarioError
 from cuesta.simulator.scenario_loading import load_scenario
@@ -75,6 +76,17 @@ def test_animal_that_has_escaped_into_the_next_paddock_does_not_walk_back():
     for time_s in range(0, 3600, 30):
         animal.advance_time(time_s, fence)
         assert fence.contains(animal.point) or not animal.is_walking
+
+
+def test_gps_error_stimulates_no_animal_on_its_way_between_small_paddocks():
+    scenario = load_small_scenario(
+        "fleet.collar_count=100",
+        "collar.gps_error_m=5",
+        'edits=[{spread_s=0, shape="rotate", area_ha=[1, 1], repeat_count=6, repeat_interval_s=8000}]',
+    )
+    handovers = run_cell(scenario, build_layout(scenario)[0], plan_edits(scenario), {}).handovers
+    assert len(handovers.closing_delays_s) >= 400
+    assert (handovers.walking_stimulus_count, handovers.premature_closing_count) == (0, 0)
 
 
 @pytest.mark.parametrize("is_measured", [True, False])
