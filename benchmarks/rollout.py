@@ -100,10 +100,7 @@ SUITES = {
             "-gps-error": {"collar.gps_error_m": 5},
         }.items()
     ],
-    "week": [
-        Case(f"week{name}", "week", overrides, ("default",))
-        for name, overrides in {"": {}, "-protocol-1": PROTOCOL_1, "-outage": WEEK_OUTAGE}.items()
-    ],
+    "week": [Case("week", "week", {}, ("default",)), Case("week-outage", "week", WEEK_OUTAGE, ("default",))],
     "poor-clocks": [Case("storm-poor-clocks", "storm", POOR_CLOCKS, ("default",))],
     "large-downlinks": [
         Case("dawn-242", "dawn", {"collar.max_downlink_bytes": 242}, ("default",)),
