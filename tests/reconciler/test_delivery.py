@@ -1,7 +1,7 @@
 import pytest
 
 from cuesta.lorawan.events import DownlinkSent, Join, QueueUpdate, Reception
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import Condition
 from cuesta.reconciler.ranch import RanchReconciler
@@ -84,12 +84,26 @@ def test_collar_that_missed_several_moves_gets_only_the_newest_due_one():
     ("key", "is_lost", "expected_condition"),
     [(bytes(16), False, Condition.KEY_MISMATCH), (bytes(range(16)), True, Condition.NOT_RECEIVING)],
 )
-def test_collar_without_progress_is_flagged_and_gets_few_downlinks(key, is_lost, expected_condition):
+@pytest.mark.parametrize("assignment", [FIRST, Assignment(1, NO_FENCE)])
+def test_collar_without_progress_is_flagged_and_gets_few_downlinks(
+    key, is_lost, expected_condition, assignment
+):
     ranch = Ranch()
-    collar = ranch.add_collar(FIRST, key=key)
+    collar = ranch.add_collar(assignment, key=key)
     answers = [bool(ranch.exchange_frames(collar, is_lost, after_s=300)) for _ in range(288)]
     assert 1 <= sum(answers[-24:]) <= 4
     assert ranch.reconciler.drain_contacts()[0].condition is expected_condition
+
+
+@pytest.mark.parametrize(("assignment", "fragment_count"), [(FIRST, 2), (Assignment(1, NO_FENCE), 1)])
+def test_one_failed_checksum_followed_by_lost_downlinks_is_no_key_mismatch(assignment, fragment_count):
+    ranch = Ranch()
+    collar = ranch.add_collar(assignment)
+    for _ in range(fragment_count):
+        collar.receive_downlink(ranch.exchange_frames(collar, is_lost=True)[:-1], ranch.now)
+    assert all(ranch.exchange_frames(collar, is_lost=True) for _ in range(5))
+    assert ranch.reconciler.drain_contacts()[0].condition is None
+    assert (ranch.run_transfer(collar), collar.flash.active) == (fragment_count, assignment)
 
 
 def test_weak_collar_gets_more_attempts_than_a_deaf_one_and_recovers():

@@ -1,7 +1,8 @@
 """Downlink fragments, and the division of an assignment into them.
 
-A body is split evenly, so the collar and a header's `Transfer` determine every byte of a multi-fragment
-transfer on any node. A delta depends on the base that a node chose, so it is never split.
+A body is split evenly, so the collar and a header's `Transfer` determine every byte of a fence body on any
+node. A delta depends on the base that a node chose, so it is never split. Two nodes can encode a handover
+differently; the checksum then fails, and the transfer is repeated.
 """
 
 from collections.abc import Callable

@@ -131,21 +131,30 @@ class Delivery(Struct, gc=False):
             self._plan = None
         if has_changed:
             self._expected_arrival_count = self.retry_at = 0.0
+            self._checksum_failure_count += progress.state is TransferState.CHECKSUM_FAILED
             if self.condition is Condition.NOT_RECEIVING:
                 self.condition = None
         elif sent_success_probability is None:
             return
         else:
             self._expected_arrival_count += max(sent_success_probability, _MIN_SUCCESS_PROBABILITY)
-        if progress.state is TransferState.CHECKSUM_FAILED:
-            self._checksum_failure_count += 1
-            if self._checksum_failure_count >= _KEY_MISMATCH_FAILURE_COUNT:
-                self._back_off(Condition.KEY_MISMATCH, now)
+        if self._shows_key_mismatch():
+            self._back_off(Condition.KEY_MISMATCH, now)
         elif self._expected_arrival_count >= _MAX_BURST_ARRIVAL_COUNT:
             if self._answer_arrival_count is None or self.is_ignored:
                 self._back_off(Condition.NOT_RECEIVING, now)
         elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT and self.condition is None:
             self.condition, self._condition_since = Condition.NOT_RECEIVING, now
+
+    def _shows_key_mismatch(self) -> bool:
+        """A collar repeats a failure until a fragment arrives, so an unchanged report is no new failure."""
+        transfer = self._progress.transfer
+        if not transfer or self._progress.state is not TransferState.CHECKSUM_FAILED:
+            return False
+        # A body of one fragment fails again without any change in the report.
+        return self._checksum_failure_count >= _KEY_MISMATCH_FAILURE_COUNT or (
+            transfer.fragment_count == 1 and self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT
+        )
 
     def _update_challenge(self, is_stalled: bool, was_sent: bool) -> None:
         """Send the challenge in place of every second fragment, until the collar answers either."""
