@@ -57,6 +57,8 @@ def _add_herd(ranch: RanchModel, label: str, herd_id: str, source_key: str | Non
 
     ranch.timelines[key] = copy_moves(ranch.timelines[source_key]) if source_key else ()
     for move in ranch.timelines[key]:
+        if author := ranch.reassigning_authors.get(move.name.removeprefix(f"{key}/")):
+            ranch.reassigning_authors[move.name] = author
         if source_key and move.release_label:
             release = ranch.changes[move.release_label]
             delta = Delta(*map(copy_moves, release.deltas[source_key]))

@@ -68,6 +68,8 @@ class RanchModel:
     timelines: dict[str, Timeline] = field(default_factory=dict)
     changes: dict[str, Change] = field(default_factory=dict)  # By label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)
+    # By move name: the author of the latest undo or cancellation that saved this due move as a new edit.
+    reassigning_authors: dict[str, str] = field(default_factory=dict)
     max_move_count: int = 0  # Of any timeline so far.
 
     def copy(self) -> Self:

@@ -7,6 +7,7 @@ from cuesta.checker.model import edits, herds, operations, undo
 from cuesta.checker.model.state import Change, Delta, RanchModel
 
 _Handlers = dict[type, Callable[[RanchModel, Any], None]]
+_Reversal = operations.UndoEdit | operations.UndoChange | operations.UndoRelease | operations.CancelEdit
 _UNDOABLE_HANDLERS: _Handlers = {
     operations.SaveEdit: edits.save_edit,
     operations.SaveTransit: edits.save_transit,
@@ -44,6 +45,8 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
         for key in keys
         if (moves := ranch.timelines[key]) != (old_moves := before.timelines.get(key, ()))
     }
+    if isinstance(operation, _Reversal):
+        ranch.reassigning_authors |= {ranch.get_current_move(key).name: author for key in deltas}
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
         author,

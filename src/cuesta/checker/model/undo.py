@@ -34,7 +34,8 @@ def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
         other_moves = [move for move in before.list_pending_moves(key) if move not in delta.added]
         apply_policy(ranch, key, other_moves, undo.scheduled_moves or ("keep" if is_release else None))
     if undo.scheduled_moves == "cancel" and any(
-        move.author != ranch.author and move.sequence > change.sequence
+        ranch.reassigning_authors.get(move.name, move.author) != ranch.author
+        and move.sequence > change.sequence
         for old_moves, moves in pair_plans(before, ranch)
         for move in set(old_moves).difference(moves or ())
     ):
