@@ -128,6 +128,7 @@ eight at once, no run on 8 cores had recovered from its first partition after th
 
 So the earlier verdict on the proxy was wrong: no stall had reached 1 s, but a request crosses the proxy many times. Changes 4 and
 5 correct the fault injector. The independent checker compared it with the previous one, and found it as strict.
+The eight runs of the last row ended with no violation and no unconfirmed collar. Eight at once was not tried again.
 
 In the run of 29.3 s, the store was back after 17 s. The probes were then waiting on the silent load balancer, and after healing
 they queued behind their own abandoned requests. That showed one more cause, which the probes' timeout of 10 s had hidden: the
