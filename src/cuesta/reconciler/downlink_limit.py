@@ -20,8 +20,8 @@ _LIMITS = (30, 24, 20, 15, 12, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1)
 # An item that is unsent although a gateway had capacity costs 1: its event may be lost, or its enqueue late.
 _SENT_BEYOND_LIMIT_PENALTY = 2.0
 _ACCEPTED_PENALTY = 1.5  # The estimate is the highest limit within this of the best hypothesis.
-_PENALTY_DECAY = 0.997  # Per outcome, so that a limit that no longer applies is tried again.
-_MAX_MINUTES_BEFORE_TEST = 20  # At full load. A low limit is the likelier and costlier error, and has fewer.
+_PENALTY_DECAY = 0.9995  # Per outcome, so that new evidence can outweigh the old.
+_MAX_MINUTES_BEFORE_TEST = 60  # At full load. A low limit is the likelier and costlier error, and has fewer.
 _TEST_BACKOFF_FACTOR = 4
 _REFUTING_SENT_COUNT = 3
 
@@ -68,7 +68,7 @@ class DownlinkLimitEstimator:
             self._penalties = [penalty * (item <= limit) for item in _LIMITS]
             self._full_count = self._excess_sent_count = self._confirmation_count = 0
         wait_minutes = (
-            min(2 * limit**2, _MAX_MINUTES_BEFORE_TEST) * _TEST_BACKOFF_FACTOR**self._confirmation_count
+            min(2 * limit**3, _MAX_MINUTES_BEFORE_TEST) * _TEST_BACKOFF_FACTOR**self._confirmation_count
         )
         self.test_excess = min(max(self._full_count // limit - wait_minutes, 0), _LIMITS[0])
 

@@ -131,7 +131,8 @@ class Reservations:
         elif self._sent_events.are_enabled and not self._sent_events.may_be_refused:
             if self._settings.network_server != "tts" or self._sent_events.are_enqueues_late:
                 _release_capacity(reservation)
-            if not is_delayed:  # It may just have missed RX2.
+            # With a slow API or another RX1 delay, every delayed item misses RX2.
+            if not is_delayed or self._sent_events.has_sent_delayed_item:
                 self._learn_limits(reservation, is_sent=False)
 
     def _learn_limits(self, reservation: Reservation, is_sent: bool, gateway_id: str | None = None) -> None:

@@ -14,6 +14,7 @@ class SentEvents:
     # Under overload, webhooks are refused. Taking a missing event for free airtime would then multiply the
     # enqueues, and so prolong the overload (journal/overload.md).
     may_be_refused: bool = False
+    has_sent_delayed_item: bool = False
     _miss_ratio: float = 0.0
     _delayed_miss_ratio: float = 0.0
 
@@ -29,6 +30,7 @@ class SentEvents:
 
     def record_attempt(self, is_sent: bool, is_delayed: bool) -> None:
         if is_delayed:
+            self.has_sent_delayed_item |= is_sent
             self._delayed_miss_ratio += (
                 (not is_sent) - self._delayed_miss_ratio
             ) * _DELAYED_MISS_RATIO_WEIGHT
