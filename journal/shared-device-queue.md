@@ -50,4 +50,5 @@ The Things Stack 3.36.2. In each of 50 trials, a second client pushed five items
 A push can be overtaken by the next item. A replacement deletes that item instead, and it is restored in its turn.
 
 The repair is in memory. A node that dies in the milliseconds between a replacement that deleted an item and its repair loses
-that item. An item that is transmitted between a listing and its replacement is sent twice.
+that item. An item that was transmitted between a listing and its replacement was at first sent twice: 12 of 5,358 in a fault run that
+provoked it. `as.down.data.sent.forward` now removes its copy.

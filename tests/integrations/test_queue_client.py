@@ -83,6 +83,14 @@ async def test_tts_removal_keeps_concurrent_pushes_once_and_in_order(tts, reques
     assert list_payloads(tts) == ["Bw==", *(f"{index}A==" for index in request_indices)]
 
 
+async def test_tts_removal_does_not_repeat_an_item_that_is_sent_meanwhile(tts):
+    sent_item = FOREIGN_TTS_ITEM | {"correlation_ids": ["as:downlink:0"]}
+    tts.queue, tts.sent_before_index = [sent_item, build_tts_item("AQ==")], 3
+    async with open_client(tts.url) as client:
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+    assert tts.queue == []
+
+
 async def test_tts_queue_is_not_replaced_without_the_event_stream(tts):
     tts.queue, tts.statuses_by_path = [build_tts_item("AQ==")], {"/events": 403}
     async with open_client(tts.url) as client:

@@ -22,6 +22,7 @@ class FakeTts:
         self.queue_status = 200
         self.queue = []
         self.concurrent_items = {}  # Another service pushes each before the request with this index.
+        self.sent_before_index = None  # The first item is sent before the request with this index.
         self._events = None
         self.statuses_by_path = {}  # A status for every request whose path contains the key.
         self.rate_limited_count = 0  # This many of the next requests get 429.
@@ -47,6 +48,10 @@ class FakeTts:
         body = json.loads(await request.body() or "null")
         if item := self.concurrent_items.get(len(self.requests)):
             self.push_item(item)
+        if len(self.requests) == self.sent_before_index:
+            item = self.queue.pop(0)
+            data = {"downlink_sent": item | {"correlation_ids": [*item["correlation_ids"], "gs:tx_ack:1"]}}
+            self._events.put_nowait({"name": "as.down.data.sent.forward", "data": data})
         self.requests.append((scope["raw_path"].decode(), body))
         await asyncio.sleep(self.delay_s)
         if request.url.path == "/api/v3/events" and "/events" not in self.statuses_by_path:
@@ -55,6 +60,8 @@ class FakeTts:
         return await JSONResponse(content, status, {"Location": "/redirected"})(scope, receive, send)
 
     def push_item(self, item):
+        if "as:downlink:0" in item.get("correlation_ids", ()):  # The real server does this for every item.
+            item = item | {"correlation_ids": [*item["correlation_ids"], f"as:downlink:{len(self.requests)}"]}
         self.queue = [*self.queue, item]
         if self._events:
             self._events.put_nowait({"name": "as.down.data.receive", "data": item})

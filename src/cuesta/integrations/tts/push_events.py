@@ -13,6 +13,7 @@ Item = dict[str, Any]
 
 # The first has the plain payload, but precedes the server's decision. The second has it encrypted.
 _RECEIVED, _QUEUED = "as.down.data.receive", "as.down.data.forward"
+_SENT = "as.down.data.sent.forward"
 
 
 class _Event(msgspec.Struct):
@@ -40,7 +41,9 @@ class PushEvents:
         """Return once the server has confirmed the subscription."""
         application_id, _, device_id = queue_address.partition("/")
         ids = {"application_ids": {"application_id": application_id}, "device_id": device_id}
-        body = msgspec.json.encode({"identifiers": [{"device_ids": ids}], "names": [_RECEIVED, _QUEUED]})
+        body = msgspec.json.encode(
+            {"identifiers": [{"device_ids": ids}], "names": [_RECEIVED, _QUEUED, _SENT]}
+        )
         try:
             with ExitStack() as cleanup:
                 events = cls(await open_line_stream(f"{url}/api/v3/events", key, body, timeout_s))
@@ -53,17 +56,19 @@ class PushEvents:
             ) from None
         return events
 
-    async def read_item(self) -> Item:
-        """Return the next item that the server has queued. Raise OSError if the stream has ended."""
+    async def read_item(self) -> tuple[Item, bool]:
+        """Return the next queued or sent item, and whether it was sent. Raise OSError after the last."""
         while True:
             event = await self._read_event()
+            if event.name == _SENT:
+                return event.data.get("downlink_sent", {}), True
             key = get_item_key(event.data)
             if event.name == _RECEIVED:
                 self._received_items[key] = event.data
             elif event.name == _QUEUED:
                 self._queued_keys.add(key)
             if key in self._queued_keys and key in self._received_items:
-                return self._received_items.pop(key)
+                return self._received_items.pop(key), False
 
     def close(self) -> None:
         self._stream.transport.abort()

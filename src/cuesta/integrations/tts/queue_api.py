@@ -1,8 +1,8 @@
 """Keeps at most one item of the backend in each device queue of The Things Stack.
 
 The API cannot delete one item, so a removal lists the queue and writes the other services' items back. That
-deletes an item that is pushed in between. The event stream reveals such an item, and it is restored
-(journal/shared-device-queue.md).
+deletes an item that is pushed in between, and repeats one that is sent. The event stream reveals both, and
+the queue is repaired (journal/shared-device-queue.md).
 """
 
 import asyncio
@@ -18,7 +18,8 @@ from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_iden
 from cuesta.integrations.tts.push_events import Item, PushEvents, get_item_key
 from cuesta.lorawan.events import QueueUpdate
 
-MAX_EVENT_DELAY_S = 2.0
+MAX_EVENT_DELAY_S = 8.0  # Some gateways acknowledge only after RX2.
+_CLOSE_TIMEOUT_S = 3.0
 _RETRY_DELAYS_S = (0, 0.1, 0.5, 2, 10, 30, 60, 120)
 _REQUEUED_ID = "cuesta:requeued"  # A correlation id, so that the backend ignores its own events.
 
@@ -34,6 +35,14 @@ def _mark_requeued(item: Item) -> Item:
 def _has_any_key(item: Item, keys: Iterable[frozenset[str]]) -> bool:
     """A rewritten item keeps its correlation ids, and gains others."""
     return any(key and key <= get_item_key(item) for key in keys)
+
+
+def _is_copy(item: Item, original: Item) -> bool:
+    """Each write adds one id with this prefix. A sent event has further ids, of the transmission."""
+    ids, original_ids = (
+        {name for name in get_item_key(each) if name.startswith("as:downlink:")} for each in (item, original)
+    )
+    return bool(original_ids) and original_ids < ids
 
 
 class TtsQueueApi:
@@ -71,7 +80,9 @@ class TtsQueueApi:
 
     async def aclose(self) -> None:
         if self._repairs:
-            await asyncio.wait(self._repairs, timeout=MAX_EVENT_DELAY_S + self._timeout_s)
+            await asyncio.wait(self._repairs, timeout=_CLOSE_TIMEOUT_S)
+        for repair in self._repairs:
+            repair.cancel()
         await self._api.aclose()
 
     async def _replace_own_items(self, path: str, update: QueueUpdate, own_items: list[Item]) -> None:
@@ -107,11 +118,23 @@ class TtsQueueApi:
                 await asyncio.sleep(MAX_EVENT_DELAY_S)
             known_keys = set(map(get_item_key, listed_items))
             while True:
-                item = await asyncio.wait_for(events.read_item(), MAX_EVENT_DELAY_S)
+                item, is_sent = await asyncio.wait_for(events.read_item(), MAX_EVENT_DELAY_S)
                 key = get_item_key(item)
-                if item.get("f_port") != port and key not in known_keys and _REQUEUED_ID not in key:
+                if item.get("f_port") == port or not key:
+                    continue
+                if is_sent:
+                    await self._remove_copies(path, item)
+                elif key not in known_keys and _REQUEUED_ID not in key:
                     await self._restore_item(path, port, item, known_keys)
                     known_keys.add(key)
+
+    async def _remove_copies(self, path: str, sent_item: Item) -> None:
+        """An item that was sent between a listing and its replacement has been written back."""
+        with suppress(NetworkServerError):
+            queue = await self._fetch_queue(path)
+            kept_items = [_mark_requeued(each) for each in queue if not _is_copy(each, sent_item)]
+            if len(kept_items) < len(queue):
+                await self._replace_items(path, kept_items)
 
     async def _restore_item(
         self, path: str, port: int, item: Item, earlier_keys: set[frozenset[str]]
