@@ -13,7 +13,8 @@ from cuesta.simulator.report.percentiles import compute_quantiles
 _Latencies = Mapping[tuple[str, str], list[float]]  # By ranch id and herd id.
 
 # A small cell's p99 depends on the luck of a few collars, so it is run more often.
-_SIMULATED_COLLAR_COUNT = 600
+_CELL_BUDGET = 1300  # In runs of one idle collar.
+_MOVING_COLLAR_COST = 3  # In addition.
 _MAX_RUN_COUNT = 4
 _SIMULATED_SITE_COUNT = 2
 _GOOD_LINK_LOSS_DB = 133.0  # An RX1 downlink at SF7 then has a margin of 5 dB.
@@ -30,7 +31,8 @@ def predict_cell(forecast: ForecastInput, ranches: Sequence[ObservedRanch]) -> l
         return results
     model = CellModel(forecast, ranches)
     collar_count = sum(len(herd.capabilities) for herd in model.herds.values())
-    run_count = min(ceil(_SIMULATED_COLLAR_COUNT / collar_count), _MAX_RUN_COUNT)
+    run_cost = collar_count + _MOVING_COLLAR_COST * sum(result.collar_count for result in results)
+    run_count = min(max(round(_CELL_BUDGET / run_cost), 1), _MAX_RUN_COUNT)
     runs = [model.simulate_moves(seed) for seed in range(run_count)]
     simulate_remedy = cache(partial(model.simulate_moves, 0))
 
