@@ -45,7 +45,22 @@ saving every plan again reissued nothing.
 | Workers build their routes and edit a temporary ranch before serving | 32 cores | A node's first edit: 188 to 205 ms before, 75 to 103 after (medians of three runs). |
 | Higher collection thresholds in workers and a narrower query, together with a frozen heap in the client | 32 cores | Listing, p99: 147 to 194 ms before, 107 to 118 after. |
 | A rollout check covers about 1,000 collars per transaction | 8 cores, busy | A check of up to 50 edits held the ranch's lock for 460 ms. Saves over 500 ms: 6 of 577 before, 0 of 230 after. |
+| `wal_init_zero = off`, LZ4 for large values, and a shortcut for the handover of a redrawn fence. Not timed separately. | 8 of 32 cores | Saving, p99: 79 to 211 ms before, with two of six runs above 170; 70 to 86 after. Saving the whole plan: 2.0 to 2.6 s before, 1.3 after. |
+| The JSON of an immutable edit is cached | 8 cores, busy | The worker's CPU time per listing: 45 ms before, 28 after. |
+| Parsed edits are cached by their row | 8 cores, busy | 28 ms before, 20 after. |
+| Both caches | 8 of 32 cores | A wrong guess: the listing's p50 fell only from 71-81 to 69-79 ms. After an edit it waits for the owner's estimate, and so for its load of 1,000 collars. |
+| Later moves are encoded during that wait, the load reuses derived keys, and nginx buffers 1 MiB | 8 of 32 cores | Listing, p50: 103, 62, 67 ms before; 92, 69, 55 after. That is within the host's noise. |
+| Typed coordinates in the response model | 8 cores, busy | Rejected: encoding gained 1 ms, and validation lost 16. |
 
-Both p99 targets are still missed. A save writes 0.54 MB of WAL, so one in 31 starts a new segment, and those took about
-65 ms more than the median on the busy machine. Fewer rows per reissue, or `wal_init_zero = off`, were not tried. A listing
-returns 365 fences and their handovers, because programs for 0.1.0 expect every move; `move_limit` avoids that.
+The target is met in some runs and missed in others, because the machines' speed varies by a factor of 1.7. Of the twelve runs on 8 of
+32 cores with `wal_init_zero = off`, saving met it in ten, the first edit in eleven, and the listing in five. Three runs of the final
+code on the shared 8-core machine, at load averages of 4 to 15, had a p99 of 84, 137 and 110 ms for saving, 95, 162 and 157 for the
+listing, and about 120 for the first edit.
+
+A median listing there spends 24 ms reading, 15 waiting for the owner, 13 sending and compressing 690 kB, and 17 in the client's
+parser. It returns 365 fences and their handovers, because programs for 0.1.0 expect every move; `move_limit` avoids that. Its p99
+is 20 to 50 ms above its median. A trace on one node found no garbage collection or rollout check in the slowest samples, so that
+excess is unexplained.
+
+A save still writes 0.52 MB of WAL: 0.29 for 365 reissued versions, and 0.15 to lock and update 1,000 collars. Storing each
+handover's fence once, instead of in every version, was not tried.
