@@ -42,17 +42,18 @@ class Receipts:
         self._result_counters = {
             result: metrics.receipt_claims.labels(result.value) for result in ClaimResult
         }
+        commit_interval_s = MIN_COMMIT_INTERVAL_S if batch_interval_s else 0.0
         self._claims = RanchBatcher(
             self._commit_claims,
             tasks,
-            MIN_COMMIT_INTERVAL_S,
+            commit_interval_s,
             metrics.receipt_claims.labels("failed").inc,
             _MAX_PAUSE_BATCH_COUNT * batch_interval_s,
         )
         self._losses_by_ranch: dict[str, Batcher[tuple[LoadedRanch, StorageLoss], bool]] = defaultdict(
-            lambda: Batcher(self._commit_losses, tasks, MIN_COMMIT_INTERVAL_S)
+            lambda: Batcher(self._commit_losses, tasks, commit_interval_s)
         )
-        self._escapes = RanchBatcher(self._commit_escapes, tasks, MIN_COMMIT_INTERVAL_S)
+        self._escapes = RanchBatcher(self._commit_escapes, tasks, commit_interval_s)
         self._refusal_warning = ThrottledWarning("receipt_refused")
 
     def start_commits(self, ranch: LoadedRanch, commands: Commands) -> list[asyncio.Future[Any]]:
