@@ -25,6 +25,7 @@ from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
 START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
 RATE_PER_NGINX_WORKER = 10_000  # About 60% of a core.
+LOAD_BALANCER_NICENESS = -10
 
 # Takes a description of the current step, and the elapsed seconds of load.
 ProgressCallback = Callable[[str, int], None]
@@ -90,6 +91,7 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
                 _create_cluster(setup, options, directory, key, ranch_urls, clock)
             )
             os.sched_setaffinity(0, cpus[core_count:])
+            _prioritize_load_balancers(cluster)
             target = Target(cluster.urls, cluster.secrets.admin_token, cluster.secrets.webhook_token)
         return await _measure_cluster(options, pool, target, cluster, show_progress)
 
@@ -114,6 +116,16 @@ def _create_cluster(
     )
     worker_count = math.ceil(max(options.load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
     return LocalCluster(replace(clock.configure_nodes(config), load_balancer_worker_count=worker_count))
+
+
+def _prioritize_load_balancers(cluster: LocalCluster) -> None:
+    """In production, the webhooks' load balancer has its own host. Without CPU time it cannot shed load.
+
+    Linux gives each service's session an equal share, and only root can raise it (journal/overload.md).
+    """
+    for load_balancer in cluster.load_balancers:
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{load_balancer.pid}/autogroup").write_text(str(LOAD_BALANCER_NICENESS))
 
 
 async def _measure_cluster(
