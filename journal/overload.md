@@ -90,8 +90,22 @@ refuse the webhooks of all, and eight nodes carried only 2.6 times the rate of t
 |---|---|
 | `max_conns` for each node | Not tried: nginx sends the excess to the next node on the ring, which forwards it at four times the cost. |
 | A short queue in the node, and no refusals by nginx | Not tried: by calculation, refusing in the node leaves 57% of the goodput at twice the load with three copies. |
-| 1,536 per node in nginx, and a queue of 3,072 in the node | Chosen. nginx refuses first if all nodes are overloaded, and the node if it alone is. |
+| 1,536 per node in nginx, and a queue of 3,072 in the node | Eight nodes answered 30,427 uplinks a second without a refusal, and two 8,512: 3.6 times, in one run that also had larger batches. Rejected after the collapse below. |
+| 2,048 plus 512 per node, with the same queue | Chosen; eight nodes answered 27,256. nginx refuses first if all nodes are overloaded, and the node if it alone is. |
 
-In one run, eight nodes then answered 30,427 uplinks a second without a refusal, and two 8,512: 3.6 times. That run also had
-larger batches (`webhook-cost.md`). Ranches were not rebalanced: nginx must compute the same assignment as the nodes, and can only
-hash. With TLS, one nginx worker still admits only 1,024 (`node-tls.md`), which one node's backlog can fill.
+Ranches were not rebalanced: nginx must compute the same assignment as the nodes, and can only hash. With TLS, one nginx
+worker still admits only 1,024 (`node-tls.md`), which one node's backlog can fill.
+
+### A collapse
+
+With 1,536 per node, twelve nodes were offered 54,000 webhooks a second on a host that withheld a tenth of the CPU time. After 12 s
+nearly every webhook timed out, and 1,151 of 18,000 uplinks a second were answered. Release 0.1.0 had just answered 14,837.
+
+- The load balancers admitted 12,288 webhooks, and the generator has 14,000 connections. Few were refused, so its backlog grew
+  until each request left just before its timeout.
+- The wrong guess was that this was all. With 512 per node, twelve nodes on four cores still answered nothing. Linux gives each
+  session an equal share of the CPUs, so each nginx got as much as one node, and could not even refuse in time.
+
+In production, the webhooks' nginx runs on the network server's host. `cuesta bench` now gives it priority, for any checkout.
+Confined to 12 cores, the cluster then answered 15,686 and 17,026 of the 18,000, with no timeout, and all of 10,000 afterwards.
+The old limit was not tried with that priority.

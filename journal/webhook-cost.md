@@ -234,7 +234,7 @@ one by one.
 |---|---|---|
 | Replication: senders, receivers and replay | 10 to 11, for 5,100 to 7,200 commits | Up to 2,100 were for three receipts each. A receipt transaction is now followed by a pause of twice its duration. |
 | Contacts | 4.4 to 6.4 | None |
-| The check of collar conditions | Up to 4.3 | All nodes started it together. It is now spread over its minute. |
+| The check of collar conditions | Up to 4.3 | All nodes started it together. It is now spread over its minute, and forces lookups by key: in a later run it read 5,800 blocks per ranch instead of 1,900. |
 | Planning the two status reads | About 2 | Cached plans |
 | Sorting all gateway links, every 2 s on every node | Up to 1.3 | Only after a link was added or deleted |
 | Planning the check for foreign versions | 0.5 | Skipped while no receipt has been refused |
