@@ -103,9 +103,13 @@ nearly every webhook timed out, and 1,151 of 18,000 uplinks a second were answer
 
 - The load balancers admitted 12,288 webhooks, and the generator has 14,000 connections. Few were refused, so its backlog grew
   until each request left just before its timeout.
-- The wrong guess was that this was all. With 512 per node, twelve nodes on four cores still answered nothing. Linux gives each
-  session an equal share of the CPUs, so each nginx got as much as one node, and could not even refuse in time.
+- Linux gives each session an equal share of the CPUs. Each nginx therefore had the weight of one node, and needs twice as much.
 
 In production, the webhooks' nginx runs on the network server's host. `cuesta bench` now gives it priority, for any checkout.
 Confined to 12 cores, the cluster then answered 15,686 and 17,026 of the 18,000, with no timeout, and all of 10,000 afterwards.
-The old limit was not tried with that priority.
+The two changes were not measured separately there.
+
+The wrong guess was that this prevents every collapse. Twelve nodes on four cores, with 0.2 of a core each and offered 19,000
+webhooks a second, answered almost nothing with or without that priority, and did not recover in 12 s at 6,000. Release 0.1.0 did
+recover. Enqueues were up to 38 s late, so we take the cause to be retries: after nginx's timeout of 2.5 s, each admitted webhook
+costs another node a connection and a forward. By calculation that sustains itself below about a quarter of a core per node.
