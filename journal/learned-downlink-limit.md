@@ -39,7 +39,34 @@ slots without a reservation. The hypotheses did not see those frames. Seeds 1 to
 | The same, where a miss on a full gateway does not count against RX2 | 104.7 | 48.1 |
 | The same, also learning from missed RX2 items | 102.9 | 47.2 |
 
-The last was rejected without a further measurement: behind a slow API such items always miss, and would teach a false limit.
+The last was at first rejected: behind a slow API such items always miss, and would teach a false limit.
 The median latency stays 11% to 18% above the configured one in every variant.
+
+## A false limit
+
+In a fault run, lost events taught a gateway without a limit a limit of 1. It lasted through four owners, because at one outcome
+a minute the decay took hours. Two changes:
+
+- A full gateway is offered a growing excess, until three more of those items are sent than unsent, or one more is unsent. In a
+  test with 10% of the events lost, a false limit of 1 ends after 3 minutes.
+- An unsent item is known only 8 s later, and frames sent meanwhile counted as its cause. That made every random miss evidence for
+  a limit equal to the demand, which the same test showed in three of three seeds.
+
+Seeds 1 to 8 again, with a later scheduler. Each row up to the chosen one includes those above it:
+
+| Variant | Limit 3 | Limit 6 |
+|---|---|---|
+| Configured | 100.9 | 46.6 |
+| The test, after at most 20 minutes | 103.7 | 48.5 |
+| Only earlier frames explain a miss | 103.6 | 48.8 |
+| Evidence lasts six times as long | 103.6 | 48.4 |
+| The test after at most 60 minutes; missed RX2 items count once one has been sent | 103.3 | 48.1 |
+| No penalty for a frame within 2 s of a free slot (chosen) | 103.2 | 47.5 |
+| The same with hysteresis | 103.3 | 47.7 |
+
+Starting a gateway from the limit that three others agree on gained nothing on a real cluster (seeds 401 to 403, median p99:
+82.3 against 81.6, and 41.5 against 40.3). Wrong guess: that the first burst was the main cost. Started at the true limit, an estimate
+still moves up and down, because the replay cannot know which gateway sent a frame. Each excursion leaves items queued, and a
+confirmation takes 2.24 to 2.27 downlinks instead of 2.13.
 
 `docs/performance.md` has the present scheduler on a real cluster.

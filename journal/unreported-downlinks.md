@@ -37,7 +37,11 @@ collars of all ten runs.
 | SF11, 50 collars, 1 gateway | | 0 / 24 / 29 (8) | 0 / 0 / 0 (19) |
 | SF11, 120 collars, 3 gateways | | 0 / 3 / 24 (51) | 0 / 0 / 0 (424) |
 
-The last cell is the price of a bound. The counter shows neither a frame's length nor which gateway sent it. There, 15 bytes of
+On a real cluster, `benchmarks.duty_cycle faults` at SF12 had no violation and no unconfirmed collar in 20 runs: 10 with MAC
+commands after 3% of the uplinks; 5 with 2%, lost `txack`s, API errors and rejoins; and 5 with 1%, another service and 45 unregistered
+devices. In the runs that were read for it, up to 12 of the server's own frames came after the allowance was spent.
+
+The table's last cell is the price of a bound. The counter shows neither a frame's length nor which gateway sent it. There, 15 bytes of
 commands for each frame and three standard deviations fill both sub-bands, although the simulated commands have 5 bytes.
 
 In a first hour, fragments take the allowance within minutes, and the server's later frames come on top: up to 1.6 times the

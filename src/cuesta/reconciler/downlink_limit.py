@@ -19,6 +19,7 @@ from cuesta.lorawan.regions import RX2_OFFSET_S
 _LIMITS = (30, 24, 20, 15, 12, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1)
 # An item that is unsent although a gateway had capacity costs 1: its event may be lost, or its enqueue late.
 _SENT_BEYOND_LIMIT_PENALTY = 2.0
+_TIME_TOLERANCE_S = 2.0  # A frame's window is only predicted, and sent events are not in its order.
 _ACCEPTED_PENALTY = 1.5  # The estimate is the highest limit within this of the best hypothesis.
 _PENALTY_DECAY = 0.9995  # Per outcome, so that new evidence can outweigh the old.
 _MAX_MINUTES_BEFORE_TEST = 60  # At full load. A low limit is the likelier and costlier error, and has fewer.
@@ -105,7 +106,9 @@ def record_outcome(estimators: Sequence[DownlinkLimitEstimator], time: float, is
                 penalties.append(no_limit_penalty)
                 break
         else:
-            penalties.append(no_capacity_penalty)
+            latest_start = time - MINUTE_S + _TIME_TOLERANCE_S
+            is_marginal = any(sorted(each)[-limit] <= latest_start for each in hypothesis)
+            penalties.append(0.0 if is_marginal else no_capacity_penalty)
     for estimator in estimators:
         estimator.add_penalties(penalties, no_limit_penalty)
         estimator.test_limit(time, is_sent, penalties)
