@@ -91,7 +91,8 @@ refuse the webhooks of all, and eight nodes carried only 2.6 times the rate of t
 | `max_conns` for each node | Not tried: nginx sends the excess to the next node on the ring, which forwards it at four times the cost. |
 | A short queue in the node, and no refusals by nginx | Not tried: by calculation, refusing in the node leaves 57% of the goodput at twice the load with three copies. |
 | 1,536 per node in nginx, and a queue of 3,072 in the node | Eight nodes answered 30,427 uplinks a second without a refusal, and two 8,512: 3.6 times, in one run that also had larger batches. Rejected after the collapse below. |
-| 2,048 plus 512 per node, with the same queue | Chosen; eight nodes answered 27,256. nginx refuses first if all nodes are overloaded, and the node if it alone is. |
+| 2,048 plus 512 per node, with the same queue | Eight nodes answered 27,256. Rejected after a second collapse. |
+| 2,560 plus 256 per node | Chosen. nginx refuses first if all nodes are overloaded, and the node if it alone is. |
 
 Ranches were not rebalanced: nginx must compute the same assignment as the nodes, and can only hash. With TLS, one nginx
 worker still admits only 1,024 (`node-tls.md`), which one node's backlog can fill.
@@ -109,7 +110,15 @@ In production, the webhooks' nginx runs on the network server's host. `cuesta be
 Confined to 12 cores, the cluster then answered 15,686 and 17,026 of the 18,000, with no timeout, and all of 10,000 afterwards.
 The two changes were not measured separately there.
 
-The wrong guess was that this prevents every collapse. Twelve nodes on four cores, with 0.2 of a core each and offered 19,000
-webhooks a second, answered almost nothing with or without that priority, and did not recover in 12 s at 6,000. Release 0.1.0 did
-recover. Enqueues were up to 38 s late, so we take the cause to be retries: after nginx's timeout of 2.5 s, each admitted webhook
-costs another node a connection and a forward. By calculation that sustains itself below about a quarter of a core per node.
+The wrong guess was that this, with 512 per node, prevents every collapse. These are single runs of twelve nodes on four cores,
+which leaves each 0.2 of a core. The cells are uplinks answered per second, in phases of 12 s.
+
+| Variant | Of 6,333 | Of 6,333 | Of 2,000 |
+|---|---|---|---|
+| Release 0.1.0, without the priority | 2,758 | 1,365 | 1,924 |
+| 512 per node | 888 | 27 | 1 |
+| The same, with at most three attempts per webhook | 1,108 | 2 | 31 |
+| 256 per node (chosen) | 2,242 | 2,096 | 1,987 |
+
+Enqueues were up to 38 s late in the collapse. We take the cause to be that the admitted webhooks need longer than nginx's timeout
+of 2.5 s, after which each costs another node a connection and a forward. The lower limit costs some of the scaling figure.

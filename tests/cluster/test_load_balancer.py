@@ -123,7 +123,7 @@ def render_config(node_count, load_balancer_count):
 @pytest.mark.parametrize("node_count", [3, 8, 16])
 def test_one_node_with_a_full_queue_leaves_capacity_for_the_other_nodes(node_count):
     _, max_webhook_count = render_config(node_count, load_balancer_count=3)
-    assert MAX_QUEUE_LENGTH + 250 * (node_count - 1) <= 3 * max_webhook_count < node_count * MAX_QUEUE_LENGTH
+    assert MAX_QUEUE_LENGTH + 100 * (node_count - 1) <= 3 * max_webhook_count < node_count * MAX_QUEUE_LENGTH
 
 
 @pytest.mark.parametrize("node_count", [1, 16])
