@@ -50,12 +50,51 @@ Most failures were the model's. It kept a pen whose ending move was restored by 
 of a period before that receipt, allowed fewer refusals after a prune than the manual does, and three times omitted
 "no fence" from the fences that a collar may enforce. Its first comparison of transit fences failed across the antimeridian.
 
-Seeds from 10,000 showed three more. In 11857 it applied a release's default of keeping other moves to herds only, and not to
-individual moves. In 10063 every backend clock was 600 s slow across the time of a suspended move. The backend then follows its
-clock, as `docs/time.md` says, and the model the true time. The sequence passes without that step; the model still lacks the case.
-In 20407 a collar was `stored` and `never_heard` after a restore, and lacked its due fence. The backend counted it as silent, and its
-herd as `needs_attention`. The model reads silence from the flags and the status, which do not show it there; it lacks this case too.
+Seeds from 10,000 had 356,552 operations in 5,000 sequences, and 8 failures. One was a database timeout at the start of a run. In
+four, like 11857, the model applied a release's default of keeping other moves to herds only, and not to individual moves. The others:
 
-Those seeds had 356,552 operations in 5,000 sequences, and 8 failures: four like 11857, the other two above, one database timeout
-at the start of a run, and seed 11052. There an undo was saved after two concurrent plan replacements, and the model expected
-`superseded`. It is unexplained: its replays pass, also with the two in either order.
+| Seed | First guess | Cause |
+|---|---|---|
+| 11052 | The test mapped two concurrent plans to the wrong order. Replays passed in both orders. | The backend read the response to `PUT plan` after its commit, and returned the colleague's moves, ids and version. The undo then named the colleague's edit. A loop of the concurrent step failed 36 of 150 times, each with equal ids in the two responses, and 0 of 150 after the read moved into the transaction. A dry run had returned the old plan. |
+| 10063 | A gap in the model | It was. All clocks were 600 s slow across a suspended move, which therefore never became due. The model now takes the ranch's time from a dry run, and requires it to lie between the latest due move and the true time. |
+| 20407 | A gap in the model | The backend's. A backup had a receipt but not yet its contact, so a `stored` collar was `never_heard`, and its herd needed attention with no collar to show for it. |
+
+## Exemptions
+
+An exemption is a result that the model accepts without comparing it. These hid, or could hide, a wrong one:
+
+| It accepted | Now |
+|---|---|
+| Any plan in the response to `PUT plan` | Compared. It hid 11052. |
+| Any collar flagged `not_receiving` or `unknown_version` after a restore | Only one that holds a lost version, which it must then keep. It hid an unfenced collar ([one-clock.md](one-clock.md#collars-that-ignore-the-probe)). |
+| `no_transit_fence`; a conflict with no change since the review; `history_unavailable` for the latest change after a prune | Failures. None occurred. |
+| A flag for ever, once a fault had justified it | `storage_lost`, `unknown_version` and `key_mismatch` must clear. |
+
+The model still does not compare refusal codes, events, progress counts, queue limits or containment. Its later changes were made
+without reading `domain/`, but after reading parts of `storage/plans/`.
+
+## Combined faults
+
+Another 114,454 operations with the same generator found nothing. A quarter of the sequences now have five times the faults, on two
+collars, and a collar can be limited to 11-byte reports. Some runs below also changed the generator's weights: *faults* (5 or 12 times
+in every sequence), *herds* (registrations, replacements and transfers 3 to 5 times) and *races* (concurrent pairs 14 times).
+
+| Seed | Finding in the backend |
+|---|---|
+| Run aborted | A restore deadlocked with a writer, and was the one to abort. |
+| 53384 | An ended pen returned when the move that hid it was undone after a change of herd. |
+| 95145, 86352 | An undo gave a replacement collar the pen of the animal that had worn it before. |
+| 65213 | One report without an active section flagged a healthy collar `wrong_clock`. One delayed webhook would too. Reports must now span 500 s. |
+| 66172 | An uplink just after its collar's registration got 503. |
+| 95271 | A transit move that raced with a plan was refused, although both orders save it: 29 of 30 times in a loop. |
+| 65444, 72897 | The new refusal `unknown_version` also blocked an immediate edit. |
+| 85418, 124248 | With 11-byte reports, part of a lost fence hid the active section, and so delayed the repair by over 12 hours. |
+
+The last two needed versions above 2^20, which only an earlier sequence's restore produces, so their first replay passes and a second on the
+same database fails. Two findings were the model's. Its new rule that a collar keeps a lost version also applied after a farmer
+had chosen a fence by an undo or a plan, or after a move had become due. And in 102174 it kept a due fence's first author after an undo had
+saved it again; the manual implied the backend's rule, and now states it.
+
+## Runs
+
+Each sequence has 100 steps, and herds that mix protocol 1 and 2.
