@@ -89,10 +89,11 @@ in every sequence), *herds* (registrations, replacements and transfers 3 to 5 ti
 | 95271 | A transit move that raced with a plan was refused, although both orders save it: 29 of 30 times in a loop. |
 | 65444, 72897 | The new refusal `unknown_version` also blocked an immediate edit. |
 | 85418, 124248 | With 11-byte reports, part of a lost fence hid the active section, and so delayed the repair by over 12 hours. |
+| 215175 | The backend kept sending a version that a collar had activated. Each acknowledgement filled its 11-byte report, which so lacked the receipt. Stalled downlinks now pause until an active section arrives. |
 
-The last two needed versions above 2^20, which only an earlier sequence's restore produces, so their first replay passes and a second on the
+85418 and 124248 needed versions above 2^20, which only an earlier sequence's restore produces, so their first replay passes and a second on the
 same database fails. Two findings were the model's. Its new rule that a collar keeps a lost version also applied after a farmer
-had chosen a fence by an undo or a plan, or after a move had become due. And in 102174 it kept a due fence's first author after an undo had
+had chosen a fence by an undo or a plan, after a move had become due, or after a release and its undo in one step. And in 102174 it kept a due fence's first author after an undo had
 saved it again; the manual implied the backend's rule, and now states it.
 
 ## Runs

@@ -44,7 +44,7 @@ def _check_lost_version(world, ranch, name, previous):
         raise MismatchError("version from before a restore", f"move {move.name} of {collar}")
     if not previous or "unknown_version" not in previous["flags"] or not world.has_restored_fence(previous):
         return
-    if name in world.warned_names and collar["is_penned"]:
+    if name in world.announced_names or (name in world.warned_names and collar["is_penned"]):
         return
     [previous_move, *later_moves], _ = ranch.checked_plans[name]
     is_unchanged = move == previous_move and all(each.time_s > model.now_s for each in later_moves)

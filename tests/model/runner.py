@@ -86,6 +86,7 @@ class Sequence:
         world = self.world
         if not world.backend_lag_s:
             world.advance_time(1)
+        world.announced_names.clear()
         models = [ranch.model for ranch in world.ranches]
         with contextlib.suppress(UnspecifiedError):
             await self._dispatch_step(step)

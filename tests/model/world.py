@@ -56,6 +56,7 @@ class World:
         self.counts = Counter()
         self.backup_versions = {}  # Each collar's `desired_version` in the restored backup.
         self.warned_names = set()  # Those that a warning `restores_fences` has named since.
+        self.announced_names = set()  # Those that `changes.fences` has listed in the present step.
         self.version_floor = -1  # Versions from after the latest restore are above it.
         fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
         self.devices = {}

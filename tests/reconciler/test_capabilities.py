@@ -78,6 +78,16 @@ def test_collar_without_valid_time_gets_each_move_when_it_is_due(ranch, collar):
         assert (ranch.run_transfer(collar), collar.flash.active) == (1, move)
 
 
+def test_due_notices_pause_until_a_small_report_has_room_for_the_receipt(ranch, collar):
+    ranch.update_record(collar, assignments=(plan := create_plan(2)))
+    ranch.run_transfer(collar)
+    collar.clock_offset_s, ranch.max_report_bytes = -DAY_S, 11
+    ranch.now = plan[0].activate_at + 100
+    for _ in range(15):
+        ranch.exchange_frames(collar)
+    assert ranch.reconciler.drain_contacts()[0].reported_version == plan[0].version
+
+
 def test_plan_after_a_restore_replaces_an_earlier_move_that_the_backup_lacks(ranch, collar):
     lost, *plan = create_plan(4)
     for payload in build_payloads(lost, dev_eui=collar.dev_eui):

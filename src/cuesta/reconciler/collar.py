@@ -46,6 +46,7 @@ class CollarState(Struct, gc=False):
     spreading_factor: int = 0
     bandwidth_hz: int = 0
     active: ActiveSection | None = None
+    reports_without_active: int = 0  # The number of consecutive latest reports that lack that section.
     progress: TransferSection = NO_TRANSFER
     reported_transfer: Transfer | None = None  # Of the latest report that had a progress section.
     stored: Receipt | None = None
@@ -165,6 +166,7 @@ class CollarState(Struct, gc=False):
         elif report.active and self.active:
             self.active = ActiveSection(self.active.receipt, report.active.containment)
         self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
+        self.reports_without_active = 0 if report.active else self.reports_without_active + 1
         if report.progress:
             self.reported_transfer = report.progress.transfer
         if report.stored and not (self.stored and _is_repeated(report.stored, self.stored)):

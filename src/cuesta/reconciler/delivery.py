@@ -22,13 +22,14 @@ from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.gateways import Gateway
 from cuesta.reconciler.settings import EncodingName
-from cuesta.reconciler.storage_probe import build_challenge_transfer, plan_challenge
+from cuesta.reconciler.storage_probe import StorageProbe, build_challenge_transfer, plan_challenge
 from cuesta.reconciler.transfer_planning import plan_delivery
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
 # attempts gives a weak collar as many more attempts as its link needs.
 _DEAF_ARRIVAL_COUNT = 7.0
 _CHALLENGE_ARRIVAL_COUNT = 2.0
+_MAX_REPORTS_WITHOUT_ACTIVE = 3  # Small reports take their sections in turn.
 _MIN_SUCCESS_PROBABILITY = 0.2
 _KEY_MISMATCH_FAILURE_COUNT = 2
 _SCHEDULED_LEAD_S = 7200.0
@@ -124,6 +125,8 @@ class Delivery(Struct, gc=False):
         self._progress = progress
         is_stalled = not (has_changed or progress.transfer)
         self._update_challenge(is_stalled, was_sent=sent_success_probability is not None)
+        if is_stalled and self._hides_active_section():
+            self.retry_at = max(self.retry_at, now + 1)
         if progress.state >= TransferState.DELTA_FAILED and self.encoding == EncodingName.DELTA:
             self.encoding = EncodingName.COMPACT
         # Once the collar holds a part of the body, the body must not change.
@@ -154,6 +157,16 @@ class Delivery(Struct, gc=False):
         # A body of one fragment fails again without any change in the report.
         return self._checksum_failure_count >= _KEY_MISMATCH_FAILURE_COUNT or (
             transfer.fragment_count == 1 and self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT
+        )
+
+    def _hides_active_section(self) -> bool:
+        """A collar acknowledges each downlink of a version that it holds, which can fill a small report."""
+        collar = self.collar
+        return (
+            collar.reports_without_active > _MAX_REPORTS_WITHOUT_ACTIVE
+            and collar.progress.state is not TransferState.RECEIVING
+            and self._expected_arrival_count >= _CHALLENGE_ARRIVAL_COUNT
+            and not isinstance(self.assignment, StorageProbe)  # It ends with the answer to the challenge.
         )
 
     def _update_challenge(self, is_stalled: bool, was_sent: bool) -> None:
