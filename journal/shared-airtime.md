@@ -44,7 +44,8 @@ covered then, except by the reserve.
 - Once three items had missed their windows, every claim needed room in all sub-bands. If other traffic filled one for good,
   no item was ever tried again. The two lifetimes now alternate every 82 minutes while that lasts.
 - Every lease was 15% of the allowance. In a fault run, five crashed owners blocked a gateway that had sent 3 s. A lease is now
-  one claim, 2% and what the node has spent in the last hour. Beyond the claim it takes at most half of what is free.
+  the waiting claim, 2% and what the node has spent in the last hour. Beyond the claim it takes at most half of what is free.
+  The first version counted the latest claim twice, so one item at SF12 still made a crash cost 22%.
 
 [Unreported downlinks](unreported-downlinks.md) has the frames that are not fragments.
 

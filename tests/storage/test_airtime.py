@@ -55,7 +55,7 @@ async def test_concurrent_owners_that_crash_and_lose_answers_stay_within_the_all
     assert sent_times[-1] > 3 * 3600
 
 
-@pytest.mark.parametrize(("is_released", "expected_count"), [(True, 92), (False, 89)])
+@pytest.mark.parametrize(("is_released", "expected_count"), [(True, 92), (False, 91)])
 async def test_successor_gets_all_but_the_lease_of_a_crashed_owner(database, is_released, expected_count):
     owner, successor = Process(database), Process(database)
     await owner.renew_lease(0)
@@ -74,6 +74,16 @@ async def test_crash_loop_leaves_most_of_an_idle_gateway(database):
     for now in range(10):
         await Process(database).renew_lease(now)
     assert await spend_airtime(database, 10) > 65
+
+
+async def test_one_large_claim_does_not_enlarge_the_next_lease(database):
+    process = Process(database)
+    claim = AirtimeClaim({process.account: 2.5}, 3601)
+    assert not claim.pay_airtime(0)
+    await process.renew_lease(0)
+    assert claim.pay_airtime(0)
+    await process.renew_lease(1)
+    assert process.account.lease_s < 1
 
 
 async def test_without_the_database_a_node_spends_its_lease_until_it_expires_and_then_its_reserve(database):

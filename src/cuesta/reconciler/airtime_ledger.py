@@ -73,7 +73,7 @@ class AirtimeAccount:
         self.paid_from_reserve = Charges()
         self.unread = Charges()  # Frames that the network server may just have sent by itself.
         self._variance = Charges()  # Of `own`, in square seconds.
-        self.claimed_s = 0.0  # By the latest item.
+        self.paid_claim_s = self.unpaid_claim_s = 0.0  # The latest of each.
         self.last_frame = (-inf, 0.0)  # Its start and airtime, which set an off time.
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
@@ -113,10 +113,10 @@ class AirtimeAccount:
         return is_lease_low or now >= self._reported_at + _REPORT_INTERVAL_S
 
     def _compute_request_s(self, now: float) -> float:
-        spare_s = min(
-            MIN_LEASE_FRACTION * self.allowance_s + self.own.get_total_s(now), self.get_free_s(now) / 2
-        )
-        return min(self.claimed_s + max(spare_s, 0.0), self._max_lease_s)
+        # One large claim must not make the next lease large.
+        spent_s = max(self.own.get_total_s(now) - self.paid_claim_s, 0.0)
+        spare_s = min(MIN_LEASE_FRACTION * self.allowance_s + spent_s, self.get_free_s(now) / 2)
+        return min(self.unpaid_claim_s + max(spare_s, 0.0), self._max_lease_s)
 
     def build_report(self, now: float, is_in_use: bool) -> AirtimeReport:
         """Request a lease if `is_in_use`, and otherwise give it up."""
@@ -164,7 +164,7 @@ class AirtimeClaim(Struct, gc=False):
         if self.is_paid or self.is_released:
             return not self.is_released
         for account, airtime_s in self.airtimes_s.items():
-            account.claimed_s = airtime_s
+            account.unpaid_claim_s = airtime_s
         for account, airtime_s in self.airtimes_s.items():
             if airtime_s > account.get_lease_s(now) and (
                 airtime_s + account.paid_from_reserve.get_total_s(now)
@@ -173,6 +173,7 @@ class AirtimeClaim(Struct, gc=False):
                 return False
         for account, airtime_s in self.airtimes_s.items():
             account.own.add_charge(self.expires_at, airtime_s)
+            account.paid_claim_s, account.unpaid_claim_s = airtime_s, 0.0
             if airtime_s > account.get_lease_s(now):
                 account.paid_from_reserve.add_charge(self.expires_at, airtime_s)
             else:
