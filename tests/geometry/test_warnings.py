@@ -27,7 +27,7 @@ def make_road(name, north_m, origin=ORIGIN):
 
 def test_ordinary_paddock_and_removal_have_no_warnings():
     positions = {"A": convert_offset(50, 50)}
-    landmarks = [make_trough(20, 20), make_road("Highway", 320)]
+    landmarks = [make_trough(20, 20), make_road("Highway", 340)]
     assert collect_warnings(make_fence(PADDOCK, POND), positions, landmarks) == {}
     assert collect_warnings(NO_FENCE, positions, landmarks) == {}
 
@@ -89,6 +89,11 @@ def test_hazards_within_the_margin_are_named(origin):
     roads = [make_road(name, north_m, origin) for name, north_m in [("Lane", 50), ("SH1", 303), ("Far", 350)]]
     warning = collect_warnings(make_fence(PADDOCK, origin=origin), landmarks=roads)["hazard_overlap"]
     assert warning.message.endswith(": Lane, SH1.")
+
+
+def test_hazard_within_the_tolerance_of_a_handover_has_its_own_warning():
+    roads = [make_road(name, north_m) for name, north_m in [("SH1", 303), ("Lane", 328), ("Far", 336)]]
+    assert collect_warnings(make_fence(PADDOCK), landmarks=roads)["hazard_nearby"].message.endswith(": Lane.")
 
 
 def test_hazard_area_across_the_antimeridian():

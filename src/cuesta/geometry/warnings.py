@@ -1,13 +1,14 @@
 """Reasons to look again at a valid fence before it is saved. Each code appears at most once."""
 
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, TypeAlias
 
 import numpy as np
 import shapely
 from shapely import Point, Polygon
+from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.coordinates import get_ring_name
 from cuesta.geometry.landmarks import Landmark
@@ -17,7 +18,13 @@ from cuesta.geometry.projection import LocalProjection, Position, measure_distan
 from cuesta.protocol.fence import Fence
 
 WarningCode: TypeAlias = Literal[
-    "far_from_herd", "animals_outside", "hazard_overlap", "no_water", "acute_corner", "narrow_corridor"
+    "far_from_herd",
+    "animals_outside",
+    "hazard_overlap",
+    "hazard_nearby",
+    "no_water",
+    "acute_corner",
+    "narrow_corridor",
 ]
 
 # In a sharp corner or a narrow corridor, an animal that turns away from one boundary meets the next.
@@ -25,6 +32,7 @@ WarningCode: TypeAlias = Literal[
 MIN_CORNER_ANGLE_DEG = 60
 MIN_CORRIDOR_WIDTH_M = 25
 HAZARD_MARGIN_M = 5  # About a collar's position error.
+HANDOVER_HAZARD_MARGIN_M = 32  # The largest tolerance for GPS error, in a handover into or out of the fence.
 # Beyond a morning's walk, and far below the displacement that swapped axes usually cause.
 MAX_HERD_DISTANCE_M = 10_000
 MAX_LISTED_ITEM_COUNT = 5
@@ -57,7 +65,7 @@ def find_warnings(
     warnings = [
         _check_herd_distance(polygon, projection, positions),
         _check_containment(polygon, projection, positions),
-        _check_hazards(polygon, projection, landmarks),
+        *_check_hazards(polygon, projection, landmarks),
         _check_water(polygon, projection, landmarks),
         _check_corners(polygon, projection),
         _check_corridors(polygon, projection),
@@ -69,7 +77,8 @@ def list_nearby_hazards(fence: Fence, landmarks: Sequence[Landmark]) -> list[str
     """Return the names of the hazards for which `fence` gets the warning `hazard_overlap`."""
     degrees = build_fence_polygon(fence)
     projection = LocalProjection(degrees)
-    return [name for name, _ in _locate_hazards(projection.project_geometry(degrees), projection, landmarks)]
+    reach = projection.project_geometry(degrees).buffer(HAZARD_MARGIN_M)
+    return [name for name, _ in _locate_hazards(reach, projection, landmarks)]
 
 
 def _check_herd_distance(
@@ -114,9 +123,8 @@ def _check_containment(
 
 
 def _locate_hazards(
-    polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
+    reach: BaseGeometry, projection: LocalProjection, landmarks: Sequence[Landmark]
 ) -> list[tuple[str, Position]]:
-    reach = polygon.buffer(HAZARD_MARGIN_M)
     found = []
     for hazard in (landmark for landmark in landmarks if landmark.kind == "hazard"):
         overlap = reach.intersection(projection.project_geometry(hazard.build_shape()))
@@ -127,12 +135,26 @@ def _locate_hazards(
 
 def _check_hazards(
     polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
-) -> FenceWarning | None:
-    if not (found := _locate_hazards(polygon, projection, landmarks)):
-        return None
-    names, locations = [name for name, _ in found], [location for _, location in found]
-    message = f"The fence overlaps or comes within {HAZARD_MARGIN_M:g} m of a hazard: {_join_items(names)}."
-    return FenceWarning("hazard_overlap", message, locations, parameters={"names": names})
+) -> Iterator[FenceWarning]:
+    shell = Polygon(polygon.exterior).buffer(0)
+    overlapping = _locate_hazards(polygon.buffer(HAZARD_MARGIN_M), projection, landmarks)
+    overlapping_names = {name for name, _ in overlapping}
+    others = [landmark for landmark in landmarks if landmark.name not in overlapping_names]
+    if overlapping:
+        message = f"The fence overlaps or comes within {HAZARD_MARGIN_M:g} m of a hazard"
+        yield _build_hazard_warning("hazard_overlap", message, overlapping)
+    if others and (
+        nearby := _locate_hazards(shell.buffer(HANDOVER_HAZARD_MARGIN_M) - shell, projection, others)
+    ):
+        message = "During a handover with poor GPS, an animal can reach a hazard just outside the fence"
+        yield _build_hazard_warning("hazard_nearby", message, nearby)
+
+
+def _build_hazard_warning(
+    code: WarningCode, message: str, hazards: list[tuple[str, Position]]
+) -> FenceWarning:
+    names, locations = [name for name, _ in hazards], [location for _, location in hazards]
+    return FenceWarning(code, f"{message}: {_join_items(names)}.", locations, parameters={"names": names})
 
 
 def _check_water(

@@ -93,6 +93,10 @@ const WARNINGS = {
     ),
   hazard_overlap: ({ parameters }) =>
     translate("The fence touches a hazard: {names}.", { names: formatNames(parameters.names) }),
+  hazard_nearby: ({ parameters }) =>
+    translate("During a move with poor GPS, an animal can reach a hazard: {names}.", {
+      names: formatNames(parameters.names),
+    }),
   replaces_individual_fences: () => translate("This ends the separate fence of penned animals."),
   no_handover: ({ parameters }) =>
     translate(
