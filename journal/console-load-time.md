@@ -36,3 +36,25 @@ the collars arrive is untried.
 A bundler would remove most requests, but needs a build step or a compiled dependency, and was not tried. Loading views on
 demand has a cost: a browser does not retry a failed import, so a view that fails in the first seconds needs a reload,
 which the page offers. The other views are therefore fetched 0.5 s after the first has opened.
+
+## Sequential requests
+
+A waterfall of the herd page showed four levels of view imports, the identity request after all modules, and a second request
+for collar changes after the prefetched one. A profile showed each shape being projected for the ranch and again for the herd.
+
+| Change, each row on another machine | Herds | A herd | Plan | Animals | Dawn | Median of all pages | Pages over 2 s |
+|---|---|---|---|---|---|---|---|
+| Before | 1.97 s | 2.12 s | 2.12 s | 1.99 s | 2.08 s | 1.90 s | 4 of 12 |
+| A view's imports preloaded together; identity prefetched; shapes projected once | 1.75 s | 1.47 s | 2.05 s | 1.61 s | 1.57 s | 1.56 s | 1 of 13 |
+| No second request for collars; the plan opens on its herd | 1.62 s | 2.21 s | 1.98 s | 2.39 s | 1.72 s | 1.64 s | 3 of 13 |
+
+The last change shows no gain. That machine's speed varied during the run: opening the animals from the start page, which the change does not
+touch, took 281 ms on the desktop against 104 before. The profile has the browser idle for a tenth of the time, so what is left is CPU time:
+parsing 2.8 MB of collars, layout and drawing.
+
+## A view that arrives after its page
+
+Loading views on demand let a module arrive after the user had left its page. The view then opened on a removed Leaflet map, threw, and
+polled for ever. A browser test met it only when the dawn's data arrived before its modules. A closed page now opens no view, and its map is
+detached instead of removed, so a late device location or error response is harmless too. The browser tests also passed with random delays of up to
+0.3 s on every view module, and of up to 0.6 s on every API response.
