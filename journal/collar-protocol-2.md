@@ -78,6 +78,8 @@ receipt would be shorter too, but a proof would then show tags that no collar ha
 - A handover that names its fence adds 6 bytes, and gave a redrawn 32-corner fence a third fragment. It is now omitted for a collar
   that missed that fence. Otherwise it adds 12 bits, which still costs the few fences within 2 bytes of a fragment boundary one more.
 - The checker first required a handover to keep all earlier fences open. A history does not record their closing, so every second move failed.
-- Storm stays about a minute above its target of 62. Over seeds 201 to 203, acknowledgements at doubling intervals gave 61.4, 61.3 and 62.7 min against
-  62.1, 61.8 and 61.8, so the scheduler does not use them. They cannot gain much: the p99 until a collar *enforces* the fence is already 60.9.
+- Storm stayed about a minute above its target of 62. Over seeds 201 to 203, acknowledgements at doubling intervals gave 61.4, 61.3 and 62.7 min against
+  62.1, 61.8 and 61.8, and the p99 until a collar *enforced* the fence was already 60.9. Their bit now carries the [low-power hint](low-power-hint.md).
+- One failed checksum and one lost downlink flagged a healthy collar as `key_mismatch`, because its unchanged report counted as a second failure. The first
+  failure came from a new owner that encoded a half-received handover differently. That can still happen, and costs one repeated transfer.
 - With 5 m of GPS error, 0.3% of walks got a stimulus. [handover-stimuli.md](handover-stimuli.md) has the causes and the rule that removed them.

@@ -46,7 +46,8 @@ estimates for that fix. It is 2 m without error, which covers the rounding, and 
 estimate of 10 m a collar already enforced nothing. Exclusion zones get no tolerance, because it would open a small one entirely. An animal that
 has escaped gets none either, so it is still reported, and noise does not repeat its stimulus.
 
-The cost is that an animal can stand that far outside, reported as contained, until its handover ends. The probes run only for a fix that is not permitted.
+The cost is that an animal can stand that far outside, reported as contained, until its handover ends. The first version only documented
+that. A fence now gets the warning `hazard_nearby` for a recorded hazard within the largest tolerance.
 
 ## Result
 
@@ -58,4 +59,5 @@ The cost is that an animal can stand that far outside, reported as contained, un
 | 301, 302, 303 | 5 m | 36,355, 36,504, 36,382 | 0 | 253, 254, 485 |
 
 Normal errors have no bound, so neither figure is a guarantee. An animal that rests just beyond the margin needs three
-consecutive fixes beyond it, and keeps its back fence open until then.
+consecutive fixes beyond it, and keeps its back fence open until then. In `rotation`, whose animals drift and
+do not walk, the slowest closings take hours. Their traces show animals that touch the margin for one or two fixes and then graze within it.

@@ -48,9 +48,23 @@ virtual machine, two alternating samples of 30 s:
 | Send the webhooks of 2 simulated seconds together | 304, 319 | Rejected: it adds up to 2 s to the backend's latency |
 
 Keeping idle cores awake did not help either: 82 s against 87 s for one rollout. The simulator's profile is flat. The radio model has 57%
-of it, and no single function has more than 6%. The host matters more than any option: one run went from 82 to 330 simulated minutes a
-minute, and stayed there through later rollouts. Nothing was changed. Batching only while no collar is pending was not built. It would apply to
+of it, and no single function has more than 6%. The host matters more than any option: two machines ran the same first
+hours of `week` at 70 and 185 simulated minutes a minute. Batching only while no collar is pending was not built. It would apply to
 about half of `season`, and would assume that the backend is idle then, which is part of what a run checks.
+
+Profiling an idle cell had hidden a second cause. Progress was slowest while collars confirmed, so each webhook was timed by kind. A receipt took 22 ms
+instead of 4: nodes leave 25 ms of wall time between commits, and acceleration brings receipts that are seconds apart that close together. A batch
+interval of 0 now disables that interval too.
+
+| Wall time, s, each pair on one machine | With the interval | Without |
+|---|---|---|
+| 304 collars, two moves and a plan of two: waiting for receipts; the simulated period | 25.7; 94 | 8.2; 74 |
+| `season`, seed 403, 4 cores | 1,107 | 952 |
+| `week` with all gateways down, the same | 1,089 | 849 |
+| `dawn`, 8 cores, alternating | 221, 181 | 209, 164 |
+| 30% of `dawn` behind ChirpStack, 4 cores, alternating | 122, 122 | 118, 136 |
+
+The first three rows are single runs, and the second and third also differ by unrelated commits. No p99 moved by more than 1.5%.
 
 ## Faults
 
