@@ -83,3 +83,10 @@ def test_a_herd_that_exhausts_the_hourly_allowance_waits_for_the_next_hours():
     ranch = Ranch(max_downlinks_per_minute=0, rx2_spreading_factor=12, rx_window=2)
     collars = [collar for _ in range(3) for collar in create_herd(ranch)]
     assert 7200 * 0.9 < assign_herd(ranch, collars, NEW).p90_s < 9000  # 360 fragments, and 150 an hour.
+
+
+def test_an_estimate_counts_the_fragments_of_large_downlinks():
+    small, large = (
+        assign_herd(ranch, create_herd(ranch), NEW) for ranch in (Ranch(), Ranch(large_fragments=True))
+    )
+    assert large.p90_s < 0.65 * small.p90_s

@@ -105,7 +105,7 @@ class Dispatcher:
         settings, queues, dev_eui, now = self._settings, self._queues, uplink.dev_eui, uplink.received_at
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
         if windows:
-            self._limit_payload(delivery, windows)
+            self.limit_payload(delivery, windows)
         plan = delivery.plan
         missing_indices = delivery.list_missing_fragments(plan.transfer)
         self.backlog.update_gateway_totals(delivery, len(missing_indices))
@@ -139,7 +139,7 @@ class Dispatcher:
         must_replace = dev_eui in self._displaced_dev_euis
         return QueueUpdate(item.queue_address, item.port, payload, may_be_queued, expires_at, must_replace)
 
-    def _limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
+    def limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
         settings, collar, dev_eui = self._settings, delivery.collar, delivery.collar.record.dev_eui
         is_unlimited = settings.large_fragments and not (collar.status or collar.announced_capabilities)
         limit = MAX_DOWNLINK_BYTES if is_unlimited else collar.capabilities.max_downlink_bytes

@@ -2,11 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from copy import copy
 from statistics import fmean
 from typing import NamedTuple
 
 from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
 from cuesta.lorawan.duty_cycle import MINUTE_S
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
 from cuesta.reconciler.airtime_scheduler import MIN_FALLBACK_SUCCESS
 from cuesta.reconciler.delivery import Delivery
 from cuesta.reconciler.dispatcher import Dispatcher
@@ -38,11 +40,16 @@ def summarize_deliveries(
 ) -> Workload:
     links: defaultdict[str, list[tuple[float, float, float]]] = defaultdict(list)
     best_successes, airtimes_s, payload_bytes = [], [], sample[0].plan.payload_bytes
-    for delivery in sample:
+    missing_counts = [delivery.missing_count for delivery in sample]
+    for index, delivery in enumerate(sample):
         collar = delivery.collar
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
         if not windows:
             continue
+        if settings.large_fragments or collar.capabilities.max_downlink_bytes > MAX_FRAGMENT_BYTES:
+            # A delivery is sized to the data rate only at its collar's next uplink.
+            dispatcher.limit_payload(sized := copy(delivery), windows)
+            missing_counts[index] = min(delivery.missing_count, sized.plan.transfer.fragment_count)
         successes: dict[str, float] = {}
         for reception in dispatcher.router.list_candidates(collar.receptions, collar.spreading_factor):
             _, success = dispatcher.router.select_window(reception, windows, payload_bytes)
@@ -67,7 +74,7 @@ def summarize_deliveries(
         )
     return Workload(
         collar_count,
-        fmean(delivery.missing_count for delivery in sample),
+        fmean(missing_counts),
         fmean(dispatcher.loss_model.estimate_frames_per_uplink(delivery.collar.link) for delivery in sample),
         fmean(best_successes or [1]),
         fmean(airtimes_s or [0]),
