@@ -99,3 +99,20 @@ saved it again; the manual implied the backend's rule, and now states it.
 ## Runs
 
 Each sequence has 100 steps, and herds that mix protocol 1 and 2.
+On 8 cores, 12 processes perform about 60 operations a second.
+
+| Commit | Weights | Sequences | Operations | Failed |
+|---|---|---|---|---|
+| 763eb01 | Former | 1,600 | 114,454 | 0 |
+| 16f908d | Default | 760 | 49,040 | 0; the deadlock aborted a run of another 160 |
+| d713ddb | Default | 1,800 | 117,351 | 53384, and 12 by the model's rule on lost versions |
+| d713ddb | Faults | 1,200 | 44,100 | 65213, 65444, 66172, and 9 by that rule |
+| 2713108 | Default | 3,600 | 233,356 | 72897, 95145, 95271 |
+| 044992d | Faults; herds | 600; 600 | 21,477; 38,670 | 85418; 86352 |
+| b17a264 | Faults; herds; races | 300; 1,200; 840 | 10,949; 76,893; 87,118 | 124248; 102174; 0 |
+| cd08586 | Default; faults; herds | 1,800; 600; 600 | 117,906; 22,172; 38,473 | 0; 215175, and 1 by that rule; 0 |
+| 0595711 | Faults | 864 | 32,093 | 0 |
+| cb76dd5 | Default | 3,600 | 233,552 | 0 |
+
+The last run had 600 seeds from each of 402,000, 403,000, 415,000, 416,000, 424,000 and 425,000, with 516,552 uplinks, 3,065 storage
+losses and 1,585 restores.
