@@ -90,3 +90,9 @@ def test_an_estimate_counts_the_fragments_of_large_downlinks():
         assign_herd(ranch, create_herd(ranch), NEW) for ranch in (Ranch(), Ranch(large_fragments=True))
     )
     assert large.p90_s < 0.65 * small.p90_s
+
+
+def test_the_hourly_allowance_adds_no_time_where_the_limit_per_minute_is_tighter():
+    ranch = Ranch(rx2_spreading_factor=12)
+    collars = [collar for _ in range(5) for collar in create_herd(ranch)]
+    assert assign_herd(ranch, collars, NEW).p90_s == pytest.approx(6000, rel=0.1)  # 600 fragments.

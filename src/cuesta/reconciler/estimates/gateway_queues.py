@@ -69,7 +69,7 @@ class GatewayQueues:
             hourly_count = workload.reaches[gateway_id].duty_cycle_rate * HOUR_S * self._delivery_ratio
             self._spent_allowances[gateway_id] += share * fragment_count / hourly_count
             spent_allowance += share * self._spent_allowances[gateway_id]
-        end_s += self._common_busy_s + self._can_burst * floor(spent_allowance) * HOUR_S
+        end_s = max(end_s + self._common_busy_s, self._can_burst * floor(spent_allowance) * HOUR_S)
         return Service(end_s, sum(rates.values()) / total_utilization, shares, self.get_busy_s(shares))
 
     def _add_unheard_workload(self, fragment_count: float) -> Service:
