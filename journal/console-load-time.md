@@ -27,7 +27,7 @@ an empty cache, on the throttled phone.
 | Views on demand (45 requests); the dawn also requested early | 365 days | 1.97 s | 2.12 s | 1.99 s | 2.08 s |
 | The same on a later visit, with immutable files cached | 365 days | 1.76 s | 1.81 s | 1.76 s | 1.91 s |
 
-The changes within a row were not timed separately. The last two rows are from another sandbox than the first two.
+The changes within a row were not timed separately. The last two rows are from another machine than the first two.
 
 A filled cache was expected to save most of a second, and saved 0.2 to 0.3 s: the modules had been loading while the
 slowest API request ran anyway. That request, and parsing and drawing its result, are what is left. Showing the herds before
