@@ -100,3 +100,11 @@ def test_contact_shows_that_a_collar_waits_for_airtime():
     driver.account.others.add_charge(driver.now + 3600, 36)
     assert driver.send_uplink() is None
     assert driver.reconciler.drain_contacts()[0].fragment_count == 2
+
+
+def test_new_owner_recovers_from_missed_windows_before_collars_report_twice():
+    ranch, payloads = Ranch(network_server="chirpstack", max_downlinks_per_minute=0), []
+    for index in range(60):
+        collar = ranch.add_collar(Assignment(1, create_paddock(1)))
+        payloads.append((ranch.request_payload if index < 12 else ranch.exchange_frames)(collar, after_s=1))
+    assert all(payloads[40:])

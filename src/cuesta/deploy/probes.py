@@ -75,5 +75,5 @@ async def query_value(database_url: str, query: str) -> Any:
                 return await connection.fetchval(query)
             finally:
                 connection.terminate()
-    except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+    except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
         return None

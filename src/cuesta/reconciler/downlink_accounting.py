@@ -10,7 +10,7 @@ from cuesta.reconciler.collar import CollarState
 from cuesta.reconciler.device_queues import DeviceQueues
 from cuesta.reconciler.downlink_limit import record_outcome
 from cuesta.reconciler.downlink_routes import Router, Transmission
-from cuesta.reconciler.duty_cycle_guard import ITEM_LIFETIME_S, DutyCycleGuard
+from cuesta.reconciler.duty_cycle_guard import DutyCycleGuard
 from cuesta.reconciler.gateways import RanchGateways
 from cuesta.reconciler.other_downlinks import JOIN_ACCEPT_PAYLOAD_BYTES, OtherDownlinks
 from cuesta.reconciler.reservations import Reservation, Reservations
@@ -103,7 +103,7 @@ class DownlinkAccounting:
             or self.queues.unsent_counts[dev_eui] >= _MAX_EXPIRED_ITEM_COUNT
         )
         can_expire = self._settings.network_server == "chirpstack"
-        return ITEM_LIFETIME_S if can_expire and not is_late else MAX_ITEM_LIFETIME_S
+        return self._guard.select_lifetime_s(dev_eui, is_late) if can_expire else MAX_ITEM_LIFETIME_S
 
     def reserve_capacity(
         self, opportunity: Opportunity, payload_bytes: int, lifetime_s: float | None

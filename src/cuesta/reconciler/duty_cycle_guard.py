@@ -28,6 +28,7 @@ from cuesta.reconciler.windows import Window, list_slowest_windows
 
 ITEM_LIFETIME_S = 5.0  # With an RX1 delay of 5 s, the server reads the queue 4.3 s after an uplink.
 _MIN_KNOWN_UPLINK_COUNT = 2  # One uplink does not show all gateways in a collar's range.
+_MIN_TEST_INTERVAL_S = 2.0
 
 
 class _CollarHistory(Struct):
@@ -39,6 +40,8 @@ class DutyCycleGuard:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways, router: Router) -> None:
         self.may_carry_over = True
         self._carry_over_refused_since = inf
+        self._now = self._next_test_at = 0.0
+        self._test_interval_s = _MIN_TEST_INTERVAL_S
         self._settings = settings
         self._gateways = gateways
         self._router = router
@@ -51,12 +54,24 @@ class DutyCycleGuard:
         self.may_carry_over = refused_s // LEASE_CHARGE_DURATION_S % 2 == 0
         history = self._histories[collar.record.dev_eui]
         history.uplink_count += 1
+        self._now = collar.uplink_at
         history.gateway_ids.update(reception.gateway_id for reception in collar.receptions)
 
     def record_copy(self, collar: CollarState) -> None:
         self._has_separate_copies |= collar.has_separate_copies
         if history := self._histories.get(collar.record.dev_eui):
             history.gateway_ids.update(reception.gateway_id for reception in collar.receptions)
+
+    def select_lifetime_s(self, dev_eui: str, is_late: bool) -> float:
+        """A collar's first uplink admits no carried-over item, so a few test whether `is_late` holds."""
+        if not is_late:
+            self._test_interval_s = _MIN_TEST_INTERVAL_S
+            return ITEM_LIFETIME_S
+        if self._histories[dev_eui].uplink_count >= _MIN_KNOWN_UPLINK_COUNT or self._now < self._next_test_at:
+            return MAX_ITEM_LIFETIME_S
+        self._next_test_at = self._now + self._test_interval_s
+        self._test_interval_s *= 2
+        return ITEM_LIFETIME_S
 
     def claim_airtime(
         self,
