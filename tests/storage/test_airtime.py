@@ -155,3 +155,11 @@ async def test_wait_for_lost_airtime_counts_from_the_stated_time(
         await state_loss(-60)
     assert await state_loss(75) == (True, 0)
     assert await state_loss(83) == (False, 92)
+
+
+async def test_restore_loses_no_lease_where_the_network_enforces_the_duty_cycle(database):
+    await finish_archive_restore(database)
+    process = Process(database)
+    process.account = AirtimeAccount("hill", EU868.sub_bands[0], is_enforced=True, is_leased=False)
+    await process.renew_lease(0)
+    assert process.account.get_used_s(0) == 0

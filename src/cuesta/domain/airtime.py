@@ -16,6 +16,7 @@ class AirtimeReport(Struct, frozen=True):
     held_lease_s: float  # The node goes on spending this, whether or not it gets an answer.
     requested_lease_s: float
     lease_charged_until: float  # An hour after the last frame that the new lease can pay for.
+    is_leased: bool  # False where the network enforces the duty cycle.
 
 
 class AirtimeGrant(Struct, frozen=True):

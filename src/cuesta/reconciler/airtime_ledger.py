@@ -134,6 +134,7 @@ class AirtimeAccount:
             held_lease_s=min(self.lease_s, self._max_lease_s),
             requested_lease_s=self._compute_request_s(now) * is_in_use,
             lease_charged_until=now + LEASE_CHARGE_DURATION_S,
+            is_leased=self._max_lease_s > 0,
         )
 
     def apply_grant(self, report: AirtimeReport, grant: AirtimeGrant) -> None:
