@@ -96,3 +96,8 @@ widely spaced edits to the fit took those of `dawn` from 55% to 78%, and those o
 | Three other runs of the same scenario, with 0.03 to 0.09 dB more or less path loss | 90% |
 
 So 80% needs the future edits and more than a sample of the links. Even the last predictor's range contains only 87% of last collars, and 79% in `field`.
+
+### Found by the final measurement
+
+With 242-byte downlinks, only 13% to 17% of `dawn`'s estimates held. A delivery is sized to the data rate at its collar's next uplink, so the estimate counted two fragments for one.
+Sizing a copy gave 80% to 85%. The wait for the next hour's duty cycle had also been added to a queue that already lasted that hour. That was corrected after the measurement.

@@ -30,3 +30,15 @@ same minute, and that is unknown the day before. The median ratio stays at 1.01,
 
 The check is partly circular: the next dawn comes from the same radio model as the forecast. It shows that the links, loss and
 limits are recovered from webhooks, not that the model describes a real ranch.
+
+## Unknown times
+
+Given only the herds, 76% to 81% of ranches were within 20%, in process. Each of a cell's one to four runs drew random times, which adds their variance to that of the
+real dawn. With evenly spaced times it was 88%, 84% and 84%, on other seeds and a real cluster. For the limit, the [surrogate](scheduling-by-cell.md) ran the cells of two
+dawns 20 times each. The median of the other runs was within 20% for 99% of runs with fixed times, and for 87% with random ones.
+
+## Every herd moving
+
+The command's default, every herd of 140 ranches, had never been timed. It took 155 and 170 s on 8 cores. We expected the remedies to dominate, but simulating each once,
+with a quarter fewer repeats, gave 154 and 156 s on another machine. Repeating a cell less often when many of its collars move gave 87 and 91 s on the first. The two changes
+together cost accuracy: 82%, 83% and 82% on the same seeds.
