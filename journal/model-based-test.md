@@ -113,6 +113,7 @@ On 8 cores, 12 processes perform about 60 operations a second.
 | cd08586 | Default; faults; herds | 1,800; 600; 600 | 117,906; 22,172; 38,473 | 0; 215175, and 1 by that rule; 0 |
 | 0595711 | Faults | 864 | 32,093 | 0 |
 | cb76dd5 | Default | 3,600 | 233,552 | 0 |
+| 380869a | Default | 3,600 | 234,150 | 0 |
 
-The last run had 600 seeds from each of 402,000, 403,000, 415,000, 416,000, 424,000 and 425,000, with 516,552 uplinks, 3,065 storage
-losses and 1,585 restores.
+The last run had 600 seeds from each of 502,000, 503,000, 515,000, 516,000, 524,000 and 525,000, with 510,524 uplinks, 3,194 storage
+losses and 1,604 restores. The one before it had those seeds less 100,000.
