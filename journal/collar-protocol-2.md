@@ -28,6 +28,11 @@ Downlinks are per confirmation. A stored plan saves them only with the library: 
 list, and a new one two fragments. With no capability, the difference in storm is near the noise of one run.
 The baseline gains from slots, handovers and larger frames. It uses no library, by definition.
 
+## At full size
+
+`season` ran twice on a real cluster with seeds 401 to 403, before and after some unrelated fixes of the reconciler. The gains over protocol 1
+were 1.92x, 1.92x and 2.34x, and then 1.94x, 1.84x and 2.12x. A p99 moves by up to 5% between such runs, so the median meets its target of 1.9x by less than the noise.
+
 ## Flash and battery
 
 These are computed from sizes and counted in the simulator. No hardware was measured.
