@@ -83,6 +83,19 @@ async def test_tts_removal_keeps_concurrent_pushes_once_and_in_order(tts, reques
     assert list_payloads(tts) == ["Bw==", *(f"{index}A==" for index in request_indices)]
 
 
+@pytest.mark.parametrize("request_indices", [[3, index] for index in range(5, 9)], ids=str)
+async def test_overlapping_tts_repairs_keep_concurrent_pushes(tts, request_indices):
+    tts.concurrent_items = {
+        index: {"f_port": 9, "frm_payload": f"{index:02}==", "correlation_ids": [f"other:{index}"]}
+        for index in request_indices
+    }
+    async with open_client(tts.url) as client:
+        for _ in range(2):
+            tts.queue.append(build_tts_item("AQ=="))
+            await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+    assert list_payloads(tts) == [f"{index:02}==" for index in request_indices if index < len(tts.requests)]
+
+
 async def test_tts_removal_does_not_repeat_an_item_that_is_sent_meanwhile(tts):
     sent_item = FOREIGN_TTS_ITEM | {"correlation_ids": ["as:downlink:0"]}
     tts.queue, tts.sent_before_index = [sent_item, build_tts_item("AQ==")], 3

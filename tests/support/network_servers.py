@@ -23,7 +23,7 @@ class FakeTts:
         self.queue = []
         self.concurrent_items = {}  # Another service pushes each before the request with this index.
         self.sent_before_index = None  # The first item is sent before the request with this index.
-        self._events = None
+        self._event_streams = []
         self.statuses_by_path = {}  # A status for every request whose path contains the key.
         self.rate_limited_count = 0  # This many of the next requests get 429.
         self.delay_s = 0
@@ -51,7 +51,7 @@ class FakeTts:
         if len(self.requests) == self.sent_before_index:
             item = self.queue.pop(0)
             data = {"downlink_sent": item | {"correlation_ids": [*item["correlation_ids"], "gs:tx_ack:1"]}}
-            self._events.put_nowait({"name": "as.down.data.sent.forward", "data": data})
+            self._publish_event({"name": "as.down.data.sent.forward", "data": data})
         self.requests.append((scope["raw_path"].decode(), body))
         await asyncio.sleep(self.delay_s)
         if request.url.path == "/api/v3/events" and "/events" not in self.statuses_by_path:
@@ -63,12 +63,15 @@ class FakeTts:
         if "as:downlink:0" in item.get("correlation_ids", ()):  # The real server does this for every item.
             item = item | {"correlation_ids": [*item["correlation_ids"], f"as:downlink:{len(self.requests)}"]}
         self.queue = [*self.queue, item]
-        if self._events:
-            self._events.put_nowait({"name": "as.down.data.receive", "data": item})
-            self._events.put_nowait({"name": "as.down.data.forward", "data": item | {"frm_payload": "/w=="}})
+        self._publish_event({"name": "as.down.data.receive", "data": item})
+        self._publish_event({"name": "as.down.data.forward", "data": item | {"frm_payload": "/w=="}})
+
+    def _publish_event(self, event):
+        for events in self._event_streams:
+            events.put_nowait(event)
 
     async def _generate_events(self):
-        events = self._events = asyncio.Queue()
+        self._event_streams.append(events := asyncio.Queue())
         events.put_nowait({"name": "events.stream.start"})
         while True:
             yield json.dumps({"result": await events.get()}) + "\n"

@@ -10,6 +10,7 @@ import logging
 from base64 import b64encode
 from collections.abc import Iterable
 from contextlib import closing, suppress
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -50,6 +51,7 @@ class TtsQueueApi:
         self._api = TtsApi(url, key, timeout_s)
         self._url, self._key, self._timeout_s = url, key, timeout_s
         self._repairs: set[asyncio.Task[None]] = set()
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     def get_application_id(self, queue_address: str) -> str:
         """Since version 3.35.2, pushes and replacements are limited per application."""
@@ -85,6 +87,10 @@ class TtsQueueApi:
             repair.cancel()
         await self._api.aclose()
 
+    def _get_lock(self, path: str) -> asyncio.Lock:
+        """Held from a listing to its replacement, which would otherwise undo another repair."""
+        return self._locks.setdefault(path, asyncio.Lock())
+
     async def _replace_own_items(self, path: str, update: QueueUpdate, own_items: list[Item]) -> None:
         events = await PushEvents.subscribe(self._url, self._key, update.queue_address, self._timeout_s)
         # Cancelling the update must not abandon a replacement that has begun.
@@ -100,9 +106,10 @@ class TtsQueueApi:
     async def _rewrite_queue(
         self, path: str, port: int, own_items: list[Item], listed_items: list[Item]
     ) -> None:
-        listed_items += await self._fetch_queue(path)
-        kept_items = [_mark_requeued(each) for each in listed_items if each.get("f_port") != port]
-        await self._replace_items(path, kept_items + own_items)
+        async with self._get_lock(path):
+            listed_items += await self._fetch_queue(path)
+            kept_items = [_mark_requeued(each) for each in listed_items if each.get("f_port") != port]
+            await self._replace_items(path, kept_items + own_items)
 
     async def _restore_deleted_items(
         self,
@@ -131,31 +138,34 @@ class TtsQueueApi:
     async def _remove_copies(self, path: str, sent_item: Item) -> None:
         """An item that was sent between a listing and its replacement has been written back."""
         with suppress(NetworkServerError):
-            queue = await self._fetch_queue(path)
-            kept_items = [_mark_requeued(each) for each in queue if not _is_copy(each, sent_item)]
-            if len(kept_items) < len(queue):
-                await self._replace_items(path, kept_items)
+            async with self._get_lock(path):
+                queue = await self._fetch_queue(path)
+                kept_items = [_mark_requeued(each) for each in queue if not _is_copy(each, sent_item)]
+                if len(kept_items) < len(queue):
+                    await self._replace_items(path, kept_items)
 
     async def _restore_item(
         self, path: str, port: int, item: Item, earlier_keys: set[frozenset[str]]
     ) -> None:
-        """Unless `item` is queued, insert it before the items that were pushed after it."""
         for delay_s in _RETRY_DELAYS_S:
             await asyncio.sleep(delay_s)
             with suppress(NetworkServerError):
-                queue = await self._fetch_queue(path)
-                if any(_has_any_key(each, [get_item_key(item)]) for each in queue):
-                    return
-                later = [
-                    each
-                    for each in queue
-                    if each.get("f_port") != port and not _has_any_key(each, earlier_keys)
-                ]
-                # A push could be overtaken. The caller restores what this replacement deletes in turn.
-                items = [*(each for each in queue if each not in later), item, *later]
-                await self._replace_items(path, list(map(_mark_requeued, items)))
+                async with self._get_lock(path):
+                    await self._insert_item(path, port, item, earlier_keys)
                 return
         logging.getLogger(__name__).error("cannot push item %s to %s again", item["correlation_ids"], path)
+
+    async def _insert_item(self, path: str, port: int, item: Item, earlier_keys: set[frozenset[str]]) -> None:
+        """Unless `item` is queued, insert it before the items that were pushed after it."""
+        queue = await self._fetch_queue(path)
+        if any(_has_any_key(each, [get_item_key(item)]) for each in queue):
+            return
+        later = [
+            each for each in queue if each.get("f_port") != port and not _has_any_key(each, earlier_keys)
+        ]
+        # A push could be overtaken. The caller restores what this replacement deletes in turn.
+        items = [*(each for each in queue if each not in later), item, *later]
+        await self._replace_items(path, list(map(_mark_requeued, items)))
 
     async def _fetch_queue(self, path: str) -> list[Item]:
         content = await self._api.send_request("GET", path)
