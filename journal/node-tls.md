@@ -49,3 +49,7 @@ connections suffice. At 1,100 a second on three nodes, the p99 of the whole run 
 | TLS 1.2, resumed | 651 | 550 |
 
 TLS 1.2 would halve the cost, but its resumed sessions have no new key exchange, and a node never replaces its ticket key.
+
+A million collars with TLS refused 3.6% after the step, and then nothing until a node was killed. With packets of 1,500 bytes, on a
+host that withheld 147 s of CPU time, the same fleet collapsed in its fifth second, to 1,692 of 18,000 uplinks a second. Nodes spent
+5 ms per answered uplink. The run was not profiled; a timeout closes a connection, so its retry probably needs a new handshake.
