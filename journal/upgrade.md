@@ -31,6 +31,14 @@ an old node's heartbeat, and would have forwarded webhooks to it; the heartbeat'
 If the third host fails after the other two were upgraded, nothing serves until it returns or the operator runs one command.
 A node that once crashed at an address that is no longer used needs that command too.
 
+## Checks with the real release
+
+| Case | Result |
+|---|---|
+| A node of 0.1.0 is paused for 55 s, and then killed | Two new nodes waited, with one log line each. The remaining one was ready 5.8 s after the kill. |
+| `cuesta cluster up` of 0.1.0 is killed with one of three nodes paused, and this release starts with two | No old node survived. The cluster was ready in 4.5 s. |
+| Under systemd, the last old host is partitioned for about 55 s, and returns | The migration waited in all three runs, and P1 and P3 held. |
+
 ## The log of a waiting node
 
 It logged `task_failed` with a traceback, for a missing column. Its connection received the old nodes' change notifications,
