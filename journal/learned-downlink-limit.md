@@ -69,4 +69,6 @@ Starting a gateway from the limit that three others agree on gained nothing on a
 still moves up and down, because the replay cannot know which gateway sent a frame. Each excursion leaves items queued, and a
 confirmation takes 2.24 to 2.27 downlinks instead of 2.13.
 
-`docs/performance.md` has the present scheduler on a real cluster.
+`docs/performance.md` has the present scheduler on a real cluster. There, seeds 401 to 403 miss the 5% target, by 9.4% and 6.4%.
+Three earlier versions gave 2.2% and 2.8%, 8.3% and 13.5%, and 4.9% and 6.2% on those seeds, so they were seen during tuning. The
+first had no active test and a slower configured run.

@@ -104,3 +104,23 @@ were built again as above, ChirpStack with SQLite and no added line. The machine
 
 A tenth of the protocol 2 collars have no valid time, and a protocol 1 collar has only 500 s to receive the second move, so not
 every move can be punctual. The moves also follow each other faster than the animals walk, so most handovers merge into the next.
+
+## With shared queues and counter reads
+
+One run each, in the order of the rows for each server and scenario, on successive commits. No finished run had a violation.
+
+| Server | Scenario | Confirmed, of 400 | p50 / p99 / maximum, s | Downlinks per confirmation | Moves within 5 s |
+|---|---|---|---|---|---|
+| The Things Stack | `interop` | 400 | 194 / 656 / 1,358 | 1.50 | |
+| | | 400 | 179 / 596 / 651 | 1.51 | |
+| | `mixed` | 400 | 588 / 1,383 / 1,396 | 1.85 | 95% |
+| | | 400 | 588 / 1,367 / 1,532 | 1.86 | 96.5% |
+| ChirpStack | `interop`, with the [former MAC estimate](unreported-downlinks.md) | **275** after 13 minutes; stopped unchecked | | | |
+| | `interop` | 400 | 198 / 781 / 929 | 1.55 | |
+| | | **399** from minute 36 to 52; stopped unchecked | | | |
+| | `mixed` | 400 | 605 / 1,385 / 2,327 | 1.95 | 93% |
+| | | 400 | 600 / 1,478 / 2,569 | 1.97 | 90% |
+
+Behind ChirpStack, the last collars waited while their gateway's account stood at 96%, in the two runs where it was read. In the
+last `mixed` run, the busiest sub-band really carried 70%. The probable cause of the difference is that the fleet has just joined:
+the backend charges those MAC commands to the gateways that hear the collars, but the simulator sent them through extra ones.

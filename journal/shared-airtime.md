@@ -46,6 +46,9 @@ covered then, except by the reserve.
 - Every lease was 15% of the allowance. In a fault run, five crashed owners blocked a gateway that had sent 3 s. A lease is now
   the waiting claim, 2% and what the node has spent in the last hour. Beyond the claim it takes at most half of what is free.
   The first version counted the latest claim twice, so one item at SF12 still made a crash cost 22%.
+- A new owner refused carried-over items until a collar's second uplink, so three misses could stop a ranch for 300 s. Two of 20
+  `failover` runs did not resume within 150 s, probably for that reason. Some first uplinks now get a 5 s item, at doubling intervals,
+  and all 20 resumed: after 1.5 to 22 s, with five runs on 8 cores. The six gaps above 10 s were not traced.
 
 [Unreported downlinks](unreported-downlinks.md) has the frames that are not fragments.
 
