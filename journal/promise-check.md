@@ -2,89 +2,136 @@
 
 ## Problem
 
-The simulator and its checker grew with the backend, so they can share its mistakes. A model that wrote none of the code
-therefore checked P1 to P7 and the manual for release 0.2.0, with a harness that is not part of the project.
+The simulator and its checker grew with the backend, so they can share its mistakes. Models that wrote none of the product
+therefore checked P1 to P7 and the manual for release 0.2.0, in two passes, with a harness that is not part of the project.
 
 ## Method
 
-Three unmodified nodes run with default delivery settings on a replicated local cluster, in real time. Six ranches have
-12 reference collars each, about half with protocol 1, and some with no valid time. A collar reports every 8 s. 8% of frames
-are lost; 10% of webhooks are duplicated and 10% are followed by an old one. Collars reboot and, in the later runs, lose
-their storage. Requests go to a random load balancer or node, also a partitioned one.
+Three unmodified nodes run with default delivery settings on a replicated local cluster, in real time. 30 ranches have
+12 reference collars each, about half with protocol 1, and some with no valid time. A collar reports every 8 s. Collars reboot
+and, on a third of the ranches, lose their storage. Requests go to a random load balancer or node, also a partitioned one.
 
-One farmer per ranch draws edits, scheduled moves, plans, cancellations, pens, rejoining, regrouping, splits, merges,
-renames, undo, releases and their undo. The 19 faults are kill, pause, partition and wipe of a node, the primary, a standby
-and the primary's machine; a kill of all machines; and an old disk on the primary's machine, alone and in a cold start.
+| Disturbance | Rate |
+|---|---|
+| Lost frames; queue items that miss their window | 8%; 10% |
+| Webhooks duplicated; followed by an old one; by an old one with a new timestamp; delayed by up to 60 s | 10%; 10%; 5%; 6% |
+| Another service pushes after an uplink; directly after the backend lists the queue | 6%; 20% |
+| Writes with a first attempt that arrives up to 30 s after its repetition | 30% |
+
+One farmer per ranch draws edits, three concurrent edits of one version, scheduled and transit moves, plans, cancellations,
+pens, rejoining, regrouping, splits, merges, renames, undo, releases and their undo: about 1,900 saved changes a run. Each
+run has 19 faults: kill, pause, partition and wipe of a node, the primary, a standby and the primary's machine; a kill of all
+machines; and an old disk on the primary's machine, alone and in a cold start.
 
 | Promise | Check |
 |---|---|
 | P1 | Every saved edit and change is read back. Every request is finally repeated with its key, and must return its change. |
 | P2 | Enforced versions rise, a version has one fence, and that fence was planned for the collar and was not early. |
-| P3 | A version in a read was acknowledged. No version is below one that an earlier read or 2xx webhook established. No flag lacks a cause. |
-| P4 | After the faults, each collar is synced and enforces the last fence of its plan. |
-| P5 | One ranch has a queue limit of 6. Each 429 and 503 has `Retry-After`, and no change exists that was not reported as saved. |
+| P3 | A version in a read was acknowledged. No version is below one that an earlier read or 2xx webhook established. No flag or new version lacks a cause. A partitioned node answers no API request. |
+| P4 | Within 300 s of the last operation, each collar is synced and enforces the last fence of its plan. |
+| P5 | Five ranches have a queue limit of 6. Each 429 and 503 has `Retry-After`, no late attempt saves a refused request, and no change exists that was not reported as saved. |
 | P6 | Herds, due fences, pending moves, change sets and readiness match a model written from `docs/plans.md`. |
-| P7 | Two ranches saturate one gateway at SF10 behind ChirpStack, which enforces nothing. Each sub-band must stay within 36 s. They are exempt from P4. |
+| P7 | Two ranches saturate one gateway at SF10 behind ChirpStack, which enforces nothing, with MAC-only downlinks after 3% of unanswered uplinks. At each queued downlink, its sub-band must be within 36 s. They are exempt from P4. |
+| The manual | Every `herd_ready` event is notified. Another service's downlink is sent exactly once. |
 
-The P7 load is sufficient: where the backend left enforcement to the network, it used 76 s.
+The P7 load is sufficient: where the backend left enforcement to the network, it used 76 to 147 s.
 
 The harness shares the reference collar, the webhook encoders, the queue API's server and `LocalCluster` with the project.
-It does not cover concurrent farmers, transit moves, the open fences of a handover, MAC commands, a full hour of airtime,
-power loss or systemd. The console, `cuesta deploy` and the pages about real network servers were only read.
+It does not cover the open fences of a handover, a full hour of airtime, power loss or real network servers. Two runs share
+8 cores, so no timing here is a benchmark.
 
-## Findings
+The manual was tried from a fresh clone, with users' mistakes: the README, the command line, the console in Chromium,
+forecasts, notifications, roles, imports, proofs, backup and restore, and `cuesta deploy` in systemd containers.
 
-| Finding | Found by | Outcome |
+## Runs
+
+| Commit | The Things Stack + ChirpStack runs | Checks | Violations |
+|---|---|---|---|
+| First pass, d26ae2a to 8e86d65: six ranches, fewer faults and disturbances | 4 + 4 | 0.9 M | The repeated `PUT`; one false `storage_lost`; one harness error |
+| ef88424 | 2 + 2 | 7.1 M | P4 for 3 collars: a false learned limit, and lost leases |
+| 2ae4ca8 | 2 + 2 | Not totalled | P4 for at least 5 collars behind ChirpStack; a false `key_mismatch`; 12 repeated items |
+| 7126fb0 | 2 + 2 | 6.1 M | P4 for 2 collars: lost leases. False `key_mismatch` in two runs; 10 repeated items; one harness error |
+| cb76dd5 | 3 + 3 | 8.7 M | 1 lost item; 12 repeated, because the harness lacked the sent event that the repair needs |
+| cb76dd5, with that event | 4 + 0 | 6.8 M | 4 lost and 1 repeated of 12,032 items; one harness error |
+| 380869a | 2 + 2 | 6.6 M | 1 lost of 6,419 items on The Things Stack; one harness error |
+| **ca48223, the final source** | 4 + 2 | 9.6 M | **None of P1 to P7**; convergence in 63 to 272 s. 0 lost and 2 repeated of 12,537 items on The Things Stack; one harness error |
+
+## Open
+
+- **On The Things Stack, another service's item is lost if it is pushed between a listing and its replacement, and the node
+  dies before the repair.** Of six losses in nine runs before ca48223, three coincided with a kill and one is untraced. Two
+  were probably overlapping repairs of one device, which a lock now orders within a node. The harness forces that race over
+  1,000 times a run. An item can also still be sent twice; the last two cases are untraced.
+- Behind The Things Stack, about a fifth of the gateways end a run with a learned limit, although none has one. Random
+  misses and lost sent events look like a limit. Retesting lifts it under a backlog, so it costs minutes.
+- Behind a ChirpStack that enforces no duty cycle, a restore without the former database delays all delivery by up to
+  82 minutes, the emergency release included. That is the price of P7.
+
+## Fixed
+
+"Before" is the same targeted check on earlier code, where it was run. The last column is from 380869a unless it names a commit.
+
+| Finding | Before | After |
 |---|---|---|
-| After two restores into new databases, with one 120-move plan in between, a collar ignored an edit and the emergency release, whose versions were about 100 too low. | A targeted run | Fixed: the ranch continues above reported versions. |
-| After that fix, a due notice made two of six protocol 2 collars activate a lost move of the same version, days early (P2). | The same, with stored plans | Fixed: a notice needs a valid stored receipt. |
-| A move activated while the next was half received. Due notices then displaced the missing fragment for 19 uplinks. | Reading that run's downlinks | Fixed |
-| A repeated `PUT` of a plan got 404 once its herd had been renamed or merged. | The fault runs: 25 of 538 repetitions | Fixed |
-| `cuesta forecast` needed a paddock's id, which no table prints. | The manual | Fixed |
-| After a machine's pause, a collar whose first fence was a scheduled move was falsely flagged `storage_lost`, and its plan was reissued (P3). A delayed report from before that activation reproduces it. | The run on c6ab567 | Fixed after the last independent run: the report must be the latest that the node knows, and its uplink's timestamp must follow the confirmation. The time of the webhook's arrival was tried first, and a pause defeats it. |
-| A release waits for an import into the same ranch. With 100,000 collars on an overloaded machine it took 18 s, and attempts got 503 meanwhile. All collars were released. | A targeted run | Fixed: the release [preempts](preemption.md) the import. |
-| A 0.1.0 node that is paused through the migration then fails every ranch read and write, and loses no edit. It still reports ready, and delivers its cached fence if webhooks reach it. | A targeted run | Open; the upgrade stops those nodes. |
+| A delayed report from before a first activation caused a false `storage_lost`. | 4 of 16 cases | 0, in both dialects |
+| A storage loss after an unreported early activation was never repaired. | `not_receiving` after 45 uplinks | All 12 cases are repaired. |
+| A release waited for an import of 100,000 collars. | 18 s of 503 | 0.3 s, and the import completes |
+| A paused 0.1.0 node delivered its cached fence after the migration. | Delivered | cb76dd5: the migration waits, and 0 of 163 edits are lost. |
+| Two restores forgot spent airtime (P7). | 43.6 s | 30.3 s |
+| That fix also charged gateways whose network enforces the duty cycle, so delivery stalled after a restore. | `utilization` 1, and no fragment for 140 s | The plans are stored. |
+| MAC-only downlinks were not counted (P7). | Not reproduced: the earlier code passed too | No violation |
+| An unanswered attempt could save a refused request. | | None in any fault run |
+| A first fix for shared queues never replaced them, and so sent undone fences. | Found by reading | No superseded fence is enforced, and 8 of 8 racing items are sent. |
+| A herd was `ready` after a restore, and a cancellation assigned the backup's fence. | `ready` | Not `ready`; 409 |
+| Replayed uplinks with new timestamps moved the position. | | No change and no event |
+| A new owner encoded a half-received transfer differently, and one failed checksum counted twice: a false `key_mismatch`. | 3 of 12 fault runs | None, and a wrong key is still flagged |
+| A false limit of one downlink a minute lasted 13 minutes. | A fault run | It is retested; see Open. |
+| Four or five crashes exhausted a gateway that had sent 3 s, because each owner held a full lease. The first fix still counted one SF12 claim twice. | 4 of 6 ChirpStack runs | None since cb76dd5 |
+| Spreadsheet numbers and `#N/A` changed DevEUIs and ear tags. | `#N/A` replaced a tag | 8 of 8 files change nothing. |
+| A transfer erased an ear tag; a key change invalidated proofs; a revoked owner's tokens stayed valid; a second destination of one name replaced the first; a name could be blank. | | All corrected |
+| Nothing warned of collars without a handover, or of a road within its GPS tolerance. | Found by reading | `no_handover`, `hazard_nearby` |
+| Restarting a host during an archive restore left all three waiting for a leader. | No recovery in 130 s | 2ae4ca8: serves after 14 s |
+| `cuesta deploy restore` moved the data aside for a time before the first backup. | Exit status 0 | 2ae4ca8: refused |
+| `cuesta deploy render` accepted misspelled settings. | Exit status 0 | ca48223: refused |
 
-A cold start that took 75 s first looked like a defect. The host's disk had stalled: one `fsync` pass took over 20 s.
+The first pass found and fixed these:
 
-These caveats of the manual still describe a wrong result or a loss under default settings: MAC-only downlinks and restores
-under P7; another service's item on The Things Stack between a listing and a replacement; an unanswered request that
-succeeds after its repetition was refused; and a DevEUI that a spreadsheet has rounded.
+- After two restores into new databases, with a 120-move plan in between, a collar ignored an edit and the emergency release,
+  whose versions were about 100 too low. A ranch now continues above reported versions.
+- After that fix, a due notice activated a lost move of the same version, days early (P2). A notice now needs a valid stored receipt.
+- Due notices displaced the missing fragment of the next move for 19 uplinks.
+- A repeated `PUT` of a plan got 404 once its herd had been renamed or merged, in 25 of 538 repetitions.
+- `cuesta forecast` needed a paddock's id, which no table prints.
+
+## Wrong guesses and harness errors
+
+- The first targeted check of `storage_lost` passed on the defective code. The delayed report must be the only one that
+  carries the newest stored version.
+- P2 and P6 seemed broken by one transit fence. It had an exclusion zone, and the harness compared only outer rings.
+- Racing items first seemed lost, and then repeated. The harness's items lacked the correlation ids of the real server.
+- Pushing after a listing is a feedback loop: each open repair lists the queue for each push. It left 300 and 1,775 items
+  ahead of one collar's fragment, and that collar failed P4. No real service reacts to listings. The harness was left unchanged.
+- On ca48223, a transit move got 422 `end_before_start`. Its destination's time had been reached, and the harness expected another code.
+- A log line showed `pg_basebackup` as a synchronous standby. In one targeted run, no edit was saved before a real standby streamed.
+- A cold start of 75 s was a stalled host disk.
 
 ## Changed tests
 
 | Change | As strict? |
 |---|---|
 | `WrongClock` | Yes for every collar without the event. For one with it, it allows one version and one more per scheduled move. |
-| The version reuse test calls `restore` | No. It issues one version per ranch, which the command's 4 s wait covers. Version numbers can now repeat, and new tests require convergence instead. |
-| `awaits_reissued_move`, and waiting until the API shows all collars synced | Yes. Both only delay the end of a run, and P4 is checked as before. |
+| The version reuse test calls `restore` | No. Version numbers can now repeat, and new tests require convergence instead. |
+| `awaits_reissued_move`, and waiting until the API shows all collars synced | Yes. Both only delay the end of a run. |
 | The model-based test has three seeds instead of four | Fewer cases. The fourth passed when run. |
+| The model reads the ranch's time after a clock step | Yes. It bounds that time by every due move. |
+| A restored collar's exemption ends by its `due_version` | At first no: it hid versions that were too low. A new invariant covers them. |
+| The model's author of a reassigned due fence | It follows the product, in who may cancel a pen's end without a 409. The change set still lists the move. |
+| The partition proxy's relay | Yes. No byte, close or reset passes, and no partitioned node answered in the fault runs. |
 
-The released scenarios, their defaults and the collision, path loss and airtime models are unchanged. The checker replaces
-P2's assignment rule with P6 only on ranches with `[operations]`. The baseline's p99 in minutes, in process:
+The first pass also compared the baseline's p99 in minutes, in process:
 
 | Scenario | 0.1.0 | 0.2.0 |
 |---|---|---|
 | `storm`, one seed | 197.0 | 197.0 |
 | `dawn` with 1,290 collars, mean of 7 seeds | 100.3 | 101.2 |
 | `field` with 1,290 collars, mean of 7 seeds | 69.4 | 70.0 |
-
-## Runs
-
-The 8-core machine had a load average of 12 to 42, so no timing here is a benchmark.
-
-| Commit | Dialect | Faults | Checks | Violations |
-|---|---|---|---|---|
-| d26ae2a | ChirpStack | 8 | 136,829 | 12, all the repeated `PUT` |
-| d26ae2a | The Things Stack | 12 | 152,896 | 13, the same |
-| a847c0f | The Things Stack | 4, all old disks | 85,691 | 0 |
-| 1bf4e4f | ChirpStack | 9 | 111,563 | 1, an error of the harness: it expected another code for a pen whose end had passed during an outage |
-| c6ab567 | The Things Stack | 9 | 142,480 | 0 |
-| c6ab567 | ChirpStack | The other 10 | 150,687 | 8 reads of the one false `storage_lost` |
-| 8e86d65 | The Things Stack | 3 | 72,547 | 0 |
-| 8e86d65 | ChirpStack | 4 | 69,951 | 0 |
-
-The last two runs are short, and the false flag appeared in one of eight runs, so they do not show that it is gone.
-
-`cuesta simulate` found no violation in `operations` (as packaged on d26ae2a; half its size behind ChirpStack on c6ab567)
-or in `chaos` with mixed protocols (1,700 collars behind ChirpStack with `--replay`; 1,200 on c6ab567).
