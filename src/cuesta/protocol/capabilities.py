@@ -2,7 +2,7 @@
 
 from functools import lru_cache
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from cuesta.protocol.bits import DecodeError
 
@@ -20,6 +20,8 @@ class Capabilities(Struct, frozen=True, gc=False):
     slotted_uplinks: bool = False
     short_reports: bool = False
     timed_hints: bool = False
+    corrections: bool = False
+    groups: bool = False
 
     @property
     def known_fence_count(self) -> int:
@@ -35,12 +37,13 @@ class Capabilities(Struct, frozen=True, gc=False):
             | self.slotted_uplinks << 4
             | self.short_reports << 3
             | self.timed_hints << 2
+            | self.corrections << 1
+            | self.groups
         )
 
     @classmethod
     @lru_cache(maxsize=64)  # A fleet has few firmware versions, and its collars share the result.
     def from_int(cls, value: int) -> "Capabilities":
-        """Decode the field. Its two lowest bits are reserved for later capabilities, and are ignored."""
         library_size, plan_size = (value >> 19) * MIN_LIBRARY_SIZE, value >> 14 & 0x1F
         max_downlink_bytes = value >> 6 & 0xFF
         if not (
@@ -49,12 +52,23 @@ class Capabilities(Struct, frozen=True, gc=False):
             raise DecodeError(
                 f"capabilities are out of range: {library_size=}, {plan_size=}, {max_downlink_bytes=}"
             )
-        flags = (bool(value >> shift & 1) for shift in (5, 4, 3, 2))
-        return cls(library_size, plan_size, max_downlink_bytes, *flags)
+        return cls(
+            library_size=library_size,
+            plan_size=plan_size,
+            max_downlink_bytes=max_downlink_bytes,
+            handover=bool(value & 1 << 5),
+            slotted_uplinks=bool(value & 1 << 4),
+            short_reports=bool(value & 1 << 3),
+            timed_hints=bool(value & 1 << 2),
+            corrections=bool(value & 1 << 1),
+            groups=bool(value & 1),
+        )
 
 
 NO_CAPABILITIES = Capabilities()
-# Cuesta's firmware, which fits in 32 KiB of flash.
+# Cuesta's strict Class A firmware, which fits in 32 KiB of flash.
 REFERENCE_CAPABILITIES = Capabilities(
     library_size=80, plan_size=24, handover=True, slotted_uplinks=True, short_reports=True, timed_hints=True
 )
+# Cuesta's newest firmware, which adds corrections and group delivery.
+GROUP_CAPABILITIES = structs.replace(REFERENCE_CAPABILITIES, corrections=True, groups=True)
