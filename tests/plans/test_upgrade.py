@@ -15,7 +15,7 @@ from cuesta.proof.verification import verify_receipts, verify_signature
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.maintenance.backup import restore_backup
-from cuesta.storage.maintenance.schema import apply_migrations, read_migrations
+from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database
 from tests.support.plans import PADDOCKS, Farmer
@@ -102,7 +102,7 @@ async def test_old_proofs_and_new_proofs_of_old_receipts_verify(farmers):
 async def test_a_connection_of_the_old_release_reaches_no_table_after_the_migration(database_url):
     async with open_database(database_url) as database:
         async with database.write() as connection:
-            await apply_migrations(connection, read_migrations()[:1])
+            await apply_migrations(connection, list_migration_ids()[:1])
         with zipfile.ZipFile(DIRECTORY / "backup.zip") as archive:
             tables = ["nodes", *json.loads(archive.read("manifest.json"))["row_counts"]]
         old_connection = await asyncpg.connect(database_url, server_settings={"search_path": "cuesta"})

@@ -26,8 +26,8 @@ async def test_nodes_migrate_concurrently(open_database, database_url):
 
 async def test_newer_schema_is_refused(database):
     async with database.write() as connection:
-        await connection.execute("INSERT INTO schema_migrations VALUES (999)")
-    with pytest.raises(SchemaError, match="schema version 999"):
+        await connection.execute("INSERT INTO schema_migrations VALUES (999, '0999_later')")
+    with pytest.raises(SchemaError, match="0999_later"):
         await migrate(database)
 
 

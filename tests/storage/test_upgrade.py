@@ -14,14 +14,14 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.server.runtime.migration import RETRY_INTERVAL_S, has_node_exited
 from cuesta.storage.connection.nodes import register_node
 from cuesta.storage.maintenance.backup import write_backup
-from cuesta.storage.maintenance.schema import apply_migrations, read_migrations
+from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import OutdatedNodesError, is_schema_current, migrate
 from tests.support.cluster import send_request
 
 
 async def create_previous_schema(database, *silent_addresses):
     async with database.write() as connection:
-        await apply_migrations(connection, read_migrations()[:1])
+        await apply_migrations(connection, list_migration_ids()[:1])
         await connection.execute(
             "INSERT INTO nodes SELECT unnest($1::text[]), now() - interval '1 day'", silent_addresses
         )

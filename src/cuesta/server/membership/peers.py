@@ -6,6 +6,7 @@ Nodes may disagree about who is live. That gives a ranch two owners, which waste
 """
 
 import asyncio
+import zlib
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
@@ -18,13 +19,13 @@ from cuesta.network.http1 import Http1Client
 from cuesta.server.observability.logs import logger
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NODE_ADDRESS_PATTERN, NodeSettings
-from cuesta.storage.maintenance.schema import read_migrations
+from cuesta.storage.maintenance.schema import list_migration_ids
 
 # A paused or partitioned peer is detected within the sum of these two. A killed one refuses the next request.
 HEARTBEAT_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 1.5
 # A node of another schema version does not answer this path, so nothing is forwarded to it.
-HEARTBEAT_PATH = f"/internal/schema-{len(read_migrations())}/heartbeat"
+HEARTBEAT_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/heartbeat"
 
 Reply = TypeVar("Reply")
 

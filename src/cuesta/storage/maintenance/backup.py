@@ -21,7 +21,13 @@ from cuesta.storage.maintenance.replaced_state import ReplacedState
 from cuesta.storage.maintenance.restored_airtime import mark_airtime_lost
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
-from cuesta.storage.maintenance.schema import apply_migrations, get_schema_version, read_migrations
+from cuesta.storage.maintenance.schema import (
+    NUMBERED_MIGRATION_IDS,
+    apply_migrations,
+    list_applied_migration_ids,
+    list_migration_ids,
+    list_unknown_migration_ids,
+)
 from cuesta.storage.maintenance.upgrade import exclude_outdated_nodes
 from cuesta.storage.plans.versions import VERSION_CEILING
 
@@ -32,6 +38,8 @@ class Manifest(msgspec.Struct, frozen=True):
     schema_version: int
     taken_at: datetime
     row_counts: dict[str, int]
+    migration_ids: list[str] | None = None
+    """In the order of application. Releases 0.1.0 and 0.2.0 wrote only their count, `schema_version`."""
 
 
 async def write_backup(database: Database, path: Path) -> Manifest:
@@ -65,9 +73,9 @@ async def restore_backup(
                 await exclude_outdated_nodes(connection)
                 issued_version = await _lock_replaced_tables(connection, replace)
                 replaced_state = await ReplacedState.fetch(connection)
-                await _create_schema(connection, manifest.schema_version)
+                await _create_schema(connection, manifest)
                 await _replace_tables(connection, archive, manifest, issued_version)
-                await apply_migrations(connection, read_migrations())
+                await apply_migrations(connection, list_migration_ids())
                 await replaced_state.apply_to_restored_data(connection, fleet_key)
     except (
         BadZipFile,
@@ -83,7 +91,7 @@ async def restore_backup(
 async def finish_archive_restore(database: Database) -> None:
     """Make a database safe to serve after a point-in-time recovery."""
     async with database.write(timeout_s=None) as connection:
-        await apply_migrations(connection, read_migrations())
+        await apply_migrations(connection, list_migration_ids())
         written_at = await connection.fetchval(
             "SELECT greatest(created_at, (SELECT max(seen_at) FROM nodes)) FROM installation"
         )
@@ -108,9 +116,9 @@ async def _dump_tables(database: Database, archive: ZipFile) -> Manifest:
             row_counts[table] = int(status.removeprefix("COPY "))
         if not row_counts:
             raise BackupError("the database contains no Cuesta tables")
-        return Manifest(
-            await get_schema_version(connection), await connection.fetchval("SELECT now()"), row_counts
-        )
+        migration_ids = await list_applied_migration_ids(connection)
+        taken_at = await connection.fetchval("SELECT now()")
+        return Manifest(len(migration_ids), taken_at, row_counts, migration_ids)
 
 
 async def _list_tables(connection: Connection) -> dict[str, list[str]]:
@@ -128,14 +136,19 @@ async def _list_tables(connection: Connection) -> dict[str, list[str]]:
     return {row[0]: row[1] for row in rows}
 
 
-async def _create_schema(connection: Connection, schema_version: int) -> None:
-    migrations = read_migrations()
-    if schema_version > len(migrations):
-        raise BackupError(f"the backup has schema version {schema_version}; upgrade cuesta to restore it")
-    if await _list_tables(connection) and await get_schema_version(connection) > schema_version:
-        await apply_migrations(connection, migrations)  # Refuses the schema of a later release.
+async def _create_schema(connection: Connection, manifest: Manifest) -> None:
+    """Apply the backup's migrations in their original order, because COPY matches columns by position."""
+    backup_ids = manifest.migration_ids or list(NUMBERED_MIGRATION_IDS[: manifest.schema_version])
+    if unknown_ids := list_unknown_migration_ids(backup_ids):
+        raise BackupError(
+            f"the backup has migrations of a later release ({', '.join(unknown_ids)}); "
+            "upgrade cuesta to restore it"
+        )
+    applied_ids = await list_applied_migration_ids(connection)
+    if applied_ids != backup_ids[: len(applied_ids)]:
+        await apply_migrations(connection, list_migration_ids())  # Refuses the schema of a later release.
         await connection.execute("DROP SCHEMA cuesta_2, cuesta CASCADE")
-    await apply_migrations(connection, migrations[:schema_version])
+    await apply_migrations(connection, backup_ids)
 
 
 async def _lock_replaced_tables(connection: Connection, replace: bool) -> int:

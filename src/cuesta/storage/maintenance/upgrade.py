@@ -12,9 +12,9 @@ from cuesta.storage.connection.nodes import list_nodes, remove_node
 from cuesta.storage.errors import SchemaError
 from cuesta.storage.maintenance.schema import (
     apply_migrations,
-    get_schema_version,
+    list_applied_migration_ids,
+    list_migration_ids,
     lock_migrations,
-    read_migrations,
 )
 
 
@@ -30,7 +30,7 @@ async def migrate(database: Database) -> None:
     """Bring the schema up to date in one transaction. Any number of nodes may call this concurrently."""
     async with database.write(BULK_TIMEOUT_S) as connection:
         await exclude_outdated_nodes(connection)
-        await apply_migrations(connection, read_migrations())
+        await apply_migrations(connection, list_migration_ids())
 
 
 async def exclude_outdated_nodes(connection: Connection) -> None:
@@ -57,8 +57,9 @@ async def remove_outdated_nodes(database: Database, has_exited: Callable[[str], 
 
 async def is_schema_current(database: Database) -> bool:
     async with database.read() as connection:
-        return await get_schema_version(connection) == len(read_migrations())
+        return sorted(await list_applied_migration_ids(connection)) == list_migration_ids()
 
 
 async def _is_schema_outdated(connection: Connection) -> bool:
-    return 0 < await get_schema_version(connection) < len(read_migrations())
+    applied_ids = set(await list_applied_migration_ids(connection))
+    return bool(applied_ids) and applied_ids < set(list_migration_ids())

@@ -1,0 +1,64 @@
+"""Migrations are identified by their ids, not by their positions."""
+
+import shutil
+
+import pytest
+
+from cuesta.storage.errors import BackupError
+from cuesta.storage.maintenance import schema
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
+
+
+@pytest.fixture
+def migration_directory(tmp_path, monkeypatch):
+    directory = shutil.copytree(schema.MIGRATION_DIRECTORY, tmp_path / "migrations")
+    monkeypatch.setattr(schema, "MIGRATION_DIRECTORY", directory)
+    return directory
+
+
+def add_column_migration(migration_directory, migration_id):
+    column = migration_id.partition("_")[2]
+    path = migration_directory / f"{migration_id}.sql"
+    path.write_text(f"ALTER TABLE installation ADD {column} text DEFAULT '{column}'")
+    return path
+
+
+async def test_a_migration_with_a_lower_prefix_is_applied_later(migration_directory, database):
+    add_column_migration(migration_directory, "0008_late")
+    assert not await is_schema_current(database)
+    await migrate(database)
+    assert await is_schema_current(database)
+    assert await database.fetch("SELECT late FROM installation") == [("late",)]
+
+
+@pytest.mark.parametrize("schema_version", [1, 10])
+async def test_a_released_database_without_ids_is_upgraded(
+    migration_directory, open_database, database_url, schema_version
+):
+    database = open_database(database_url)
+    async with database.write() as connection:
+        await schema.apply_migrations(connection, schema.NUMBERED_MIGRATION_IDS[:schema_version])
+        await connection.execute("ALTER TABLE schema_migrations DROP id")
+    add_column_migration(migration_directory, "0008_late")
+    await migrate(database)
+    assert await is_schema_current(database)
+    assert await database.fetch("SELECT late FROM installation") == [("late",)]
+
+
+async def test_a_restore_keeps_the_column_order_of_the_backup(
+    migration_directory, database, open_database, create_database, tmp_path
+):
+    for migration_id in ("0009_first", "0008_second"):
+        migration_path = add_column_migration(migration_directory, migration_id)
+        await migrate(database)
+    await write_backup(database, tmp_path / "backup.zip")
+
+    target = open_database(create_database())
+    await migrate(target)
+    await restore_backup(target, tmp_path / "backup.zip", replace=False)
+    assert await target.fetch("SELECT first, second FROM installation") == [("first", "second")]
+
+    migration_path.unlink()
+    with pytest.raises(BackupError, match="0008_second"):
+        await restore_backup(open_database(create_database()), tmp_path / "backup.zip", replace=False)
