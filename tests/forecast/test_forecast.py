@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cuesta.forecast.link_model import estimate_loss
 from cuesta.forecast.prediction import predict_cell
-from cuesta.reconciler.link_survey import LinkCounts
+from cuesta.reconciler.links.survey import LinkCounts
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.features import FeatureRequest
 from cuesta.schema.forecasts import ForecastMove, ForecastRequest

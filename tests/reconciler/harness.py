@@ -6,7 +6,7 @@ from cuesta.lorawan.events import DownlinkSent, Reception, Uplink
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord
-from cuesta.reconciler.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import Commands, RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from tests.support.fences import CENTER, KEY

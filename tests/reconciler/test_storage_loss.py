@@ -6,7 +6,7 @@ from msgspec import structs
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.report import TransferState, decode_report
-from cuesta.reconciler.storage_loss import MIN_REISSUE_INTERVAL_S
+from cuesta.reconciler.collars.storage_loss import MIN_REISSUE_INTERVAL_S
 from tests.reconciler.harness import START, Ranch
 from tests.support.fences import build_payloads, create_paddock
 

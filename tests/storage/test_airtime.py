@@ -10,7 +10,7 @@ import pytest
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import backup as commands
 from cuesta.lorawan.regions import EU868
-from cuesta.reconciler.airtime_ledger import (
+from cuesta.reconciler.airtime.ledger import (
     LEASE_CHARGE_DURATION_S,
     LEASE_DURATION_S,
     AirtimeAccount,

@@ -22,8 +22,8 @@ from cuesta.protocol.fence import NO_FENCE, Assignment, snap_point
 from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag, derive_collar_key
+from cuesta.reconciler.airtime.gateways import GatewayLoad
 from cuesta.reconciler.estimates.model import Estimate
-from cuesta.reconciler.gateways import GatewayLoad
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest

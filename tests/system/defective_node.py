@@ -7,7 +7,7 @@ from msgspec import structs
 
 from cuesta.cli.simulation.node import run_node
 from cuesta.protocol.fence import Fence
-from cuesta.reconciler.airtime_ledger import AirtimeAccount, AirtimeClaim
+from cuesta.reconciler.airtime.ledger import AirtimeAccount, AirtimeClaim
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
 from cuesta.storage.collars import claims

@@ -17,7 +17,7 @@ from cuesta.forecast.inputs import ForecastInput, ObservedGateway, ObservedHerd,
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Fence, Point, convert_to_degrees
 from cuesta.protocol.flash import Flash
-from cuesta.reconciler.link_survey import LinkCounts, sum_counts
+from cuesta.reconciler.links.survey import LinkCounts, sum_counts
 from cuesta.simulator.in_process import CellRun
 from cuesta.simulator.scenario import EditWave, NetworkServerSettings, RadioSettings, Scenario
 from cuesta.simulator.world.edit_plan import PlannedEdit

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Fence, Point
-from cuesta.reconciler.link_survey import CollarObservation, LinkCounts
+from cuesta.reconciler.links.survey import CollarObservation, LinkCounts
 from cuesta.reconciler.settings import DeliverySettings
 
 

@@ -12,7 +12,7 @@ from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.sensitivity import get_gateway_sensitivity_dbm
 from cuesta.protocol.fence import Point, convert_to_degrees
-from cuesta.reconciler.link_survey import LinkCounts
+from cuesta.reconciler.links.survey import LinkCounts
 from cuesta.simulator.scenario import RadioSettings
 from cuesta.simulator.world.projection import Projection
 

@@ -17,17 +17,17 @@ from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import Containment, Report, decode_report
-from cuesta.reconciler.airtime_ledger import AirtimeClaim
-from cuesta.reconciler.collar import CollarState, merge_receptions
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.dispatcher import Dispatcher
+from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
+from cuesta.reconciler.airtime.ledger import AirtimeClaim
+from cuesta.reconciler.collars.state import CollarState, merge_receptions
+from cuesta.reconciler.collars.storage_loss import detect_storage_loss
+from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.estimates.estimator import CompletionEstimator
 from cuesta.reconciler.estimates.model import Estimate
-from cuesta.reconciler.gateways import GatewayLoad, GatewayTable, RanchGateways
-from cuesta.reconciler.link_survey import LinkSurvey, RanchSurvey
+from cuesta.reconciler.links.survey import LinkSurvey, RanchSurvey
+from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.storage_loss import detect_storage_loss
-from cuesta.reconciler.uplink_order import convert_timestamp
+from cuesta.reconciler.transfers.delivery import Delivery
 
 # The gateways' copies of an uplink arrive within milliseconds of each other.
 _decode_report = lru_cache(maxsize=256)(decode_report)

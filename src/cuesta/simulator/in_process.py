@@ -17,7 +17,7 @@ from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.reconciler.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.scenario import Scenario

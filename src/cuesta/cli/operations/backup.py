@@ -11,7 +11,7 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import print_table, stderr
 from cuesta.cli.common.session import parse_time
-from cuesta.reconciler.airtime_ledger import LEASE_CHARGE_DURATION_S
+from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S
 from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import remove_node

@@ -3,12 +3,12 @@
 from collections.abc import Sequence, Sized
 from math import inf
 
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.dispatcher import Dispatcher
 from cuesta.reconciler.estimates.model import CellSummary, Estimate, QueuedVersion, estimate_versions
 from cuesta.reconciler.estimates.workload import summarize_deliveries
-from cuesta.reconciler.link_survey import LinkSurvey, sum_counts
+from cuesta.reconciler.links.survey import LinkSurvey, sum_counts
+from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.transfers.delivery import Delivery
 
 SAMPLE_SIZE = 28  # Collars per version.
 _CACHE_LIFETIME_S = 10.0

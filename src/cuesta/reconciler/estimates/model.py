@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 from cuesta.reconciler.estimates.gateway_queues import GatewayQueues
 from cuesta.reconciler.estimates.workload import Workload
-from cuesta.reconciler.expected_uplinks import IDLE_INTERVAL_S
-from cuesta.reconciler.link_survey import LinkCounts
+from cuesta.reconciler.links.survey import LinkCounts
+from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
 from cuesta.reconciler.settings import DeliverySettings
 
 TYPICAL_LOSS = 0.09

@@ -9,11 +9,11 @@ from typing import NamedTuple
 from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
-from cuesta.reconciler.airtime_scheduler import MIN_FALLBACK_SUCCESS
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.dispatcher import Dispatcher
+from cuesta.reconciler.links.windows import compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.scheduling.airtime_scheduler import MIN_FALLBACK_SUCCESS
+from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.windows import compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.transfers.delivery import Delivery
 
 _TYPICAL_REPORT_BYTES = 12
 _MIN_SUCCESS = 0.05

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from math import inf
 
-from cuesta.reconciler.expected_uplinks import IDLE_INTERVAL_S
+from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
 from cuesta.schema.base import MAX_PAGE_SIZE
 from cuesta.schema.dawn import Dawn, DelayCause, RanchDelay
 from cuesta.schema.gateways import GatewayLoad

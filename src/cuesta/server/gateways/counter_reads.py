@@ -8,9 +8,9 @@ from math import ceil
 
 from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, Uplink
-from cuesta.reconciler.other_downlinks import OtherDownlinks
+from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
+from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.uplink_order import convert_timestamp
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.downlinks import Downlinks

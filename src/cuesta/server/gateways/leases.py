@@ -7,7 +7,7 @@ from contextlib import suppress
 from uuid import uuid4
 
 from cuesta.domain.clock import Clock
-from cuesta.reconciler.airtime_ledger import (
+from cuesta.reconciler.airtime.ledger import (
     LEASE_CHARGE_DURATION_S,
     LEASE_DURATION_S,
     RESERVE_FRACTION,

@@ -5,7 +5,7 @@ import time
 from math import inf
 
 from cuesta.domain.clock import Clock
-from cuesta.reconciler.gateways import GatewayLink
+from cuesta.reconciler.airtime.gateways import GatewayLink
 from cuesta.server.membership.cells import assign_cells
 from cuesta.server.ranches.registry import Ranches
 from cuesta.storage.connection.database import Database

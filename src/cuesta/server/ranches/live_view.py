@@ -10,9 +10,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from cuesta.reconciler.airtime.gateways import GatewayLoad
 from cuesta.reconciler.estimates.model import Estimate
-from cuesta.reconciler.gateways import GatewayLoad
-from cuesta.reconciler.link_survey import RanchSurvey
+from cuesta.reconciler.links.survey import RanchSurvey
 
 LIVE_VIEW_TIMEOUT_S = 0.25
 SURVEY_TIMEOUT_S = 2.0

@@ -8,7 +8,7 @@ from msgspec import Struct
 from cuesta.domain.clock import Clock
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.reconciler.estimates.model import Estimate
-from cuesta.reconciler.link_survey import RanchSurvey
+from cuesta.reconciler.links.survey import RanchSurvey
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, PeerError, Peers
 from cuesta.server.ranches.live_view import (

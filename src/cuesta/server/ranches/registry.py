@@ -18,7 +18,7 @@ from msgspec import structs
 
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.records import CollarRecord, Contact
-from cuesta.reconciler.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.observability.logs import logger

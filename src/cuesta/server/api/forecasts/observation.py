@@ -9,7 +9,7 @@ from cuesta.geometry.geojson import parse_fence
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import snap_point
-from cuesta.reconciler.link_survey import LinkCounts, RanchSurvey
+from cuesta.reconciler.links.survey import LinkCounts, RanchSurvey
 from cuesta.schema.forecasts import ForecastMove, ForecastRequest
 from cuesta.server.api.context import ApiContext
 from cuesta.server.membership.cells import assign_cells

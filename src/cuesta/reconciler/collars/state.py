@@ -22,8 +22,8 @@ from cuesta.protocol.report import (
     TransferState,
 )
 from cuesta.protocol.tags import ReceiptKind
-from cuesta.reconciler.uplink_loss import LinkHistory
-from cuesta.reconciler.uplink_order import UplinkOrder, decode_order, encode_order
+from cuesta.reconciler.collars.uplink_order import UplinkOrder, decode_order, encode_order
+from cuesta.reconciler.links.uplink_loss import LinkHistory
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _NO_COUNTERS = range(0)

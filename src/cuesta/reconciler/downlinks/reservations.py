@@ -14,13 +14,13 @@ from msgspec import Struct, field
 
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.events import DownlinkSent, Reception
-from cuesta.reconciler.airtime_ledger import TRANSMIT_DELAY_S, AirtimeClaim
-from cuesta.reconciler.downlink_limit import record_outcome
-from cuesta.reconciler.downlink_routes import Route, Transmission
-from cuesta.reconciler.gateways import RanchGateways
-from cuesta.reconciler.sent_events import SentEvents
+from cuesta.reconciler.airtime.downlink_limit import record_outcome
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.ledger import TRANSMIT_DELAY_S, AirtimeClaim
+from cuesta.reconciler.downlinks.sent_events import SentEvents
+from cuesta.reconciler.links.routes import Route, Transmission
+from cuesta.reconciler.links.windows import find_window
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.windows import find_window
 
 _SENT_EVENT_TIMEOUT_S = 8.0  # Some gateways acknowledge only after RX2, 6 s after the uplink.
 _MAX_REFUSAL_DELAY_S = 1.0

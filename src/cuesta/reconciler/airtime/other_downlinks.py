@@ -12,11 +12,11 @@ from msgspec import Struct
 
 from cuesta.lorawan.events import DownlinkCounters, DownlinkSent, Join, NetworkEvent, Reception, Uplink
 from cuesta.lorawan.regions import REGIONS
-from cuesta.reconciler.airtime_ledger import FRAME_CHARGE_DURATION_S, AirtimeClaim
-from cuesta.reconciler.downlink_routes import list_chirpstack_candidates
-from cuesta.reconciler.gateways import Gateway, RanchGateways
+from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
+from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, AirtimeClaim
+from cuesta.reconciler.links.routes import list_chirpstack_candidates
+from cuesta.reconciler.links.windows import Window, find_window, list_windows
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.windows import Window, find_window, list_windows
 
 READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 MAX_DEVICE_COUNT = 200_000

@@ -3,10 +3,10 @@
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import TransferPlan, plan_due_notice, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList, list_kept_moves
-from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.collars.storage_probe import StorageProbe
 from cuesta.reconciler.settings import EncodingName
-from cuesta.reconciler.storage_probe import StorageProbe
-from cuesta.reconciler.target_selection import DueNotice
+from cuesta.reconciler.transfers.target_selection import DueNotice
 
 
 def plan_delivery(

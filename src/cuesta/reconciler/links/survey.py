@@ -6,7 +6,7 @@ from itertools import islice
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from cuesta.reconciler.collar import CollarState
+from cuesta.reconciler.collars.state import CollarState
 
 _MAX_LOSS_RUN = 20  # A longer run is an outage, or the animal has left the gateway's range.
 _SWITCH_MARGIN_DB = 8.0

@@ -10,12 +10,12 @@ from msgspec import Struct
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.lorawan.events import Location, Reception
 from cuesta.lorawan.regions import SubBand
-from cuesta.reconciler.airtime_ledger import AirtimeAccount
-from cuesta.reconciler.downlink_limit import DownlinkLimitEstimator
-from cuesta.reconciler.expected_uplinks import ExpectedUplinks
+from cuesta.reconciler.airtime.downlink_limit import DownlinkLimitEstimator
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
+from cuesta.reconciler.airtime.transmit_schedule import TransmitSchedule
+from cuesta.reconciler.links.uplink_loss import RecentMean
+from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplinks
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.transmit_schedule import TransmitSchedule
-from cuesta.reconciler.uplink_loss import RecentMean
 
 _LONG_BACKLOG_S = 1800.0
 

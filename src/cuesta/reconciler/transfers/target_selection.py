@@ -2,8 +2,12 @@
 
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
-from cuesta.reconciler.collar import CollarState
-from cuesta.reconciler.storage_probe import StorageProbe, build_challenge_transfer, build_probe_transfer
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.collars.storage_probe import (
+    StorageProbe,
+    build_challenge_transfer,
+    build_probe_transfer,
+)
 
 _ACTIVATION_TOLERANCE_S = 60.0
 # A long plan is topped up only once this fraction of the collar's plan is free, several moves per downlink.

@@ -11,7 +11,7 @@ from cuesta.protocol.fragment import (
     POWER_REDUCTION_DB,
     PollHint,
 )
-from cuesta.reconciler.scheduler import Opportunity
+from cuesta.reconciler.scheduling.scheduler import Opportunity
 
 _CONGESTED_FRAMES_PER_UPLINK = 1.5
 _SLOW_POLL_MARGIN = 12.0

@@ -8,10 +8,10 @@ from msgspec import Struct
 
 from cuesta.lorawan.events import Reception
 from cuesta.protocol.fragment import NO_HINT, PollHint
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.downlink_routes import Route, Router
-from cuesta.reconciler.gateways import Gateway, GatewayTable
-from cuesta.reconciler.windows import Window
+from cuesta.reconciler.airtime.gateways import Gateway, GatewayTable
+from cuesta.reconciler.links.routes import Route, Router
+from cuesta.reconciler.links.windows import Window
+from cuesta.reconciler.transfers.delivery import Delivery
 
 
 class Opportunity(Struct, frozen=True, gc=False):

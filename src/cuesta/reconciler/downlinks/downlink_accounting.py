@@ -5,20 +5,20 @@ from msgspec import structs
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, Uplink
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
-from cuesta.reconciler.airtime_ledger import MAX_ITEM_LIFETIME_S, TRANSMIT_DELAY_S, AirtimeClaim
-from cuesta.reconciler.collar import CollarState
-from cuesta.reconciler.device_queues import DeviceQueues
-from cuesta.reconciler.downlink_limit import record_outcome
-from cuesta.reconciler.downlink_routes import Router, Transmission
-from cuesta.reconciler.duty_cycle_guard import DutyCycleGuard
-from cuesta.reconciler.gateways import RanchGateways
-from cuesta.reconciler.other_downlinks import JOIN_ACCEPT_PAYLOAD_BYTES, OtherDownlinks
-from cuesta.reconciler.reservations import Reservation, Reservations
-from cuesta.reconciler.scheduler import Opportunity
-from cuesta.reconciler.sent_events import SentEvents
+from cuesta.reconciler.airtime.downlink_limit import record_outcome
+from cuesta.reconciler.airtime.duty_cycle_guard import DutyCycleGuard
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.ledger import MAX_ITEM_LIFETIME_S, TRANSMIT_DELAY_S, AirtimeClaim
+from cuesta.reconciler.airtime.other_downlinks import JOIN_ACCEPT_PAYLOAD_BYTES, OtherDownlinks
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.reconciler.downlinks.device_queues import DeviceQueues
+from cuesta.reconciler.downlinks.reservations import Reservation, Reservations
+from cuesta.reconciler.downlinks.sent_events import SentEvents
+from cuesta.reconciler.links.routes import Router, Transmission
+from cuesta.reconciler.links.windows import find_window, list_windows
+from cuesta.reconciler.scheduling.scheduler import Opportunity
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.uplink_order import MAX_WEBHOOK_LATENCY_S
-from cuesta.reconciler.windows import find_window, list_windows
 
 _MAX_EXPIRED_ITEM_COUNT = 3
 

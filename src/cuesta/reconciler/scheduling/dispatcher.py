@@ -7,18 +7,18 @@ from msgspec import structs
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT, TIMED_HINT_BYTES, remove_timing
-from cuesta.reconciler.airtime_scheduler import AirtimeScheduler
-from cuesta.reconciler.backlog import Backlog
-from cuesta.reconciler.collar import CollarState
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.device_queues import QueueItem
-from cuesta.reconciler.downlink_accounting import DownlinkAccounting
-from cuesta.reconciler.gateways import RanchGateways
-from cuesta.reconciler.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.downlinks.device_queues import QueueItem
+from cuesta.reconciler.downlinks.downlink_accounting import DownlinkAccounting
+from cuesta.reconciler.links.uplink_loss import UplinkLossModel
+from cuesta.reconciler.links.windows import Window, compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.scheduling.airtime_scheduler import AirtimeScheduler
+from cuesta.reconciler.scheduling.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
-from cuesta.reconciler.target_selection import select_target
-from cuesta.reconciler.uplink_loss import UplinkLossModel
-from cuesta.reconciler.windows import Window, compute_duty_cycle_rate, list_windows
+from cuesta.reconciler.transfers.backlog import Backlog
+from cuesta.reconciler.transfers.delivery import Delivery
+from cuesta.reconciler.transfers.target_selection import select_target
 
 _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
     SchedulerName.AIRTIME: AirtimeScheduler,

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.fragment import Transfer
-from cuesta.reconciler.sent_events import SentEvents
+from cuesta.reconciler.downlinks.sent_events import SentEvents
 from cuesta.reconciler.settings import DeliverySettings
 
 FragmentKey = tuple[Transfer, int]

@@ -18,12 +18,12 @@ from cuesta.protocol.fragment import (
 )
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
-from cuesta.reconciler.collar import CollarState
-from cuesta.reconciler.expected_uplinks import ExpectedUplink
-from cuesta.reconciler.gateways import Gateway
+from cuesta.reconciler.airtime.gateways import Gateway
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.collars.storage_probe import StorageProbe, build_challenge_transfer, plan_challenge
+from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplink
 from cuesta.reconciler.settings import EncodingName
-from cuesta.reconciler.storage_probe import StorageProbe, build_challenge_transfer, plan_challenge
-from cuesta.reconciler.transfer_planning import plan_delivery
+from cuesta.reconciler.transfers.transfer_planning import plan_delivery
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
 # attempts gives a weak collar as many more attempts as its link needs.

@@ -14,11 +14,11 @@ from msgspec import Struct
 
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
-from cuesta.reconciler.gateways import Gateway, RanchGateways
-from cuesta.reconciler.sent_events import SentEvents
+from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
+from cuesta.reconciler.airtime.transmit_schedule import Frame
+from cuesta.reconciler.downlinks.sent_events import SentEvents
+from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.transmit_schedule import Frame
-from cuesta.reconciler.windows import Window
 
 _CHIRPSTACK_MIN_MARGIN_DB = 10.0  # The default of its `gateway_prefer_min_margin`.
 # The Things Stack selects RX2 from 0.33 s before RX1 opens, for one second. Latency moves both ends earlier.

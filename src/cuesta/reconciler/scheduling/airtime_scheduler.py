@@ -10,17 +10,17 @@ from math import exp, log, log1p
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import PollHint
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.downlink_routes import Route
-from cuesta.reconciler.expected_uplinks import (
+from cuesta.reconciler.airtime.gateways import Gateway
+from cuesta.reconciler.links.routes import Route
+from cuesta.reconciler.scheduling.expected_uplinks import (
     IDLE_INTERVAL_S,
     INTERVAL_JITTER,
     TRANSFER_INTERVAL_S,
     ExpectedUplink,
 )
-from cuesta.reconciler.gateways import Gateway
-from cuesta.reconciler.poll_hints import choose_hint
-from cuesta.reconciler.scheduler import Opportunity, Scheduler
+from cuesta.reconciler.scheduling.poll_hints import choose_hint
+from cuesta.reconciler.scheduling.scheduler import Opportunity, Scheduler
+from cuesta.reconciler.transfers.delivery import Delivery
 
 # Priority is first in, first out by edit, which keeps a herd together. Its terms are in seconds of waiting.
 SUCCESS_WEIGHT_S = 500.0  # Times the logarithm of the chance that the downlink arrives.

@@ -1,7 +1,7 @@
 """A ranch's deliveries, indexed by collar and by version, with each gateway's totals kept current."""
 
-from cuesta.reconciler.delivery import Delivery
-from cuesta.reconciler.gateways import RanchGateways
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.transfers.delivery import Delivery
 
 
 class Backlog:

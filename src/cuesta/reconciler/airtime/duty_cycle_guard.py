@@ -14,17 +14,17 @@ from msgspec import Struct, field
 
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.events import Reception
-from cuesta.reconciler.airtime_ledger import (
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.ledger import (
     LEASE_CHARGE_DURATION_S,
     MAX_ITEM_LIFETIME_S,
     TRANSMIT_DELAY_S,
     AirtimeClaim,
 )
-from cuesta.reconciler.collar import CollarState
-from cuesta.reconciler.downlink_routes import Router
-from cuesta.reconciler.gateways import RanchGateways
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.links.routes import Router
+from cuesta.reconciler.links.windows import Window, list_slowest_windows
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.reconciler.windows import Window, list_slowest_windows
 
 ITEM_LIFETIME_S = 5.0  # With an RX1 delay of 5 s, the server reads the queue 4.3 s after an uplink.
 _MIN_KNOWN_UPLINK_COUNT = 2  # One uplink does not show all gateways in a collar's range.

@@ -1,0 +1,1 @@
+"""What a collar holds and has reported, from its uplinks."""

@@ -1,0 +1,1 @@
+"""Each downlink from the decision to send it until its end."""

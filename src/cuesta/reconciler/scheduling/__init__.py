@@ -1,0 +1,1 @@
+"""Which uplinks are answered with a fragment, and with which poll hint."""

@@ -1,0 +1,1 @@
+"""What each collar must receive next, and the fragments that carry it."""
