@@ -1,6 +1,5 @@
 """Runs a scenario without a cluster. See `cuesta.simulator.in_process`."""
 
-from cuesta.protocol.fence import Fence
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.in_process import CellRun
 from cuesta.simulator.report.summary import build_report
@@ -17,7 +16,7 @@ def run_cell(scenario, layout, edits, policy):
 def finish_run(run, scenario, edits):
     for edit in edits:
         run.advance(edit.at_s)
-        run.save_edit(edit, Fence((edit.ring,)))
+        run.save_edit(edit, edit.fence)
     run.advance(scenario.max_duration_s)
     return run.cell.get_result()
 

@@ -6,7 +6,7 @@ from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
 from cuesta.integrations.tts import webhook as tts_webhook
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT, plan_transfer
 from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import derive_collar_key
@@ -103,7 +103,7 @@ class CellDriver:
 
     def _save_edit(self, edit):
         activate_at = None if edit.activate_at_s is None else round(EPOCH + edit.activate_at_s)
-        assignment = Assignment(edit.index + 1, Fence((edit.ring,)), activate_at)
+        assignment = Assignment(edit.index + 1, edit.fence, activate_at)
         ranch = next(ranch for ranch in self.layout.ranches if ranch.ranch_id == edit.ranch_id)
         herd = next(herd for herd in ranch.herds if herd.herd_id == edit.herd_id)
         plan = plan_transfer(assignment, is_raw=self._is_raw)

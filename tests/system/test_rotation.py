@@ -22,3 +22,17 @@ async def test_plan_continues_without_gateways_and_leaves_no_animal_unfenced(tmp
     assert_success(report)
     assert (report.scheduled_moves.within_5_s_ratio, report.unfenced_animal_s) == (1, 0)
     assert report.latency_s.max > 6700
+
+
+async def test_release_of_one_herd_reaches_its_whole_ranch_and_suspends_the_plan(tmp_path):
+    waves = [
+        '{spread_s=0, herd_fraction=1, shape="rotate", measured=false}',
+        '{start_s=600, spread_s=0, herd_fraction=1, shape="rotate", activate_at_s=9000, measured=false}',
+        '{start_s=1800, spread_s=0, herd_fraction=0.01, shape="release"}',
+    ]
+    overrides = ["fleet.ranch_count=1", "fleet.collar_count=12", "fleet.herd_size=4"]
+    report = await run_scenario("mixed_rotation", tmp_path, [*overrides, f"edits=[{','.join(waves)}]"])
+    assert_success(report)
+    assert report.assignment_count == 12
+    assert report.urgent_latency_s == report.latency_s
+    assert report.simulated_time_s < 9000

@@ -68,7 +68,7 @@ class EditRequest(_RanchEvent, frozen=True):
     """A farmer's first attempt to save an edit. Every retry has the same key and body."""
 
     idempotency_key: str
-    herd_id: str
+    herd_id: str | None  # None for the emergency release of the ranch.
     dev_euis: list[str]
     geometry: Geometry
     simulated_s: float

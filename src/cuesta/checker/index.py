@@ -175,7 +175,8 @@ class RanchHistory:
         if request.idempotency_key in self.edits:
             raise HistoryError(f"idempotency_key {request.idempotency_key} has a second EditRequest")
         edit = self.edits[request.idempotency_key] = EditHistory(request)
-        self._herd_edits[request.herd_id].append(edit)
+        for herd_id in [request.herd_id] if request.herd_id else self._herd_edits:
+            self._herd_edits[herd_id].append(edit)
         for collar in map(self._get_collar, request.dev_euis):
             collar.reassignment_limit += collar.count_scheduled_edits()
             collar.reassignment_limit += collar.has_wrong_clock and edit.is_scheduled

@@ -30,7 +30,9 @@ def replay_edits(herd_ids: Mapping[str, str], edits: Iterable[EditHistory]) -> I
             scheduled_moves="keep",
             is_unnamed=True,
         )
-        if request.herd_id in model.herd_keys:
+        if request.herd_id is None:
+            yield (model := apply_operation(model, operations.ReleaseRanch(key)))
+        elif request.herd_id in model.herd_keys:
             yield (model := apply_operation(model, edit))
 
 

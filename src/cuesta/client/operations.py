@@ -67,8 +67,8 @@ class PlanOperations:
     async def rejoin_herds(self, dev_euis: Iterable[str]) -> Reversal:
         return await (self._root / "rejoin").write("POST", RejoinRequest(dev_euis=list(dev_euis)), Reversal)
 
-    async def release_ranch(self) -> SavedEdit:
-        return await (self._root / "release").write("POST", None, SavedEdit)
+    async def release_ranch(self, *, idempotency_key: str | None = None) -> SavedEdit:
+        return await (self._root / "release").write("POST", None, SavedEdit, idempotency_key=idempotency_key)
 
     async def undo_release(self) -> Reversal:
         return await (self._root / "release" / "undo").write("POST", None, Reversal)

@@ -11,7 +11,8 @@ from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 
-REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "strip": 1, "return": 2}  # Earlier fences, by shape.
+# The number of earlier fences that a herd needs, by shape.
+REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "release": 0, "strip": 1, "redraw": 1, "return": 2}
 
 # Every float has an upper bound, which also refuses TOML's inf and nan.
 Fraction = Annotated[float, Meta(ge=0, le=1)]
@@ -204,7 +205,7 @@ class EditWave(_Table, frozen=True):
     spread_s: Seconds = 1800.0
     herd_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.5
     candidates: Literal["all", "previous"] = "all"
-    shape: Literal["new", "strip", "return", "rotate"] = "new"
+    shape: Literal["new", "strip", "return", "rotate", "redraw", "release"] = "new"
     paddock_count: Annotated[int, Meta(ge=2, le=1000)] = 20
     corner_count: tuple[CornerCount, CornerCount] = (32, 32)
     area_ha: tuple[Hectares, Hectares] = (2.0, 200.0)
@@ -217,6 +218,8 @@ class EditWave(_Table, frozen=True):
     def __post_init__(self) -> None:
         _check_range("corner_count", self.corner_count)
         _check_range("area_ha", self.area_ha)
+        if self.shape == "release" and self.activate_at_s is not None:
+            raise ValueError('shape "release" cannot have activate_at_s, because a release applies at once')
         if self.activate_at_s is not None and self.activate_at_s <= self.start_s + self.spread_s:
             raise ValueError(f"activate_at_s ({self.activate_at_s:g}) must be after start_s + spread_s")
 

@@ -1,5 +1,6 @@
 from collections import defaultdict
 from itertools import combinations, pairwise
+from math import dist
 from random import Random
 
 import pytest
@@ -100,3 +101,37 @@ def test_move_without_handover_leaves_animals_unfenced_until_they_arrive(is_meas
         assert 300 < result.unfenced_animal_s / 10 < 3600
     else:
         assert result.unfenced_animal_s == 0
+
+
+@pytest.mark.parametrize("first_shape", ["rotate", "new"])
+def test_redraw_moves_two_corners_inward_and_keeps_the_openings(first_shape):
+    scenario = load_small_scenario(
+        "fleet.herd_size=1",
+        f'edits=[{{shape="{first_shape}"}}, {{start_s=2000, shape="redraw"}}]',
+        "edits.herd_fraction=1",
+    )
+    projection, edits = build_layout(scenario)[0].projection, plan_edits(scenario)
+    originals = {edit.herd_id: edit for edit in edits if edit.at_s < 2000}
+    assert len(edits) == 2 * len(originals) > 2
+    for redraw in edits[len(originals) :]:
+        original = originals[redraw.herd_id]
+        moved = {old: new for old, new in zip(original.ring, redraw.ring, strict=True) if old != new}
+        assert len(moved) == 2
+        assert not any(moved.keys() & paddock.ring for paddock in original.loop[1:])
+        for old, new in moved.items():
+            assert 9 <= dist(projection.to_position(old), projection.to_position(new)) <= 51
+            assert original.fence.contains(new)
+
+
+def test_redraw_of_a_tiny_fence_is_an_error():
+    waves = '[{area_ha=[0.1, 0.1]}, {start_s=2000, shape="redraw", repeat_count=99, repeat_interval_s=1}]'
+    with pytest.raises(ScenarioError, match='too small for shape "redraw"'):
+        plan_edits(load_small_scenario(f"edits={waves}"))
+
+
+@pytest.mark.parametrize("shape", ["strip", "release"])
+def test_larger_fence_and_release_count_as_no_unfenced_time(shape):
+    result = create_driver(
+        f'edits=[{{spread_s=0}}, {{start_s=14400, spread_s=0, shape="{shape}"}}]'
+    ).run_rollout()
+    assert result.unfenced_animal_s == 0

@@ -91,32 +91,29 @@ class CellRunner(ConnectedCell):
         for ranch in self.layout.ranches:
             ranch_client = client.select_ranch(ranch.ranch_id)
             ranch_edits = [edit for edit in edits if edit.ranch_id == ranch.ranch_id]
-            farmers = [
-                Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, herd, epoch)
-                for herd in ranch.herds
-            ]
-            for farmer in farmers:
-                self.clock.start_task(farmer.perform_actions([*ranch_edits, *ranch.replacements]))
+            farmer = Farmer(ranch_client, self._recorder, self.clock, self.cell.rollout, ranch, epoch)
+            for task in farmer.create_tasks(ranch_edits):
+                self.clock.start_task(task)
             collar = scenario.collar
             if scenario.operations.count or collar.wrong_clock_fraction or collar.storage_loss_fraction:
                 self._unfinished_ranch_ids.add(ranch.ranch_id)
-                self.clock.start_task(self._finish_ranch(client, scenario, ranch, farmers, epoch))
+                self.clock.start_task(self._finish_ranch(client, scenario, ranch, farmer, epoch))
 
     async def _finish_ranch(
         self,
         client: CuestaClient,
         scenario: Scenario,
         ranch: RanchLayout,
-        farmers: list[Farmer],
+        farmer: Farmer,
         epoch: float,
     ) -> None:
         """Perform the operations, then wait for new and reissued versions, which only the API knows."""
-        while not all(farmer.is_finished for farmer in farmers):
+        while farmer.unfinished_task_count:
             await self.clock.sleep_until(self.clock.synchronize() + _POLL_INTERVAL_S)
         if scenario.operations.count:
             operator = Operator(client, self._recorder, self.clock, scenario, ranch)
             await operator.perform_operations(
-                farmers, self.layout.projection.to_point(ranch.herds[0].center), epoch
+                farmer, self.layout.projection.to_point(ranch.herds[0].center), epoch
             )
         while not await are_collars_synced(client, ranch):
             await self.clock.sleep_until(self.clock.synchronize() + _POLL_INTERVAL_S)

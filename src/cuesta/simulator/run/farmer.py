@@ -2,8 +2,10 @@
 
 import contextlib
 import time
+from collections.abc import Coroutine
 from datetime import UTC, datetime
 from http import HTTPStatus
+from itertools import groupby
 from typing import Any, Protocol
 
 import structlog
@@ -17,7 +19,7 @@ from cuesta.schema.edits import EditRequest, SavedEdit
 from cuesta.schema.ranches import Ranch, RanchRequest
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.world.edit_plan import PlannedEdit
-from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout, Replacement
+from cuesta.simulator.world.layout import CollarLayout, RanchLayout, Replacement
 from cuesta.simulator.world.results import PredictedTimes
 from cuesta.simulator.world.rollout import RolloutTracker
 
@@ -42,9 +44,10 @@ async def register_ranch(client: RanchClient, ranch: RanchLayout, queue_limit: i
 
 
 class Farmer:
-    """Acts on one herd, in order: a redraw waits until the edit before it is saved.
+    """Acts on each herd of a ranch in order: a redraw waits until the edit before it is saved.
 
-    `client` must not retry. The farmer repeats a failed request after Retry-After, in simulated seconds.
+    A release waits for no edit. `client` must not retry. The farmer repeats a failed request after
+    Retry-After, in simulated seconds.
     """
 
     def __init__(
@@ -53,50 +56,59 @@ class Farmer:
         recorder: Recorder,
         clock: Clock,
         rollout: RolloutTracker,
-        herd: HerdLayout,
+        ranch: RanchLayout,
         epoch: float,
     ) -> None:
         self._client = client
         self._recorder = recorder
         self._clock = clock
         self._rollout = rollout
-        self.herd_id = herd.herd_id
-        self.dev_euis = [collar.dev_eui for collar in herd.collars]
+        self._ranch = ranch
         self._epoch = epoch
+        self.herd_ids = {  # By DevEUI, for the active collars.
+            collar.dev_eui: herd.herd_id for herd in ranch.herds for collar in herd.collars
+        }
         self.saved_edits: list[EditHistory] = []
-        self.is_finished = False
+        self.unfinished_task_count = 0
 
-    async def perform_actions(self, ranch_actions: list[PlannedEdit | Replacement]) -> None:
-        actions = [action for action in ranch_actions if action.herd_id == self.herd_id]
+    def create_tasks(self, edits: list[PlannedEdit]) -> list[Coroutine[Any, Any, None]]:
+        """Return the coroutines that save the ranch's `edits` and replace its collars."""
+        actions: list[PlannedEdit | Replacement] = [edit for edit in edits if not edit.is_release]
+        actions += self._ranch.replacements
+        tasks = [
+            self._perform_actions([action for action in actions if action.herd_id == herd.herd_id])
+            for herd in self._ranch.herds
+        ]
+        tasks.append(self._perform_releases([edit for edit in edits if edit.is_release]))
+        self.unfinished_task_count = len(tasks)
+        return tasks
+
+    async def _perform_actions(self, actions: list[PlannedEdit | Replacement]) -> None:
         for action in sorted(actions, key=lambda action: action.at_s):
             await self._clock.sleep_until(action.at_s)
-            await (
-                self._save_edit(action) if isinstance(action, PlannedEdit) else self._replace_collar(action)
-            )
-        self.is_finished = True
+            if isinstance(action, PlannedEdit):
+                await self._save_edit([action])
+            else:
+                await self._replace_collar(action)
+        self.unfinished_task_count -= 1
 
-    async def _save_edit(self, edit: PlannedEdit) -> None:
-        key = f"edit-{edit.index}"
-        activate_at = (
-            None
-            if edit.activate_at_s is None
-            else datetime.fromtimestamp(self._epoch + edit.activate_at_s, UTC)
-        )
-        request = EditRequest(
-            herd_id=edit.herd_id,
-            geometry=edit.to_geojson(),
-            urgent=edit.urgent,
-            activate_at=activate_at,
-            scheduled_moves="keep",
-        )
+    async def _perform_releases(self, edits: list[PlannedEdit]) -> None:
+        for at_s, parts in groupby(edits, key=lambda edit: edit.at_s):
+            await self._clock.sleep_until(at_s)
+            await self._save_edit(list(parts))
+        self.unfinished_task_count -= 1
+
+    async def _save_edit(self, parts: list[PlannedEdit]) -> None:
+        """`parts` has one element for each herd that the edit or the release concerns."""
+        edit, herd_ids = parts[0], {part.herd_id for part in parts}
         history = EditHistory(
             events.EditRequest(
                 time.monotonic(),
                 edit.ranch_id,
-                key,
-                edit.herd_id,
-                self.dev_euis,
-                request.geometry,
+                f"edit-{edit.index}",
+                None if edit.is_release else edit.herd_id,
+                [dev_eui for dev_eui, herd_id in self.herd_ids.items() if herd_id in herd_ids],
+                None if edit.is_release else edit.to_geojson(),
                 edit.at_s,
                 edit.urgent,
                 edit.activate_at_s,
@@ -105,7 +117,7 @@ class Farmer:
         self._recorder.write_event(history.request)
         while True:
             try:
-                saved = await self._attempt_edit(history, request)
+                saved = await self._attempt_edit(history)
             except ClientError as error:
                 if error.attempt.status == HTTPStatus.TOO_MANY_REQUESTS:
                     self._rollout.record_refusal(edit)
@@ -119,10 +131,29 @@ class Farmer:
                     return
                 await wait_for_retry(self._clock, error)
             else:
-                self._rollout.record_saved_edit(edit, saved.version, await self._fetch_estimate(saved))
+                prediction = await self._fetch_estimate(saved)
+                for part in parts:
+                    self._rollout.record_saved_edit(part, saved.version, prediction)
                 return
 
-    async def _attempt_edit(self, history: EditHistory, request: EditRequest) -> SavedEdit:
+    async def _send_request(self, request: events.EditRequest) -> SavedEdit:
+        if request.herd_id is None:
+            return await self._client.release_ranch(idempotency_key=request.idempotency_key)
+        activate_at = (
+            None
+            if request.activate_at_s is None
+            else datetime.fromtimestamp(self._epoch + request.activate_at_s, UTC)
+        )
+        body = EditRequest(
+            herd_id=request.herd_id,
+            geometry=request.geometry,
+            urgent=request.urgent,
+            activate_at=activate_at,
+            scheduled_moves="keep",
+        )
+        return await self._client.save_edit(body, idempotency_key=request.idempotency_key)
+
+    async def _attempt_edit(self, history: EditHistory) -> SavedEdit:
         ranch_id, key, started_at = (
             history.request.ranch_id,
             history.request.idempotency_key,
@@ -137,9 +168,9 @@ class Farmer:
             self._recorder.write_event(response)
             return response
 
-        self._recorder.recent_collars.append((ranch_id, self.dev_euis[0]))
+        self._recorder.recent_collars.append((ranch_id, history.request.dev_euis[0]))
         try:
-            saved = await self._client.save_edit(request, idempotency_key=key)
+            saved = await self._send_request(history.request)
         except ClientError as error:
             record_response(error.attempt.status, retry_after_s=error.attempt.retry_after_s)
             raise
@@ -167,7 +198,7 @@ class Farmer:
         self._recorder.write_event(
             events.Retirement(time.monotonic(), replacement.ranch_id, replacement.old_dev_eui)
         )
-        self._recorder.record_registration(replacement.ranch_id, self.herd_id, [collar])
+        self._recorder.record_registration(replacement.ranch_id, replacement.herd_id, [collar])
         while True:
             try:
                 registered = await self._client.replace_collar(
@@ -179,7 +210,7 @@ class Farmer:
         self._recorder.write_event(
             events.RegistrationResponse(time.monotonic(), replacement.ranch_id, collar.dev_eui)
         )
-        self.dev_euis[self.dev_euis.index(replacement.old_dev_eui)] = collar.dev_eui
+        self.herd_ids[collar.dev_eui] = self.herd_ids.pop(replacement.old_dev_eui)
         self._rollout.record_replacement(replacement, registered.desired_version)
 
 

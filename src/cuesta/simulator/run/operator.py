@@ -42,9 +42,9 @@ class Operator:
         self._ranch = ranch
         self._stream = create_stream(scenario.seed, ranch.ranch_id, "operations")
 
-    async def perform_operations(self, farmers: list[Farmer], origin: Point, epoch: float) -> None:
+    async def perform_operations(self, farmer: Farmer, origin: Point, epoch: float) -> None:
         """`origin` is the centre of the first shape, and `epoch` the Unix time of simulated time 0."""
-        model = await self._start_model(farmers, origin, epoch)
+        model = await self._start_model(farmer, origin, epoch)
         # If the backend saves what the model refuses, no further result is known. The checker reports it.
         with contextlib.suppress(RefusalError, UnspecifiedError):
             for index in range(self._scenario.operations.count):
@@ -67,9 +67,9 @@ class Operator:
             [self._stream.expovariate(1 / interval_s), *(delay_s for delay_s in delays_s if delay_s > 0)]
         )
 
-    async def _start_model(self, farmers: list[Farmer], origin: Point, epoch: float) -> RanchModel:
+    async def _start_model(self, farmer: Farmer, origin: Point, epoch: float) -> RanchModel:
         ranch_id, shapes = self._ranch.ranch_id, build_shapes(origin)
-        edits = [edit for farmer in farmers for edit in farmer.saved_edits]
+        edits = farmer.saved_edits
         self._translator = Translator(ranch_id, {**collect_shapes(edits), **shapes}, epoch)
         change_ids = [change["id"] for change in await self._list_items("/changes")]
         version = max(herd["version"] for herd in await self._list_items("/herds"))
@@ -77,9 +77,7 @@ class Operator:
             events.OperationsStart(time.monotonic(), ranch_id, shapes, change_ids, version)
         )
         self._recorder.operated_ranch_ids.add(ranch_id)
-        *_, model = replay_edits(
-            {dev_eui: each.herd_id for each in farmers for dev_eui in each.dev_euis}, edits
-        )
+        *_, model = replay_edits(farmer.herd_ids, edits)
         return model
 
     def _draw_operation(self, model: RanchModel, label: str) -> tuple[Operation, Request]:

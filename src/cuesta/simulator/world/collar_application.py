@@ -52,8 +52,6 @@ class CollarApplication:
         must_rejoin = self._apply_due_faults(time_s)
         self.firmware.advance_time(self._context.epoch + time_s)
         self._observe_enforcement()
-        if not self.firmware.flash.has_entered:
-            self.firmware.observe_position(self._gps.draw_fix())
         self.animal.advance_time(time_s, self.firmware.flash.active.fence)
         return must_rejoin
 
@@ -125,9 +123,9 @@ class CollarApplication:
 
     def _observe_enforcement(self) -> None:
         active = self.firmware.flash.active
-        self._context.rollout.containment.record_state(
-            self._dev_eui, active.version, is_enforcing=self.firmware.flash.has_entered
-        )
+        if active.fence != self._enforced.fence and not self.firmware.flash.has_entered:
+            self.firmware.observe_position(self._gps.draw_fix())  # The animal may be inside already.
+        self._context.rollout.containment.record_state(self._dev_eui, self.firmware.flash)
         if active is self._enforced:
             return
         if active.fence != self._enforced.fence:

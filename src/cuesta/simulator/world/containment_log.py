@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from cuesta.protocol.flash import Flash
 from cuesta.simulator.world.event_queue import EventQueue
 
 
@@ -18,20 +19,18 @@ class ContainmentLog:
         self._open_gaps: dict[str, tuple[int, float]] = {}  # Version and start time, by DevEUI.
         self._closed_gaps: list[Gap] = []
 
-    def record_state(self, dev_eui: str, active_version: int, is_enforcing: bool) -> None:
-        """`is_enforcing` means that the collar would stimulate an animal that left its permitted area."""
-        if is_enforcing:
+    def record_state(self, dev_eui: str, flash: Flash) -> None:
+        """The removal of a fence starts no gap and ends an open one, because the animal then needs none."""
+        is_removed = not flash.active.fence.rings
+        if (flash.has_entered or is_removed) and dev_eui in self._open_gaps:
+            self._closed_gaps.append(self._measure_open_gap(dev_eui))
+            del self._open_gaps[dev_eui]
+        if flash.has_entered:
             self._enforcing_dev_euis.add(dev_eui)
-            if dev_eui in self._open_gaps:
-                self._closed_gaps.append(self._measure_open_gap(dev_eui))
-                del self._open_gaps[dev_eui]
         elif dev_eui in self._enforcing_dev_euis:
             self._enforcing_dev_euis.remove(dev_eui)
-            self._open_gaps[dev_eui] = active_version, self._events.time_s
-
-    def record_storage_loss(self, dev_eui: str) -> None:
-        """A loss of storage starts no gap, because no change of fence causes it."""
-        self._enforcing_dev_euis.discard(dev_eui)
+            if not is_removed:
+                self._open_gaps[dev_eui] = flash.active.version, self._events.time_s
 
     def list_gaps(self) -> list[Gap]:
         """Return all gaps. One that is still open ends at the current time."""

@@ -14,26 +14,33 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cuesta.protocol.fence import Ring, convert_to_degrees
+from cuesta.protocol.fence import NO_FENCE, Fence, Point, Ring, convert_to_degrees
 from cuesta.simulator.scenario import REQUIRED_FENCE_COUNTS, Scenario, ScenarioError
-from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_strip_ring
+from cuesta.simulator.world.fence_shapes import draw_new_ring, draw_redrawn_ring, draw_strip_ring
 from cuesta.simulator.world.layout import HerdLayout, RanchLayout, build_layout
-from cuesta.simulator.world.paddock_loop import Paddock, draw_loop
+from cuesta.simulator.world.paddock_loop import Paddock, draw_loop, find_opening_corners
 from cuesta.simulator.world.projection import Position, Projection
 from cuesta.simulator.world.randomness import create_stream
 
 
 class PlannedEdit(Struct, frozen=True):
+    """One herd's edit. The release of a ranch is one of these for each of its herds, with equal `at_s`."""
+
     index: int
     cell_index: int
     ranch_id: str
     herd_id: str
     at_s: float  # The time of the farmer's first attempt.
-    ring: Ring
+    ring: Ring  # Empty for a release.
     urgent: bool
     activate_at_s: float | None
     measured: bool
     loop: tuple[Paddock, ...] = ()  # Set on the first edit of the herd that has shape "rotate".
+    is_release: bool = False
+
+    @property
+    def fence(self) -> Fence:
+        return NO_FENCE if self.is_release else Fence((self.ring,))
 
     def to_geojson(self) -> dict[str, Any]:
         coordinates = [list(convert_to_degrees(corner)) for corner in (*self.ring, self.ring[0])]
@@ -63,7 +70,17 @@ def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
     selected_by_start: dict[float, set[_HerdPlan]] = defaultdict(set)
     for wave_index, wave in enumerate(scenario.edits):
         candidates = selected if wave.candidates == "previous" else herds
-        selected = _schedule_wave(scenario, wave_index, candidates, selected_by_start[wave.start_s])
+        times_s = _select_herds(scenario, wave_index, candidates, selected_by_start[wave.start_s])
+        if wave.shape == "release":
+            ranch_times_s = {herd.ranch_id: at_s for herd, at_s in times_s.items()}
+            times_s = {herd: ranch_times_s[herd.ranch_id] for herd in herds if herd.ranch_id in ranch_times_s}
+        # The moves of a plan are all saved at once.
+        call_interval_s = wave.repeat_interval_s if wave.activate_at_s is None else 0.0
+        for herd, at_s in times_s.items():
+            herd.calls += [
+                (at_s + index * call_interval_s, wave_index, index) for index in range(wave.repeat_count)
+            ]
+        selected = list(times_s)
         selected_by_start[wave.start_s].update(selected)
     cells = build_layout(scenario) if scenario.fleet.only_ranches else all_cells
     cell_indexes = {ranch.ranch_id: cell.index for cell in cells for ranch in cell.ranches}
@@ -82,28 +99,25 @@ def _find_center(ranch: RanchLayout) -> Position:
     return fmean(eastings), fmean(northings)
 
 
-def _schedule_wave(
+def _select_herds(
     scenario: Scenario, wave_index: int, candidates: list[_HerdPlan], excluded: set[_HerdPlan]
-) -> list[_HerdPlan]:
-    """Add one call per repeat to each herd that the wave selects, and return those herds."""
+) -> dict[_HerdPlan, float]:
+    """Return the herds that the wave selects, each with the time of its first call."""
     wave = scenario.edits[wave_index]
     stream = create_stream(scenario.seed, "wave", wave_index)
-    # The moves of a plan are all saved at once.
-    call_interval_s = wave.repeat_interval_s if wave.activate_at_s is None else 0.0
     remaining_collar_count = wave.herd_fraction * sum(len(herd.layout.collars) for herd in candidates)
-    selected: list[_HerdPlan] = []
+    selected: dict[_HerdPlan, float] = {}
     for herd in stream.sample(candidates, len(candidates)):
         at_s = wave.start_s + stream.uniform(0, wave.spread_s)
-        fence_count = sum(time_s <= at_s for time_s, _, _ in herd.calls)
+        fence_count = sum(
+            time_s <= at_s and scenario.edits[index].shape != "release" for time_s, index, _ in herd.calls
+        )
         if herd in excluded or fence_count < REQUIRED_FENCE_COUNTS[wave.shape]:
             continue
         remaining_collar_count -= len(herd.layout.collars)
         if selected and remaining_collar_count < 0:
             break
-        herd.calls += [
-            (at_s + index * call_interval_s, wave_index, index) for index in range(wave.repeat_count)
-        ]
-        selected.append(herd)
+        selected[herd] = at_s
     if not selected:
         raise ScenarioError(
             f"edits[{wave_index}] selects no herd: each candidate belongs to another wave with the same "
@@ -119,20 +133,30 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
         for _, wave_index, _ in herd.calls
     }
     paddocks: Iterator[Paddock] | None = None
+    opening_corners: set[Point] = set()
+    fences: list[tuple[Ring, Position]] = []  # Each with the position around which it was drawn.
     for at_s, wave_index, repeat_index in sorted(herd.calls):
         wave, stream = scenario.edits[wave_index], streams[wave_index]
         loop: tuple[Paddock, ...] = ()
+        ring: Ring = ()
+        center = fences[-1][1] if fences else herd.layout.center
         if wave.shape == "rotate":
             if paddocks is None:
                 loop = draw_loop(wave, herd.layout.center, herd.ranch_center, herd.projection, stream)
-                paddocks = cycle(loop)
-            ring = next(paddocks).ring
+                paddocks, opening_corners = cycle(loop), find_opening_corners(loop)
+            paddock = next(paddocks)
+            ring, center = paddock.ring, paddock.center
         elif wave.shape == "new":
-            ring = draw_new_ring(wave, herd.layout.center, herd.projection, stream)
+            center = herd.layout.center
+            ring = draw_new_ring(wave, center, herd.projection, stream)
         elif wave.shape == "strip":
-            ring = draw_strip_ring(edits[-1].ring, herd.projection, stream)
-        else:
-            ring = edits[-2].ring
+            ring = draw_strip_ring(fences[-1][0], herd.projection, stream)
+        elif wave.shape == "redraw":
+            ring = draw_redrawn_ring(fences[-1][0], center, opening_corners, herd.projection, stream)
+        elif wave.shape == "return":
+            ring, center = fences[-2]
+        if ring:
+            fences.append((ring, center))
         edits.append(
             PlannedEdit(
                 index=len(edits),
@@ -141,11 +165,12 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
                 herd_id=herd.layout.herd_id,
                 at_s=at_s,
                 ring=ring,
-                urgent=wave.urgent,
+                urgent=wave.urgent or wave.shape == "release",
                 activate_at_s=wave.activate_at_s
                 and wave.activate_at_s + repeat_index * wave.repeat_interval_s,
                 measured=wave.measured,
                 loop=loop,
+                is_release=wave.shape == "release",
             )
         )
     return edits

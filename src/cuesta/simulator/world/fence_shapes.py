@@ -1,17 +1,22 @@
 """Draws the scenarios' paddocks. A shape is drawn again until it is a simple polygon on the fence grid."""
 
+from collections.abc import Container
 from math import cos, dist, exp, log, sin, sqrt, tau
 from random import Random
 
 from shapely import Polygon, contains_xy
 
-from cuesta.protocol.fence import Ring, subtract_points
-from cuesta.simulator.scenario import EditWave
+from cuesta.protocol.fence import Point, Ring, subtract_points
+from cuesta.simulator.scenario import EditWave, ScenarioError
 from cuesta.simulator.world.projection import Position, Projection
 
 RELATIVE_RADIUS_RANGE = (0.7, 1.3)
 STRIP_ADVANCE_RANGE_M = (10.0, 50.0)
+REDRAW_RETREAT_RANGE_M = (10.0, 50.0)
 SQUARE_METRES_PER_HECTARE = 10_000
+
+_MAX_REDRAW_ATTEMPT_COUNT = 10_000
+_SNAP_TOLERANCE_M = 1.0
 
 
 def draw_area_m2(wave: EditWave, stream: Random) -> float:
@@ -50,6 +55,32 @@ def draw_strip_ring(previous: Ring, projection: Projection, stream: Random) -> R
             corners[index] = projection.to_point((x + ratio * (x - centroid.x), y + ratio * (y - centroid.y)))
         if is_simple_ring(ring := tuple(corners)):
             return ring
+
+
+def draw_redrawn_ring(
+    previous: Ring, center: Position, fixed_corners: Container[Point], projection: Projection, stream: Random
+) -> Ring:
+    """Move two corners of `previous` that are not in `fixed_corners` towards `center`, which stays inside."""
+    positions = [projection.to_position(corner) for corner in previous]
+    previous_area = Polygon(positions).buffer(_SNAP_TOLERANCE_M)
+    movable_indexes = [index for index, corner in enumerate(previous) if corner not in fixed_corners]
+    for _ in range(_MAX_REDRAW_ATTEMPT_COUNT):
+        ratios = {
+            index: stream.uniform(*REDRAW_RETREAT_RANGE_M) / dist(positions[index], center)
+            for index in stream.sample(movable_indexes, 2)
+        }
+        corners = list(previous)
+        for index, ratio in ratios.items():
+            x, y = positions[index]
+            corners[index] = projection.to_point((x + ratio * (center[0] - x), y + ratio * (center[1] - y)))
+        if max(ratios.values()) < 1 and is_simple_ring(ring := tuple(corners)):
+            area = Polygon([projection.to_position(corner) for corner in ring])
+            if previous_area.covers(area) and contains_xy(area, center[0], center[1]):
+                return ring
+    raise ScenarioError(
+        f'a fence is too small for shape "redraw", which moves two corners inward by at least '
+        f"{REDRAW_RETREAT_RANGE_M[0]:g} m; increase area_ha or reduce repeat_count"
+    )
 
 
 def is_simple_ring(ring: Ring) -> bool:

@@ -7,12 +7,14 @@ the edge that their paddocks share.
 
 from bisect import bisect_left
 from cmath import phase, rect
+from collections import Counter
 from math import atan, ceil, pi, sqrt, tau
 from random import Random
 
 from msgspec import Struct
 from shapely import Point, Polygon
 
+from cuesta.protocol import fence
 from cuesta.protocol.fence import Ring
 from cuesta.simulator.scenario import EditWave
 from cuesta.simulator.world.fence_shapes import RELATIVE_RADIUS_RANGE, draw_area_m2, is_simple_ring
@@ -60,6 +62,12 @@ def draw_loop(
         ring = _draw_ring(wave, center, radius_m, [openings[index], exit_ends[::-1]], projection, stream)
         paddocks.append(Paddock(ring, _to_position(center), _to_position(sum(exit_ends) / 2)))
     return tuple(paddocks)
+
+
+def find_opening_corners(loop: tuple[Paddock, ...]) -> set[fence.Point]:
+    """Return the corners that two paddocks of `loop` share."""
+    counts = Counter(corner for paddock in loop for corner in paddock.ring)
+    return {corner for corner, count in counts.items() if count > 1}
 
 
 def _solve_loop_radius_m(disc_radii_m: list[float]) -> float:

@@ -124,6 +124,8 @@ class RolloutTracker:
         progress.prediction = prediction
         self._unsaved_edit_indexes.discard(edit.index)
         for collar in self._herds[edit.ranch_id, edit.herd_id]:
+            if edit.is_release:  # It suspends the scheduled moves.
+                collar.scheduled_edits = [each for each in collar.scheduled_edits if each.version > version]
             self._require_version(collar, version)
 
     def record_replacement(self, replacement: Replacement, version: int) -> None:
@@ -153,7 +155,6 @@ class RolloutTracker:
 
     def record_storage_loss(self, dev_eui: str) -> None:
         collar = self._collars[dev_eui]
-        self.containment.record_storage_loss(dev_eui)
         collar.has_lost_fence = collar.enforced.version > 0
         self._awaited_dev_euis.discard(dev_eui)
         self._update_pending(collar)
