@@ -14,7 +14,15 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
     if stream.random() < settings.protocol_1_fraction:
         collar = Collar(layout.dev_eui, key)
     else:
-        capabilities = Capabilities(*(getattr(settings, name) for name in Capabilities.__struct_fields__))
+        capabilities = Capabilities(
+            library_size=settings.library_size,
+            plan_size=settings.plan_size,
+            max_downlink_bytes=settings.max_downlink_bytes,
+            handover=settings.handover,
+            slotted_uplinks=settings.slotted_uplinks,
+            short_reports=settings.short_reports,
+            timed_hints=settings.timed_hints,
+        )
         collar = Collar(layout.dev_eui, key, capabilities)
     if stream.random() < settings.invalid_clock_fraction and collar.is_protocol_2:
         collar.clock_offset_s = None
