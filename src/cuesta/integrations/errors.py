@@ -27,3 +27,11 @@ class PermissionDeniedError(NetworkServerError):
 
 class NotFoundError(NetworkServerError):
     """The entity that a call names does not exist on the server."""
+
+
+class AlreadyExistsError(NetworkServerError):
+    """The entity that a call creates already exists on the server."""
+
+
+class MulticastUnsupportedError(NetworkServerError):
+    """The network cannot send group frames until an operator changes it. The message says what to change."""

@@ -38,6 +38,7 @@ class Reception(Struct, gc=False):
     snr_db: float
     rank: PathRank = PathRank.NORMAL
     location: Location | None = None  # Of the gateway.
+    has_gps_time: bool = False  # The gateway can then transmit at an absolute time, to within 1 ms.
     signal_dbm: float = 0.0  # Derived. RSSI measures signal plus noise; this omits the noise, to within 1 dB.
 
     def __post_init__(self) -> None:

@@ -72,6 +72,8 @@ class NodeSettings:
     network_server_url: str | None = None
     network_server_urls: Mapping[str, str] = field(default_factory=dict)
     network_server_key: str = ""
+    gateway_broker_url: str | None = None
+    gateway_broker_urls: Mapping[str, str] = field(default_factory=dict)
     delivery: DeliverySettings = field(default_factory=DeliverySettings)
     batch_interval_s: float = DEFAULT_BATCH_INTERVAL_MS / 1000
     tile_url: str | None = None

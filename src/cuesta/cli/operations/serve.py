@@ -64,6 +64,12 @@ def serve(
         str, _option("NETWORK_SERVER_URLS", "A JSON object of other downlink APIs, by ranch id.")
     ] = "{}",
     network_server_key: Annotated[str, _option("NETWORK_SERVER_KEY", "The key of the downlink API.")] = "",
+    gateway_broker_url: Annotated[
+        str | None, _option("GATEWAY_BROKER_URL", "ChirpStack's MQTT broker, for group frames.")
+    ] = None,
+    gateway_broker_urls: Annotated[
+        str, _option("GATEWAY_BROKER_URLS", "A JSON object of other MQTT brokers, by ranch id.")
+    ] = "{}",
     region: Annotated[RegionName, _option("REGION", "The LoRaWAN region.")] = _DEFAULTS.region,
     rx2_spreading_factor: Annotated[
         int, _option("RX2_SPREADING_FACTOR", "As configured in the network server.", min=7, max=12)
@@ -138,8 +144,10 @@ def serve(
             fleet_key=parse_key("CUESTA_FLEET_KEY", fleet_key),
             signing_key=parse_key("CUESTA_SIGNING_KEY", signing_key),
             network_server_url=network_server_url,
-            network_server_urls=_parse_ranch_urls(network_server_urls),
+            network_server_urls=_parse_ranch_urls("CUESTA_NETWORK_SERVER_URLS", network_server_urls),
             network_server_key=network_server_key,
+            gateway_broker_url=gateway_broker_url,
+            gateway_broker_urls=_parse_ranch_urls("CUESTA_GATEWAY_BROKER_URLS", gateway_broker_urls),
             delivery=delivery,
             batch_interval_s=batch_interval_ms / 1000,
             tile_url=tile_url,
@@ -170,8 +178,8 @@ def _refuse_misspelled_variables(context: typer.Context, min_similarity: float) 
             raise CommandError(f"CUESTA_{name} is not a setting; the closest is CUESTA_{matches[0]}")
 
 
-def _parse_ranch_urls(text: str) -> dict[str, str]:
+def _parse_ranch_urls(variable: str, text: str) -> dict[str, str]:
     try:
         return msgspec.json.decode(text, type=dict[str, str])
     except ValueError as error:
-        raise ValueError(f"CUESTA_NETWORK_SERVER_URLS must be a JSON object of URLs: {error}") from None
+        raise ValueError(f"{variable} must be a JSON object of URLs: {error}") from None

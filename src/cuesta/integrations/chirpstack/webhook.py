@@ -57,6 +57,7 @@ class _TxInfo(_Message, frozen=True):
 class _RxInfo(_Message, frozen=True):
     gateway_id: _GatewayId = ""
     ns_time: fields.Timestamp | None = None  # Absent from a roaming partner's reception.
+    time_since_gps_epoch: str | None = None
     rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
     location: fields.GatewayLocation | None = None
@@ -64,7 +65,11 @@ class _RxInfo(_Message, frozen=True):
     def to_reception(self) -> Reception:
         location = fields.convert_location(self.location) if self.location else None
         return Reception(
-            intern(self.gateway_id or _UNNAMED_GATEWAY_ID), self.rssi, self.snr, location=location
+            intern(self.gateway_id or _UNNAMED_GATEWAY_ID),
+            self.rssi,
+            self.snr,
+            location=location,
+            has_gps_time=self.time_since_gps_epoch is not None,
         )
 
 
@@ -170,6 +175,11 @@ def _read_uplink(body: bytes) -> dict[str, Any]:
             {
                 "gatewayId": info.gateway_id,
                 "nsTime": info.ns_time.ToDatetime(UTC) if info.HasField("ns_time") else None,
+                "timeSinceGpsEpoch": (
+                    info.time_since_gps_epoch.ToJsonString()
+                    if info.HasField("time_since_gps_epoch")
+                    else None
+                ),
                 "rssi": info.rssi,
                 "snr": info.snr,
                 "location": {"longitude": info.location.longitude, "latitude": info.location.latitude},

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from cuesta.integrations.errors import (
+    AlreadyExistsError,
     NetworkServerError,
     NetworkServerUnavailableError,
     NotFoundError,
@@ -21,6 +22,7 @@ DOWNLINK_PRIORITY = "HIGH"
 _IDENTIFIER = re.compile(r"[a-z0-9][a-z0-9-]{1,35}")
 _MAX_ERROR_LENGTH = 300
 _ERROR_TYPES: dict[int, type[NetworkServerError]] = {
+    HTTPStatus.CONFLICT: AlreadyExistsError,
     HTTPStatus.FORBIDDEN: PermissionDeniedError,
     HTTPStatus.NOT_FOUND: NotFoundError,
 }
@@ -83,6 +85,13 @@ class TtsApi:
         gateway = await self.fetch_json(f"gateways/{validate_identifier(gateway_id)}?field_mask=name")
         return str(gateway.get("name", ""))
 
+    async def create_device_record(
+        self, component_prefix: str, application_id: str, ids: dict[str, str], record: dict[str, object]
+    ) -> None:
+        """A device has one record in each of the Identity (""), Join, Network and Application Servers."""
+        body = {"end_device": {"ids": ids, **record}, "field_mask": {"paths": _list_paths(record)}}
+        await self.send_request("POST", f"{component_prefix}applications/{application_id}/devices", body)
+
     async def aclose(self) -> None:
         self._client.close()
 
@@ -101,6 +110,14 @@ class RetryingTtsApi(TtsApi):
                 if waited_s > MAX_RATE_LIMIT_WAIT_S:
                     raise
                 await asyncio.sleep(delay_s)
+
+
+def _list_paths(record: dict[str, object]) -> list[str]:
+    """Return the dotted path of each leaf of `record`."""
+    paths = []
+    for name, value in record.items():
+        paths += [f"{name}.{path}" for path in _list_paths(value)] if isinstance(value, dict) else [name]
+    return paths
 
 
 def _get_error_message(content: bytes) -> str:

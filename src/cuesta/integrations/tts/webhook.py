@@ -59,6 +59,7 @@ class _RxMetadata(_Message, frozen=True):
     channel_rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0
     location: fields.GatewayLocation | None = None
+    gps_time: str | None = None
     downlink_path_constraint: str | int = 0
     packet_broker: _PacketBroker | None = None
     relay: _Relay | None = None
@@ -176,7 +177,14 @@ def _convert_reception(metadata: _RxMetadata) -> Reception:
     if forwarder := metadata.packet_broker or metadata.relay:
         gateway_id, rank = _build_forwarder_id(forwarder), min(rank, PathRank.FORWARDED)
     location = fields.convert_location(metadata.location) if metadata.location else None
-    return Reception(intern(gateway_id), metadata.channel_rssi or metadata.rssi, metadata.snr, rank, location)
+    return Reception(
+        intern(gateway_id),
+        metadata.channel_rssi or metadata.rssi,
+        metadata.snr,
+        rank,
+        location,
+        has_gps_time=metadata.gps_time is not None,
+    )
 
 
 def _build_forwarder_id(forwarder: _PacketBroker | _Relay) -> str:

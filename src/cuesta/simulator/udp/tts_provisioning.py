@@ -58,11 +58,9 @@ async def _create_device(
         "as/": {},
     }
     for prefix, record in records.items():
-        path = f"{prefix}applications/{application_id}/devices"
-        await api.send_request(
-            "POST", path, {"end_device": {"ids": ids, **record}, "field_mask": {"paths": _list_paths(record)}}
-        )
-        cleanup.push_async_callback(api.send_request, "DELETE", f"{path}/{ids['device_id']}")
+        await api.create_device_record(prefix, application_id, ids, record)
+        path = f"{prefix}applications/{application_id}/devices/{ids['device_id']}"
+        cleanup.push_async_callback(api.send_request, "DELETE", path)
 
 
 def _build_network_record(scenario: Scenario) -> dict[str, object]:
@@ -79,11 +77,3 @@ def _build_network_record(scenario: Scenario) -> dict[str, object]:
         "supports_join": True,
         "mac_settings": mac_settings,
     }
-
-
-def _list_paths(record: dict[str, object]) -> list[str]:
-    """Return the dotted path of each leaf of `record`."""
-    paths = []
-    for name, value in record.items():
-        paths += [f"{name}.{path}" for path in _list_paths(value)] if isinstance(value, dict) else [name]
-    return paths
