@@ -1,11 +1,12 @@
 import pytest
+from msgspec import structs
 
 from cuesta.conformance.shell import CollarShell
 from cuesta.protocol import tags
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.report import decode_report, encode_report
-from tests.support.vectors import VECTORS_BY_PROTOCOL, assert_collar_follows_vectors
+from tests.support.vectors import CORRECTION_VECTORS, VECTORS_BY_PROTOCOL, assert_collar_follows_vectors
 
 
 def test_key_derivation_matches_the_vectors():
@@ -19,6 +20,11 @@ def test_collar_follows_the_vectors(protocol, capabilities):
     assert_collar_follows_vectors(VECTORS_BY_PROTOCOL[protocol], CollarShell(capabilities).execute_command)
 
 
+def test_collar_with_corrections_follows_the_vectors():
+    shell = CollarShell(structs.replace(REFERENCE_CAPABILITIES, corrections=True))
+    assert_collar_follows_vectors(CORRECTION_VECTORS, shell.execute_command)
+
+
 @pytest.mark.parametrize("protocol", VECTORS_BY_PROTOCOL)
 def test_uplinks_of_the_vectors_decode_without_loss(protocol):
     for step in VECTORS_BY_PROTOCOL[protocol]["steps"]:
@@ -26,12 +32,21 @@ def test_uplinks_of_the_vectors_decode_without_loss(protocol):
         assert encode_report(decode_report(payload)) == payload, step["description"]
 
 
-@pytest.mark.parametrize("vector", VECTORS_BY_PROTOCOL[2]["moves"], ids=lambda vector: vector["version"])
+@pytest.mark.parametrize(
+    "vector",
+    VECTORS_BY_PROTOCOL[2]["moves"] + CORRECTION_VECTORS["moves"],
+    ids=lambda vector: vector["version"],
+)
 def test_fingerprint_and_tags_match_the_vectors(vector):
     key, dev_eui = bytes.fromhex(VECTORS_BY_PROTOCOL[2]["key"]), VECTORS_BY_PROTOCOL[2]["dev_eui"]
     fence, handover = Fence.from_bytes(bytes.fromhex(vector["fence"])), vector["handover"]
     move = Assignment(
-        vector["version"], fence, vector["activate_at"], previous_fingerprint=handover and int(handover, 16)
+        vector["version"],
+        fence,
+        vector["activate_at"],
+        previous_fingerprint=handover and int(handover, 16),
+        predecessor_set=tuple(int(each, 16) for each in vector.get("references", ())),
+        is_correction=vector.get("is_correction", False),
     )
     assert f"{fence.fingerprint:08x}" == vector["expected_fingerprint"]
     assert [

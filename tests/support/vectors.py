@@ -3,8 +3,10 @@
 import json
 from pathlib import Path
 
+_DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+CORRECTION_VECTORS = json.loads((_DOCS_DIRECTORY / "correction-vectors.json").read_text())
 VECTORS_BY_PROTOCOL = {
-    protocol: json.loads((Path(__file__).parents[2] / "docs" / filename).read_text())
+    protocol: json.loads((_DOCS_DIRECTORY / filename).read_text())
     for protocol, filename in ((1, "protocol-vectors.json"), (2, "protocol-2-vectors.json"))
 }
 

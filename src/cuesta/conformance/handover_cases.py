@@ -1,10 +1,11 @@
 """Test cases for handovers. A collar without the capability must refuse each of these moves."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from itertools import pairwise, product
 
 from cuesta.conformance.script import CENTER, Script, create_rectangle
-from cuesta.protocol.fence import HALF_TURN, NO_FENCE, Fence, Point, add_points
+from cuesta.protocol.fence import HALF_TURN, MAX_PREDECESSOR_COUNT, NO_FENCE, Fence, Point, add_points
 from cuesta.protocol.fragment import plan_transfer
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MAX_OPEN_FENCE_COUNT
 
@@ -15,6 +16,7 @@ def _create_paddock(index: int, origin: Point = CENTER) -> Fence:
 
 
 _FIRST, _SECOND, _THIRD = map(_create_paddock, range(3))
+_REDRAWN = Fence((create_rectangle(200, -100, 400, 0),))  # The southern half of `_SECOND`.
 
 
 def _start_handover(script: Script, old: Fence = _FIRST, new: Fence = _SECOND) -> None:
@@ -173,6 +175,79 @@ def check_stragglers(script: Script) -> None:
     _check_walk(script, [100, 500, 700, -50, 900, 900, 900, 700], interval_s=1000)
 
 
+def check_predecessor_sets(script: Script) -> None:
+    """A handover starts if the reference of the active fence or of an open one is in the move's set."""
+    others = [_create_paddock(index) for index in range(3, MAX_PREDECESSOR_COUNT + 2)]
+    for predecessors in ([_FIRST], [_SECOND], [_SECOND, _FIRST, _SECOND], [*others, _FIRST], others):
+        for eastings in ([100], [300] * 3):
+            _start_handover(script)
+            _check_walk(script, eastings)
+            script.send_moves(script.create_set_move(_THIRD, predecessors, is_correction=False))
+            _check_walk(script, [100, 300, -50, 100])
+    # A single handover compares all 32 bits of the fingerprint.
+    _start_handover(script)
+    script.send_moves(script.create_move(_THIRD).name_predecessor(_SECOND.fingerprint ^ 1 << 16))
+    _check_walk(script, [100])
+    _start_handover(script)
+    script.send_moves(replace(script.create_move(_THIRD), predecessor_set=(_SECOND.fingerprint ^ 1 << 15,)))
+    _check_walk(script, [100])
+    # Stored moves keep their sets and flags through a reboot.
+    _start_handover(script)
+    script.send_moves(
+        script.create_set_move(_REDRAWN, [_SECOND, _FIRST], is_correction=True, delay_s=100),
+        script.create_set_move(_THIRD, [_REDRAWN], is_correction=False, delay_s=200),
+    )
+    script.restart()
+    _check_walk(script, [100, 300] * 5, northing=60)
+
+
+def _send_correction(script: Script, fence: Fence, *predecessors: Fence) -> None:
+    script.send_moves(script.create_set_move(fence, predecessors, is_correction=True))
+
+
+def check_corrections(script: Script) -> None:
+    """A correction closes all open fences except a predecessor that contains the animal."""
+    for eastings in ([100, 300], [300, None, 300, 100, 300], [185, 300, 184, 300], [-50, 300]):
+        _start_handover(script)
+        _send_correction(script, _REDRAWN, _FIRST, _SECOND)
+        script.restart()
+        _check_walk(script, eastings, northing=60)
+    # Land that the correction keeps needs no margin.
+    _start_handover(script)
+    _send_correction(script, _REDRAWN, _FIRST)
+    _check_walk(script, [199], northing=-60)
+    # A move with the active fence brings its own flag.
+    for is_first_correction in (False, True):
+        _start_handover(script)
+        for is_correction in (is_first_correction, not is_first_correction):
+            script.send_moves(script.create_set_move(_REDRAWN, [_FIRST], is_correction))
+        _check_walk(script, [100, 300], northing=60)
+
+
+def check_correction_routes(script: Script) -> None:
+    """A correction closes nothing on a straggler's only route, and keeps the oldest predecessor."""
+    redrawn_third = Fence((create_rectangle(400, -100, 600, 0),))
+    _start_handover(script)
+    script.send_moves(script.create_move(_THIRD, previous=_SECOND))
+    _send_correction(script, redrawn_third, _SECOND, _THIRD)
+    _check_walk(script, [100, 500, 300, 500, 100], northing=60)
+    wide = Fence((create_rectangle(100, -100, 400, 100),))
+    for easting in (150, 190):
+        _start_handover(script, new=wide)
+        script.send_moves(script.create_move(_THIRD, previous=wide))
+        _send_correction(script, _REDRAWN, _FIRST, wide)
+        _check_walk(script, [easting, 500, 300], northing=60)
+
+
+def check_correction_zones(script: Script) -> None:
+    """When a correction closes a fence, its own zones are armed at once if the animal is clear of them."""
+    zones = create_rectangle(110, -80, 130, -60), create_rectangle(110, -40, 130, -20)
+    for northing in (-70, -30):
+        _start_handover(script)
+        _send_correction(script, Fence((create_rectangle(100, -100, 400, 0), *zones)), _FIRST)
+        script.check_fixes(add_points(CENTER, (120, each)) for each in (northing, -70, -30))
+
+
 CASES = [
     check_handover_entry,
     check_handover_margin,
@@ -182,4 +257,8 @@ CASES = [
     check_handover_zones,
     check_handover_conditions,
     check_stragglers,
+    check_predecessor_sets,
+    check_corrections,
+    check_correction_routes,
+    check_correction_zones,
 ]

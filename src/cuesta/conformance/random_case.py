@@ -1,7 +1,7 @@
 """A test case that combines all rules at random."""
 
 from cuesta.conformance.script import CENTER, Script, create_rectangle, cut_fence
-from cuesta.protocol.fence import NO_FENCE, Fence, add_points
+from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, NO_FENCE, Fence, add_points
 from cuesta.protocol.fragment import (
     HINT_ACKNOWLEDGEMENT_COUNTS,
     HINT_INTERVALS_S,
@@ -52,6 +52,11 @@ def _draw_transfer(script: Script, fences: list[Fence]) -> TransferPlan:
     moves, previous = [], script.library[0] if script.library else None
     for _ in range(random.randint(1, 4)):
         has_handover = random.random() < (0.7 if script.capabilities.handover else 0.05)
-        moves.append(script.create_move(random.choice(fences), delay_s, previous if has_handover else None))
+        fence = random.choice(fences)
+        if script.capabilities.corrections and random.random() < 0.5:
+            predecessors = random.choices(fences, k=random.randint(1, MAX_PREDECESSOR_COUNT))
+            moves.append(script.create_set_move(fence, predecessors, random.random() < 0.5, delay_s))
+        else:
+            moves.append(script.create_move(fence, delay_s, previous if has_handover else None))
         delay_s, previous = (delay_s or 0) + random.choice([300, 700]), moves[-1].fence
     return plan_move_list(MoveList(tuple(moves)), is_raw=is_raw, held_fences=held_fences)

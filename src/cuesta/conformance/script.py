@@ -1,6 +1,7 @@
 """Records a test case's commands with the reference collar's replies."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from math import cos, sin, tau
 from random import Random
 
@@ -69,6 +70,13 @@ class Script:
         activate_at = None if delay_s is None else self.now + delay_s
         fingerprint = previous.fingerprint if previous else None
         return Assignment(self.version, fence, activate_at, previous_fingerprint=fingerprint)
+
+    def create_set_move(
+        self, fence: Fence, predecessors: Iterable[Fence], is_correction: bool, delay_s: int | None = None
+    ) -> Assignment:
+        fingerprints = tuple(predecessor.fingerprint for predecessor in predecessors)
+        move = self.create_move(fence, delay_s)
+        return replace(move, predecessor_set=fingerprints, is_correction=is_correction)
 
     def list_payloads(self, plan: TransferPlan, hint: PollHint = NO_HINT) -> list[bytes]:
         indices = range(plan.transfer.fragment_count)

@@ -218,10 +218,10 @@ class Collar:
             checksum = compute_checksum(self._key, self.dev_eui, assignment)
         if checksum != body[-TAG_BYTES:]:
             raise DecodeError("checksum does not match")
-        if not self.capabilities.handover and any(
-            move.previous_fingerprint is not None for move in move_list.moves
-        ):
+        if not self.capabilities.handover and any(move.predecessors for move in move_list.moves):
             raise DecodeError("handover is not supported")
+        if not self.capabilities.corrections and any(move.predecessor_set for move in move_list.moves):
+            raise DecodeError("a predecessor set is not supported")
         moves, due_version = (*kept_moves, *move_list.moves), transfer.version * move_list.is_first_due
         future_count = sum(move.version > due_version and not self._is_due(move) for move in moves)
         if future_count > self.capabilities.plan_size:

@@ -48,6 +48,8 @@ class Enforcer:
         fence = flash.active.fence
         if self._update_run(0, handover.is_beyond_margin(position, fence, flash.open_fences), now):
             return replace(flash, open_fences=(), armed_zones=frozenset())
+        if flash.active.is_correction and len(flash.open_fences) > 1:
+            flash = _close_unneeded_fences(flash, position)
         cleared_zones = {
             index
             for index in range(1, len(fence.rings))
@@ -63,3 +65,15 @@ class Enforcer:
             return False
         self._runs[ring_index] = fix_count + 1, started_at
         return fix_count + 1 >= MIN_RUN_FIX_COUNT and now - started_at >= MIN_RUN_DURATION_S
+
+
+def _close_unneeded_fences(flash: Flash, position: Point) -> Flash:
+    origin = handover.find_origin(position, flash.active, flash.open_fences)
+    if origin is None:
+        return flash
+    # The armed zones of the closed fences end here, so those of the correction must not wait for their runs.
+    fence = flash.active.fence
+    zones = {
+        index for index in range(1, len(fence.rings)) if handover.is_clear_of_zone(position, fence, index)
+    }
+    return replace(flash, open_fences=(origin,), armed_zones=flash.armed_zones | zones)

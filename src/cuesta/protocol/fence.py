@@ -11,6 +11,8 @@ MAX_LATITUDE = 90 * GRID_UNITS_PER_DEGREE
 MIN_RING_CORNERS = 3
 MAX_CORNERS = 32
 MAX_VERSION = 2**28 - 1
+MAX_PREDECESSOR_COUNT = 16
+REFERENCE_BITS = 16
 
 Point = tuple[int, int]  # Longitude and latitude in grid units.
 Ring = tuple[Point, ...]
@@ -42,6 +44,11 @@ def add_points(origin: Point, offset: Point) -> Point:
 def subtract_points(point: Point, origin: Point) -> Point:
     """Return the offset from `origin` to `point`, the short way round in longitude."""
     return wrap_longitude(point[0] - origin[0]), point[1] - origin[1]
+
+
+def get_reference(fingerprint: int) -> int:
+    """Return the low bits of `fingerprint`, which name a fence that the collar already holds."""
+    return fingerprint % (1 << REFERENCE_BITS)
 
 
 @dataclass(frozen=True)
@@ -128,9 +135,33 @@ class Assignment:
     # These two affect scheduling only, and are not transmitted.
     urgent: bool = False
     assigned_at: float = 0.0  # On the backend's clock.
-    # A handover: the fence that stays open until the animal has entered `fence`. Tags cover it.
+    # A handover keeps the collar's fences open until the animal has entered `fence`, if one of them is a
+    # predecessor. A move names either one predecessor or a set of them, never both. Tags cover these fields.
     previous_fingerprint: int | None = None
+    # The set needs the `corrections` capability. Only the reference of each fingerprint is transmitted.
+    predecessor_set: tuple[int, ...] = ()
+    is_correction: bool = False  # Only with a set.
+
+    @property
+    def predecessors(self) -> tuple[int, ...]:
+        """The fingerprints that the move names, in either form. Empty if it has no handover."""
+        return self.predecessor_set if self.previous_fingerprint is None else (self.previous_fingerprint,)
+
+    def has_predecessor(self, fence: Fence) -> bool:
+        return fence.fingerprint == self.previous_fingerprint or get_reference(fence.fingerprint) in map(
+            get_reference, self.predecessor_set
+        )
+
+    def name_predecessor(self, fingerprint: int | None) -> "Assignment":
+        """Return the form that names only `fingerprint`, which needs no `corrections` capability."""
+        if fingerprint == self.previous_fingerprint and not self.predecessor_set:
+            return self
+        return replace(self, previous_fingerprint=fingerprint, predecessor_set=(), is_correction=False)
 
     def remove_handover(self) -> "Assignment":
-        """Return the assignment as a collar without the handover capability receives it."""
-        return self if self.previous_fingerprint is None else replace(self, previous_fingerprint=None)
+        """Return the form that a collar without the `handover` capability receives."""
+        return self.name_predecessor(None)
+
+    def list_forms(self) -> list["Assignment"]:
+        """Return each form in which a collar can receive this move, the move itself first."""
+        return list(dict.fromkeys([self, *map(self.name_predecessor, (*self.predecessors, None))]))

@@ -41,7 +41,7 @@ class Flash:
         is_handover = (
             self.has_entered
             and bool(move.fence.rings)
-            and any(item.fence.fingerprint == move.previous_fingerprint for item in self.enforced_fences)
+            and any(move.has_predecessor(item.fence) for item in self.enforced_fences)
             and len(open_fences) <= MAX_OPEN_FENCE_COUNT
         )
         return replace(

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence, Point, wrap_longitude
+from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Assignment, Fence, Point, wrap_longitude
 
 MAX_OPEN_FENCE_COUNT = 8
 MARGIN_UNITS = 12  # 13 m.
@@ -58,8 +58,30 @@ def is_tolerated(position: Point, fences: Sequence[OpenFence], fix_error_m: int)
 
 def is_beyond_margin(position: Point, fence: Fence, open_fences: Sequence[OpenFence]) -> bool:
     """Return whether `position` is in `fence` and clear of all land that closing `open_fences` takes away."""
-    return fence.contains(position) and all(
-        fence.contains(probe) or not any(other.contains(probe) for other, _ in open_fences)
+    return fence.contains(position) and _is_clear_of_closing_land(position, [fence], open_fences)
+
+
+def find_origin(position: Point, move: Assignment, open_fences: Sequence[OpenFence]) -> OpenFence | None:
+    """Return the oldest open predecessor of `move` that holds `position` clear of the other open fences.
+
+    A predecessor has a direct route into `move.fence`, so an animal there needs no other open fence.
+    """
+    for item in reversed(open_fences):
+        if (
+            move.has_predecessor(item.fence)
+            and item.fence.contains(position)
+            and _is_clear_of_closing_land(position, [move.fence, item.fence], open_fences)
+        ):
+            return item
+    return None
+
+
+def _is_clear_of_closing_land(
+    position: Point, remaining_fences: Sequence[Fence], closing_fences: Sequence[OpenFence]
+) -> bool:
+    return all(
+        any(fence.contains(probe) for fence in remaining_fences)
+        or not any(fence.contains(probe) for fence, _ in closing_fences)
         for probe in list_probes(position, MARGIN_UNITS)
     )
 

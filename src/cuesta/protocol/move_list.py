@@ -1,19 +1,28 @@
 """The move list: the protocol 2 body that carries several assignments, or one with a handover."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
 from cuesta.protocol.encoding import FINGERPRINT_BITS, TIME_BITS, encode_shape, list_delta_bases, read_shape
-from cuesta.protocol.fence import MAX_VERSION, Assignment, Fence
+from cuesta.protocol.fence import (
+    MAX_PREDECESSOR_COUNT,
+    MAX_VERSION,
+    NO_FENCE,
+    REFERENCE_BITS,
+    Assignment,
+    Fence,
+    get_reference,
+)
 
 # These follow a body's first bit. In a fence body they would mean more rings than 32 corners can form.
 _MARKER_BITS = 5
 _MOVE_LIST_MARKER = 0b01111
 DUE_NOTICE_PREFIX = bytes([0b0_01110_00])
 
-_REFERENCE_BITS = 16
-_NO_HANDOVER, _PRECEDING_FENCE, _NAMED_FENCE = range(3)
+_PREDECESSOR_COUNT_BITS = (MAX_PREDECESSOR_COUNT - 1).bit_length()
+_NO_HANDOVER, _PRECEDING_FENCE, _NAMED_FENCE, _PREDECESSOR_SET = range(4)
 _FULL, _DELTA, _REFERENCE = range(3)
 
 
@@ -43,7 +52,7 @@ def encode_move_list(
         if index:
             entries.write(1, 1)
             interval_s = _write_increments(entries, move, move_list.moves[index - 1], interval_s)
-        _write_handover(entries, move.previous_fingerprint, preceding_fingerprint)
+        _write_handover(entries, move, preceding_fingerprint)
         depends_on_collar |= _write_shortest_fence(entries, move.fence, is_raw, library) != _FULL
         preceding_fingerprint = move.fence.fingerprint
         if move.fence.rings and not is_raw:
@@ -67,11 +76,9 @@ def decode_move_list(
     moves: list[Assignment] = []
     interval_s = 0
     while True:
-        previous_fingerprint = _read_handover(reader, preceding.fence)
+        move = _read_handover(reader, Assignment(version, NO_FENCE, activate_at), preceding.fence)
         fence = _read_any_fence(reader, is_raw, library)
-        moves.append(
-            preceding := Assignment(version, fence, activate_at, previous_fingerprint=previous_fingerprint)
-        )
+        moves.append(preceding := replace(move, fence=fence))
         if not reader.read(1):
             break
         if fence.rings:
@@ -105,35 +112,45 @@ def _write_increments(
     return interval_s
 
 
-def _write_handover(writer: BitWriter, fingerprint: int | None, preceding_fingerprint: int | None) -> None:
-    if fingerprint is None:
+def _write_handover(writer: BitWriter, move: Assignment, preceding_fingerprint: int | None) -> None:
+    if move.predecessor_set:
+        writer.write(_PREDECESSOR_SET, 2)
+        writer.write(move.is_correction, 1)
+        writer.write(len(move.predecessor_set) - 1, _PREDECESSOR_COUNT_BITS)
+        for fingerprint in move.predecessor_set:
+            writer.write(get_reference(fingerprint), REFERENCE_BITS)
+    elif move.previous_fingerprint is None:
         writer.write(_NO_HANDOVER, 2)
-    elif fingerprint == preceding_fingerprint:
+    elif move.previous_fingerprint == preceding_fingerprint:
         writer.write(_PRECEDING_FENCE, 2)
     else:
         writer.write(_NAMED_FENCE, 2)
-        writer.write(fingerprint, FINGERPRINT_BITS)
+        writer.write(move.previous_fingerprint, FINGERPRINT_BITS)
 
 
-def _read_handover(reader: BitReader, preceding_fence: Fence) -> int | None:
+def _read_handover(reader: BitReader, move: Assignment, preceding_fence: Fence) -> Assignment:
+    """Return `move` with the handover that `reader` has next."""
     kind = reader.read(2)
-    if kind > _NAMED_FENCE:
-        raise DecodeError(f"handover kind {kind} is reserved")
+    if kind == _PREDECESSOR_SET:
+        is_correction = bool(reader.read(1))
+        count = reader.read(_PREDECESSOR_COUNT_BITS) + 1
+        references = tuple(reader.read(REFERENCE_BITS) for _ in range(count))
+        return replace(move, predecessor_set=references, is_correction=is_correction)
     if kind == _NAMED_FENCE:
-        return reader.read(FINGERPRINT_BITS)
-    return preceding_fence.fingerprint if kind == _PRECEDING_FENCE else None
+        return move.name_predecessor(reader.read(FINGERPRINT_BITS))
+    return move.name_predecessor(preceding_fence.fingerprint) if kind == _PRECEDING_FENCE else move
 
 
 def _find_reference(library: Sequence[Fence], reference: int) -> Fence | None:
-    return next((fence for fence in library if fence.fingerprint % (1 << _REFERENCE_BITS) == reference), None)
+    return next((fence for fence in library if get_reference(fence.fingerprint) == reference), None)
 
 
 def _write_shortest_fence(writer: BitWriter, fence: Fence, is_raw: bool, library: Sequence[Fence]) -> int:
     """Return the kind of encoding that was written."""
-    reference = fence.fingerprint % (1 << _REFERENCE_BITS)
+    reference = get_reference(fence.fingerprint)
     if _find_reference(library, reference) == fence:
         writer.write(_REFERENCE, 2)
-        writer.write(reference, _REFERENCE_BITS)
+        writer.write(reference, REFERENCE_BITS)
         return _REFERENCE
     bases = None, *list_delta_bases(fence, library)
     candidates = [(_DELTA if base else _FULL, encode_shape(fence, is_raw, base)) for base in bases]
@@ -149,7 +166,7 @@ def _read_any_fence(reader: BitReader, is_raw: bool, library: Sequence[Fence]) -
         raise DecodeError(f"fence kind {kind} is reserved")
     if kind != _REFERENCE:
         return read_shape(reader, is_raw, library if kind == _DELTA else None)
-    reference = reader.read(_REFERENCE_BITS)
+    reference = reader.read(REFERENCE_BITS)
     if (fence := _find_reference(library, reference)) is None:
         raise DecodeError(f"no fence in the library matches reference {reference:04x}")
     return fence

@@ -8,7 +8,7 @@ from enum import Enum
 from cryptography.hazmat.primitives.ciphers.algorithms import AES128
 from cryptography.hazmat.primitives.cmac import CMAC
 
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fence import Assignment, get_reference
 
 KEY_BYTES = 16
 TAG_BYTES = 4
@@ -25,7 +25,9 @@ _RECEIPT_DOMAINS = {ReceiptKind.CONFIRMED: 2, ReceiptKind.STORED: 3}
 _MOVE_LIST_DOMAIN = 4
 _DUE_NOTICE_DOMAIN = 5
 _PREFIX = struct.Struct(">B8sII")
-_HANDOVER_SUFFIX = struct.Struct(">xI")  # No ring starts with a zero byte.
+# A ring starts with a corner count of at least 3, so the bytes 0 to 2 can mark what follows the last ring.
+_HANDOVER_SUFFIX = struct.Struct(">xI")
+_SET_MARKER, _CORRECTION_MARKER = 1, 2
 
 
 def derive_collar_key(fleet_key: bytes, dev_eui: str) -> bytes:
@@ -61,6 +63,9 @@ def _compute_tag(domain: int, key: bytes, dev_eui: str, assignment: Assignment) 
     data = assignment.fence.to_bytes()
     if assignment.previous_fingerprint is not None:
         data += _HANDOVER_SUFFIX.pack(assignment.previous_fingerprint)
+    elif references := list(map(get_reference, assignment.predecessor_set)):
+        marker = _CORRECTION_MARKER if assignment.is_correction else _SET_MARKER
+        data += struct.pack(f">B{len(references)}H", marker, *references)
     return _compute_cmac(domain, key, dev_eui, assignment.version, assignment.activate_at or 0, data)
 
 
