@@ -77,6 +77,10 @@ class RanchReconciler:
     def has_collar(self, dev_eui: str) -> bool:
         return dev_eui in self._collars
 
+    def is_pending(self, dev_eui: str) -> bool:
+        """Return whether the collar has fragments to receive."""
+        return dev_eui in self._dispatcher.backlog.by_collar
+
     def update_collar(self, record: CollarRecord) -> QueueUpdate | None:
         """Add or update a collar, idempotently. Return the removal of a superseded fragment."""
         collar = self._collars.get(record.dev_eui)
