@@ -46,15 +46,11 @@ class BitWriter:
 
 
 class BitReader:
-    __slots__ = ("_bit_count", "_remaining_bits", "_value")
+    __slots__ = ("_remaining_bits", "_value")
 
     def __init__(self, data: bytes) -> None:
         self._value = int.from_bytes(data)
-        self._bit_count = self._remaining_bits = 8 * len(data)
-
-    @property
-    def bit_offset(self) -> int:
-        return self._bit_count - self._remaining_bits
+        self._remaining_bits = 8 * len(data)
 
     def read(self, width: int) -> int:
         self._remaining_bits = remaining_bits = self._remaining_bits - width
@@ -71,6 +67,11 @@ class BitReader:
             quotient += 1
         unsigned = quotient << parameter | self.read(parameter)
         return unsigned >> 1 ^ -(unsigned & 1)
+
+    def read_remaining_bytes(self) -> bytes:
+        """Read at least one byte. The stream must be at a byte boundary."""
+        byte_count = max(self._remaining_bits // 8, 1)
+        return self.read(8 * byte_count).to_bytes(byte_count)
 
     def read_padding(self) -> None:
         """Require that only the zero bits of a final partial byte remain."""

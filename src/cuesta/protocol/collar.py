@@ -9,9 +9,11 @@ Rules:
 Each `now` is a reading of a monotonic timer. Adding `clock_offset_s` gives Unix time.
 """
 
+from contextlib import suppress
 from dataclasses import replace
 
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.bursts import CYCLE_MS, ROUND_MS, Burst
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.encoding import decode_fence, is_delta
 from cuesta.protocol.enforcer import Enforcer
@@ -25,6 +27,8 @@ from cuesta.protocol.fragment import (
     Transfer,
     decode_fragment,
 )
+from cuesta.protocol.group import decode_setup
+from cuesta.protocol.group_fragment import build_checksum_identity, decode_group_fragment
 from cuesta.protocol.move_list import (
     DUE_NOTICE_PREFIX,
     MoveList,
@@ -79,6 +83,9 @@ class Collar:
         """Lose all state in RAM."""
         self._set_progress(NO_TRANSFER)
         self._transfer_deadline = 0.0
+        # The key and identity that verify the checksum. They depend on how the last fragment arrived.
+        self._checksum_signer = self._key, self.dev_eui
+        self._has_heard_group = False
         self._take_hint(NO_HINT)
         self._reporter = Reporter()
         self.is_low_power = False  # The latest report must be sent with POWER_REDUCTION_DB less power.
@@ -106,6 +113,47 @@ class Collar:
             fragment = decode_fragment(payload, self.capabilities.timed_hints)
         except DecodeError:
             return
+        if self.capabilities.groups and not fragment.transfer.version:
+            with suppress(DecodeError):
+                self._apply_group_setup(fragment.data)
+                return
+        self._receive_fragment(fragment, (self._key, self.dev_eui))
+
+    def receive_group_frame(self, payload: bytes, now: float) -> bool:
+        """Process a frame of the group's multicast session. Return whether it names this collar."""
+        self.advance_time(now)
+        membership = self.flash.membership
+        if membership is None:
+            return False
+        group = membership.group
+        self._has_heard_group = True
+        try:
+            fragment, member_bitmap = decode_group_fragment(group, payload)
+        except DecodeError:
+            return False
+        if not member_bitmap >> membership.member_index & 1:
+            return False
+        self._receive_fragment(fragment, (group.key, build_checksum_identity(group, member_bitmap)))
+        return True
+
+    def plan_burst(self, earliest_ms: int) -> Burst | None:
+        """Return the burst of the next report, at or after Unix time `earliest_ms` on the collar's clock.
+
+        None means that `get_report_interval` applies. Call after the receive windows close.
+        """
+        if self.flash.membership is None or self.clock_offset_s is None:
+            return None
+        interval_s = self._get_untimed_interval(CYCLE_MS / 1000, ROUND_MS / 1000)
+        return self.flash.membership.plan_burst(earliest_ms, round(1000 * interval_s / ROUND_MS))
+
+    def _apply_group_setup(self, data: bytes) -> None:
+        membership = decode_setup(self._key, self.dev_eui, data)
+        if membership != self.flash.membership:
+            self.flash = replace(self.flash, membership=membership)
+            self._has_heard_group = False
+            self._set_progress(NO_TRANSFER)
+
+    def _receive_fragment(self, fragment: Fragment, checksum_signer: tuple[bytes, str]) -> None:
         version = fragment.transfer.version
         partial = self._progress.transfer if self._parts else None
         if version <= (self.flash.stored or self.flash.active).version:
@@ -115,6 +163,8 @@ class Collar:
             self._take_hint(fragment.hint)
             self._start_acknowledging()
         elif version >= max(self._highest_active_version, partial.version if partial else 0):
+            if fragment.fragment_index == fragment.transfer.fragment_count - 1:
+                self._checksum_signer = checksum_signer
             self._add_fragment(fragment)
 
     def observe_position(self, position: Point | None) -> Containment:
@@ -130,7 +180,13 @@ class Collar:
         status = None
         if self.is_protocol_2:
             handover = HandoverState(min(len(self.flash.open_fences), HandoverState.STRAGGLING))
-            status = StatusSection(self.clock_offset_s is not None, handover, self.capabilities)
+            status = StatusSection(
+                has_valid_time=self.clock_offset_s is not None,
+                handover=handover,
+                capabilities=self.capabilities,
+                group_label=self.flash.membership.group.label if self.flash.membership else 0,
+                has_heard_group=self._has_heard_group,
+            )
         receipts = self._stored_receipts
         telemetry = TelemetrySection(position, battery_percent)
         state = Report(active, self._progress, receipts[-1], telemetry, status, receipts[:-1])
@@ -159,9 +215,12 @@ class Collar:
         hint = self._hint
         if hint.next_uplink_s and self.is_next_report_timed:
             return min(hint.next_uplink_s, idle_interval_s)
+        return self._get_untimed_interval(idle_interval_s, transfer_interval_s)
+
+    def _get_untimed_interval(self, idle_interval_s: float, transfer_interval_s: float) -> float:
         if not (self._parts or self._reporter.remaining_acknowledgements):
             return idle_interval_s
-        return min(hint.interval_s or transfer_interval_s, idle_interval_s)
+        return min(self._hint.interval_s or transfer_interval_s, idle_interval_s)
 
     def _set_progress(self, progress: TransferSection, parts: dict[int, bytes] | None = None) -> None:
         self._progress = progress
@@ -206,16 +265,17 @@ class Collar:
     def _accept_body(self, transfer: Transfer, body: bytes) -> None:
         """Store or activate the moves in `body`, or raise `DecodeError` and change nothing."""
         flash, encoded = self.flash, body[:-TAG_BYTES]
+        key, identity = self._checksum_signer
         kept_moves = []
         if self.is_protocol_2 and is_move_list(body):
             timeline = (flash.active, *flash.stored_moves)
             move_list = decode_move_list(encoded, transfer.version, transfer.is_raw, flash.library, timeline)
-            checksum = compute_move_list_checksum(self._key, self.dev_eui, *move_list)
+            checksum = compute_move_list_checksum(key, identity, move_list.moves, move_list.is_first_due)
             kept_moves = list_kept_moves(flash.stored_moves, move_list.moves[0].activate_at)
         else:
             assignment = Assignment(transfer.version, *decode_fence(encoded, transfer.is_raw, flash.library))
             move_list = MoveList((assignment,))
-            checksum = compute_checksum(self._key, self.dev_eui, assignment)
+            checksum = compute_checksum(key, identity, assignment)
         if checksum != body[-TAG_BYTES:]:
             raise DecodeError("checksum does not match")
         if not self.capabilities.handover and any(move.predecessors for move in move_list.moves):

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from cuesta.protocol.fence import NO_FENCE, Assignment, Fence
+from cuesta.protocol.group import Membership
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT, OpenFence
 
 _UNASSIGNED = Assignment(0, NO_FENCE)
@@ -17,6 +18,7 @@ class Flash:
     library: tuple[Fence, ...] = ()  # Most recently accepted first.
     open_fences: tuple[OpenFence, ...] = ()  # Newest first. Empty except during a handover.
     armed_zones: frozenset[int] = frozenset()  # Of the active fence, during a handover.
+    membership: Membership | None = None
 
     @property
     def stored(self) -> Assignment | None:

@@ -73,11 +73,14 @@ class TransferPlan(NamedTuple):
     payload_bytes: int  # The same with the header.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
+        header = _encode_header(self.transfer, fragment_index, hint)
+        return header + self.build_data(key, dev_eui, fragment_index)
+
+    def build_data(self, key: bytes, dev_eui: str, fragment_index: int) -> bytes:
         body, size = self.encoded, self.data_bytes
         if (fragment_index + 1) * size > len(body):
             body += self.compute_checksum(key, dev_eui)
-        data = body[fragment_index * size : (fragment_index + 1) * size]
-        return _encode_header(self.transfer, fragment_index, hint) + data
+        return body[fragment_index * size : (fragment_index + 1) * size]
 
 
 def split_body(
@@ -157,12 +160,26 @@ def remove_timing(hint: PollHint) -> PollHint:
 
 def write_transfer(writer: BitWriter, transfer: Transfer) -> None:
     writer.write_version(transfer.version)
-    writer.write(transfer.is_raw, 1)
-    writer.write(transfer.fragment_count - 1, _INDEX_BITS)
+    _write_division(writer, transfer)
 
 
 def read_transfer(reader: BitReader) -> Transfer:
-    return Transfer(reader.read_version(), bool(reader.read(1)), reader.read(_INDEX_BITS) + 1)
+    return _read_division(reader, reader.read_version())
+
+
+def write_fragment_fields(writer: BitWriter, transfer: Transfer, fragment_index: int, hint: PollHint) -> None:
+    """Write the fields that follow the version in the header of a unicast or a group fragment."""
+    _write_division(writer, transfer)
+    writer.write(fragment_index, _INDEX_BITS)
+    _write_hint(writer, hint)
+
+
+def read_fragment_fields(reader: BitReader, version: int) -> tuple[Transfer, int, PollHint]:
+    transfer = _read_division(reader, version)
+    fragment_index = reader.read(_INDEX_BITS)
+    if fragment_index >= transfer.fragment_count:
+        raise DecodeError(f"fragment index {fragment_index} is not below count {transfer.fragment_count}")
+    return transfer, fragment_index, _read_hint(reader)
 
 
 def encode_fragment(fragment: Fragment) -> bytes:
@@ -172,31 +189,33 @@ def encode_fragment(fragment: Fragment) -> bytes:
 @lru_cache(4096)  # A herd's collars share a few.
 def _encode_header(transfer: Transfer, fragment_index: int, hint: PollHint) -> bytes:
     writer = BitWriter()
-    write_transfer(writer, transfer)
-    writer.write(fragment_index, _INDEX_BITS)
-    if hint.next_uplink_s or hint.lowers_power:
-        _write_hint(writer, _TIMED_HINT_MARKER)
+    is_timed = bool(hint.next_uplink_s or hint.lowers_power)
+    writer.write_version(transfer.version)
+    write_fragment_fields(writer, transfer, fragment_index, _TIMED_HINT_MARKER if is_timed else hint)
+    if is_timed:
         writer.write(hint.next_uplink_s or 0, _NEXT_UPLINK_BITS)
         writer.write(hint.lowers_power, 1)
-    _write_hint(writer, hint)
+        _write_hint(writer, hint)
     return writer.to_bytes()
 
 
 def decode_fragment(payload: bytes, has_timed_hints: bool = False) -> Fragment:
     """`has_timed_hints` is the receiving collar's capability."""
     reader = BitReader(payload)
-    transfer = read_transfer(reader)
-    fragment_index = reader.read(_INDEX_BITS)
-    hint = _read_hint(reader)
+    transfer, fragment_index, hint = read_fragment_fields(reader, reader.read_version())
     if has_timed_hints and hint == _TIMED_HINT_MARKER:
         next_uplink_s, lowers_power = reader.read(_NEXT_UPLINK_BITS) or None, bool(reader.read(1))
         hint = _read_hint(reader)._replace(next_uplink_s=next_uplink_s, lowers_power=lowers_power)
-    data = payload[reader.bit_offset // 8 :]
-    if fragment_index >= transfer.fragment_count:
-        raise DecodeError(f"fragment index {fragment_index} is not below count {transfer.fragment_count}")
-    if not data:
-        raise DecodeError("fragment has no data")
-    return Fragment(transfer, fragment_index, hint, data)
+    return Fragment(transfer, fragment_index, hint, reader.read_remaining_bytes())
+
+
+def _write_division(writer: BitWriter, transfer: Transfer) -> None:
+    writer.write(transfer.is_raw, 1)
+    writer.write(transfer.fragment_count - 1, _INDEX_BITS)
+
+
+def _read_division(reader: BitReader, version: int) -> Transfer:
+    return Transfer(version, bool(reader.read(1)), reader.read(_INDEX_BITS) + 1)
 
 
 def _write_hint(writer: BitWriter, hint: PollHint) -> None:

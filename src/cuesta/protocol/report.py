@@ -9,15 +9,17 @@ from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
 from cuesta.protocol.encoding import read_point, write_point
 from cuesta.protocol.fence import Point
 from cuesta.protocol.fragment import Transfer, read_transfer, write_transfer
+from cuesta.protocol.group import LABEL_BITS
 from cuesta.protocol.tags import TAG_BYTES
 
 MAX_PROTOCOL_1_REPORT_BYTES = 29
-MAX_FULL_REPORT_BYTES = 34  # Of protocol 2, without earlier receipts.
+MAX_FULL_REPORT_BYTES = 36  # Of protocol 2, without earlier receipts.
 MAX_REPORT_BYTES = 51
 MAX_EARLIER_RECEIPT_COUNT = 7
 MAX_OFFSET_UNITS = 2048
 
 _BATTERY_BITS = 7
+_GROUP_MARKER = 3  # In place of the handover state, it announces the group fields.
 _OFFSET_BITS = 12
 _SMALL_VERSION_BITS = 13
 
@@ -72,6 +74,8 @@ class StatusSection(Struct, frozen=True, gc=False):
     has_valid_time: bool
     handover: HandoverState
     capabilities: Capabilities | None = None  # In full reports and announcements.
+    group_label: int = 0  # It is 0 if the collar is in no group.
+    has_heard_group: bool = False  # The collar has received a frame of that group since it joined or booted.
 
 
 class Report(Struct, frozen=True, gc=False):
@@ -144,7 +148,12 @@ def _read_protocol_1(reader: BitReader, sections: int) -> Report:
 
 def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) -> None:
     active, progress, stored, telemetry = report.active, report.progress, report.stored, report.telemetry
-    writer.write(status.has_valid_time << 2 | status.handover, 3)
+    writer.write(status.has_valid_time, 1)
+    if status.group_label:
+        writer.write(_GROUP_MARKER, 2)
+        writer.write(status.group_label, LABEL_BITS)
+        writer.write(status.has_heard_group, 1)
+    writer.write(status.handover, 2)
     if not (active and progress and stored and telemetry):
         writer.write(_ANNOUNCEMENT, 2)
     else:
@@ -167,7 +176,13 @@ def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) 
 
 
 def _read_protocol_2(reader: BitReader) -> Report:
-    has_valid_time, handover, kind = bool(reader.read(1)), reader.read(2), reader.read(2)
+    has_valid_time, handover = bool(reader.read(1)), reader.read(2)
+    group_label, has_heard_group = 0, False
+    if handover == _GROUP_MARKER:
+        group_label, has_heard_group, handover = reader.read(LABEL_BITS), bool(reader.read(1)), reader.read(2)
+        if not group_label:
+            raise DecodeError("group label 0 is reserved")
+    kind = reader.read(2)
     if handover >= len(_HANDOVER_STATES):
         raise DecodeError(f"handover state {handover} is reserved")
     active = progress = stored = telemetry = None
@@ -182,7 +197,9 @@ def _read_protocol_2(reader: BitReader) -> Report:
         position, offset = _read_position(reader)
         telemetry = TelemetrySection(position, _read_battery(reader) if kind == _FULL else None, offset)
     capabilities = Capabilities.from_int(reader.read(CAPABILITY_BITS)) if kind >= _FULL else None
-    status = StatusSection(has_valid_time, _HANDOVER_STATES[handover], capabilities)
+    status = StatusSection(
+        has_valid_time, _HANDOVER_STATES[handover], capabilities, group_label, has_heard_group
+    )
     return Report(active, progress, stored, telemetry, status, earlier_stored)
 
 

@@ -129,7 +129,7 @@ def _shorten_report(state: Report, fence: Fence, is_tagged: bool) -> Report:
         x, y = offset = subtract_points(telemetry.position, fence.rings[0][0])
         if -MAX_OFFSET_UNITS <= x < MAX_OFFSET_UNITS and -MAX_OFFSET_UNITS <= y < MAX_OFFSET_UNITS:
             telemetry = TelemetrySection(None, None, offset)
-    status = StatusSection(status.has_valid_time, status.handover)
+    status = structs.replace(status, capabilities=None)
     if is_tagged:
         return Report(active, state.progress, stored, telemetry, status, state.earlier_stored)
     active = ActiveSection(Receipt(active.receipt.version, b""), active.containment)

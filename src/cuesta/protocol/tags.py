@@ -24,6 +24,10 @@ _CHECKSUM_DOMAIN = 1
 _RECEIPT_DOMAINS = {ReceiptKind.CONFIRMED: 2, ReceiptKind.STORED: 3}
 _MOVE_LIST_DOMAIN = 4
 _DUE_NOTICE_DOMAIN = 5
+_GROUP_SETUP_DOMAIN = 6
+_GROUP_KEY_MASK_DOMAIN = 7
+_NETWORK_SESSION_DOMAIN = 8
+_APPLICATION_SESSION_DOMAIN = 9
 _PREFIX = struct.Struct(">B8sII")
 # A ring starts with a corner count of at least 3, so the bytes 0 to 2 can mark what follows the last ring.
 _HANDOVER_SUFFIX = struct.Struct(">xI")
@@ -59,6 +63,23 @@ def compute_due_notice_checksum(key: bytes, dev_eui: str, version: int) -> bytes
     return _compute_cmac(_DUE_NOTICE_DOMAIN, key, dev_eui, version, 0, b"")
 
 
+def compute_group_setup_checksum(key: bytes, dev_eui: str, content: bytes) -> bytes:
+    return _compute_cmac(_GROUP_SETUP_DOMAIN, key, dev_eui, 0, 0, content)
+
+
+def apply_group_key_mask(key: bytes, dev_eui: str, parameters: bytes, group_key: bytes) -> bytes:
+    """Encrypt or decrypt `group_key`. No two group keys may be sent with the same `parameters`."""
+    mask = _compute_full_cmac(
+        key, _PREFIX.pack(_GROUP_KEY_MASK_DOMAIN, bytes.fromhex(dev_eui), 0, 0) + parameters
+    )
+    return (int.from_bytes(group_key) ^ int.from_bytes(mask)).to_bytes(KEY_BYTES)
+
+
+def derive_multicast_keys(group_key: bytes) -> tuple[bytes, bytes]:
+    network_key = _compute_full_cmac(group_key, bytes([_NETWORK_SESSION_DOMAIN]))
+    return network_key, _compute_full_cmac(group_key, bytes([_APPLICATION_SESSION_DOMAIN]))
+
+
 def _compute_tag(domain: int, key: bytes, dev_eui: str, assignment: Assignment) -> bytes:
     data = assignment.fence.to_bytes()
     if assignment.previous_fingerprint is not None:
@@ -70,6 +91,11 @@ def _compute_tag(domain: int, key: bytes, dev_eui: str, assignment: Assignment) 
 
 
 def _compute_cmac(domain: int, key: bytes, dev_eui: str, version: int, argument: int, data: bytes) -> bytes:
+    prefix = _PREFIX.pack(domain, bytes.fromhex(dev_eui), version, argument)
+    return _compute_full_cmac(key, prefix + data)[:TAG_BYTES]
+
+
+def _compute_full_cmac(key: bytes, message: bytes) -> bytes:
     cmac = CMAC(AES128(key))
-    cmac.update(_PREFIX.pack(domain, bytes.fromhex(dev_eui), version, argument) + data)
-    return cmac.finalize()[:TAG_BYTES]
+    cmac.update(message)
+    return cmac.finalize()

@@ -1,0 +1,80 @@
+"""When the members of a group transmit and listen. Collars and the backend compute the same times.
+
+All times are Unix milliseconds. A group has one burst per round, and idle members use every tenth.
+"""
+
+from msgspec import Struct
+
+from cuesta.protocol.slots import SLOT_DURATIONS_MS, find_slot_start_ms
+
+ROUND_MS = 30_000
+ROUNDS_PER_CYCLE = 10
+CYCLE_MS = ROUND_MS * ROUNDS_PER_CYCLE
+MAX_JITTER_MS = 12_000  # With the longest slot, this keeps consecutive bursts 27 to 33 s apart.
+MIN_REPORT_GAP_MS = 27_000
+MAX_LISTEN_DELAY_MS = 16_000  # The longest delay from the end of an uplink to a Class A receive window.
+SENDER_COUNT = 16  # Each window has this many frame counters, so that two senders never share one.
+
+_MAX_WINDOW_COUNT = 4
+_FIRST_COUNTED_ROUND = 58_000_000  # This round was in 2025. Frame counters fit in 32 bits until 2088.
+
+
+class GroupWindow(Struct, frozen=True, gc=False):
+    start_ms: int  # The nominal start of a frame's preamble.
+    frame_counters: range  # A frame with any other LoRaWAN frame counter is a replay.
+
+
+class Burst(Struct, frozen=True, gc=False):
+    """One member's part in a burst."""
+
+    uplink_at_ms: int
+    channel_number: int  # Modulo the count of enabled uplink channels, it is an index by ascending frequency.
+    windows: tuple[GroupWindow, ...]
+
+
+class BurstSchedule(Struct, frozen=True, gc=False):
+    seed: int  # Groups with one seed have the same jitter, so the distance between their bursts is stable.
+    phase_ms: int
+    slot_spreading_factor: int
+    members_per_slot: int
+    window_offset_ms: int  # From the start of the burst to the first group window.
+    window_spacing_ms: int
+    window_count: int
+
+    @property
+    def slot_ms(self) -> int:
+        return SLOT_DURATIONS_MS[self.slot_spreading_factor]
+
+    def get_start_ms(self, round_index: int) -> int:
+        nominal_ms = round_index * ROUND_MS + self.phase_ms
+        cycle_index, elapsed_ms = divmod(nominal_ms, CYCLE_MS)
+        first_jitter_ms = hash_pair(self.seed, cycle_index) % MAX_JITTER_MS
+        last_jitter_ms = hash_pair(self.seed, cycle_index + 1) % MAX_JITTER_MS
+        jitter_ms = (first_jitter_ms * (CYCLE_MS - elapsed_ms) + last_jitter_ms * elapsed_ms) // CYCLE_MS
+        return find_slot_start_ms(nominal_ms + jitter_ms, self.slot_spreading_factor)
+
+    def get_slot_offset_ms(self, member_index: int) -> int:
+        return member_index // self.members_per_slot * self.slot_ms
+
+    def list_windows(self, round_index: int) -> tuple[GroupWindow, ...]:
+        start_ms = self.get_start_ms(round_index) + self.window_offset_ms
+        counter = (round_index - _FIRST_COUNTED_ROUND) * _MAX_WINDOW_COUNT * SENDER_COUNT
+        windows = []
+        for _ in range(self.window_count):
+            windows.append(GroupWindow(start_ms, range(counter, counter + SENDER_COUNT)))
+            start_ms += self.window_spacing_ms
+            counter += SENDER_COUNT
+        return tuple(windows)
+
+    def find_next_round(self, earliest_start_ms: int) -> int:
+        """Return the index of the first round whose burst starts at or after `earliest_start_ms`."""
+        round_index = (earliest_start_ms - self.phase_ms) // ROUND_MS
+        return round_index + (self.get_start_ms(round_index) < earliest_start_ms)
+
+
+def hash_pair(first: int, second: int) -> int:
+    """Mix two integers into 32 pseudo-random bits, with the finalizer of MurmurHash3."""
+    value = (first * 0x9E3779B1 + second) & 0xFFFFFFFF
+    value = (value ^ value >> 16) * 0x85EBCA6B & 0xFFFFFFFF
+    value = (value ^ value >> 13) * 0xC2B2AE35 & 0xFFFFFFFF
+    return value ^ value >> 16
