@@ -4,13 +4,12 @@ import random
 
 import dukpy
 import pytest
-from msgspec import to_builtins
 
 from cuesta.conformance.random_case import check_random_traffic
 from cuesta.conformance.script import Script
 from cuesta.integrations.application import read_decoder_script
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES, Capabilities
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import decode_report
 from tests.support.vectors import VECTORS_BY_PROTOCOL
@@ -62,7 +61,9 @@ def test_genuine_and_corrupted_reports_give_the_result_of_the_reference_decoder(
             offset = result["data"]["telemetry"].get("offset", {})
             assert list(offset.values()) == [value / 100_000 for value in report.telemetry.offset or ()]
         if report.status:
-            assert result["data"]["status"].get("capabilities") == to_builtins(report.status.capabilities)
+            capabilities = result["data"]["status"].get("capabilities")
+            assert (capabilities and Capabilities(**capabilities)) == report.status.capabilities
+            assert result["data"]["status"].get("group_label", 0) == report.status.group_label
             assert result["data"]["status"]["handover"] == report.status.handover.name.lower()
             assert result["data"].get("earlier_stored", []) == [
                 {"version": receipt.version, "tag": receipt.tag.hex()} for receipt in report.earlier_stored

@@ -21,7 +21,7 @@ from tests.support.fences import DEV_EUI, KEY, build_payloads
 
 NOW_MS = 1_800_000_000_000
 SCHEDULE = BurstSchedule(77, 123_400, 9, 2, 9_500, 1_200, 2)
-GROUP = Group(5, 0x01AB_CDEF, bytes(range(16)), 4_000, 20, SCHEDULE, 869_525_000, 9, 20)
+GROUP = Group(5, 0x01AB_CDEF, bytes(range(50, 66)), 4_000, 20, SCHEDULE, 869_525_000, 9, 20)
 MEMBER_INDEX = 11
 ALL_MEMBERS = (1 << GROUP.member_count) - 1
 OTHER_MEMBERS = ALL_MEMBERS ^ 1 << MEMBER_INDEX
@@ -125,7 +125,8 @@ def test_interleaved_group_and_unicast_fragments_keep_p2(fences, random):
     assigned = {version: move for version, move in moves.items() if random.random() < 0.7}
     group = structs.replace(GROUP, max_version=max(moves) + 100)
     replaced_group = structs.replace(group, key=bytes(16))
-    collar, highest_version = create_member(group), 0
+    collar = create_member(group, structs.replace(GROUP_CAPABILITIES, short_reports=False))
+    highest_version = 0
     for now in range(STEP_COUNT):
         move = list(moves.values())[round(random.gauss(now / STEP_COUNT * len(moves), 0.4)) % len(moves)]
         plan = plan_transfer(move, max_payload_bytes=random.choice([49, 49, 49, 40]))

@@ -44,6 +44,14 @@ function readReport(reader) {
 function readProtocol2(reader) {
   var status = { has_valid_time: readBits(reader, 1) === 1 };
   var handover = readBits(reader, 2);
+  if (handover === 3) {
+    status.group_label = readBits(reader, 7);
+    status.has_heard_group = readBits(reader, 1) === 1;
+    handover = readBits(reader, 2);
+    if (status.group_label === 0) {
+      throw new Error("group label 0 is reserved");
+    }
+  }
   var report = { kind: KINDS[readBits(reader, 2)], status: status };
   if (handover >= HANDOVER_STATES.length) {
     throw new Error("handover state " + handover + " is reserved");
@@ -91,7 +99,12 @@ function readCapabilities(reader) {
   ["handover", "slotted_uplinks", "short_reports", "timed_hints"].forEach(function (name) {
     capabilities[name] = readBits(reader, 1) === 1;
   });
-  readBits(reader, 2);
+  // These two appear only if they are set, as in the protocol's test vectors.
+  ["corrections", "groups"].forEach(function (name) {
+    if (readBits(reader, 1)) {
+      capabilities[name] = true;
+    }
+  });
   if (!librarySize || !planSize || maxBytes < 51 || maxBytes > 242) {
     throw new Error(
       "capabilities are out of range: library_size=" + librarySize + ", plan_size=" + planSize +
