@@ -4,6 +4,7 @@ from typing import Literal
 
 # Notifications list their events in this order, the most urgent first.
 EventType = Literal[
+    "ranch_released",
     "animal_outside",
     "gateway_silent",
     "collar_overdue",
@@ -13,6 +14,7 @@ EventType = Literal[
     "animal_not_entered",
     "collar_silent",
     "battery_low",
+    "notification_failing",
     "herd_ready",
     "gateway_recovered",
     "edit_complete",

@@ -8,25 +8,71 @@ import pytest
 from cuesta.protocol.report import Containment
 from cuesta.schema.features import COLLECTION_PATHS, FeatureRequest
 from cuesta.schema.notifications import DestinationRequest
-from tests.support.api import EAST_PADDOCK, HERD_ID, WEST_PADDOCK, assert_problem, collect_items
+from tests.support.api import (
+    EAST_PADDOCK,
+    HERD_ID,
+    WEST_PADDOCK,
+    assert_problem,
+    collect_items,
+    create_sample_ranch,
+    join_by_invitation,
+)
 from tests.support.paddock_files import make_geojson
 
-SHARED_PATH_STATUSES = {"/v1/identity": 200, "/v1/proof-key": 200, "/v1/invitation/accept": 401}
+SHARED_PATH_STATUSES = {
+    "/v1/identity": 200,
+    "/v1/identity/devices": 200,
+    "/v1/identity/devices/{token_id}": 404,
+    "/v1/identity/invitations": 201,
+    "/v1/proof-key": 200,
+    "/v1/invitation/accept": 401,
+}
 # By operation id. Every other operation needs a viewer if its method is GET, and otherwise a farmer.
-OWNER_OPERATIONS = {"create_token", "create_invitation", "list_tokens", "revoke_token"}
-ADMINISTRATOR_OPERATIONS = {
-    "list_ranches",
-    "get_dawn",
-    "list_gateways",
-    "put_gateway",
-    "start_forecast",
-    "get_forecast",
-    "put_destination",
-    "delete_destination",
-    "list_nodes",
-    "list_collar_keys",
-    "import_cooperative",
-    "transfer_collar",
+OPERATIONS_BY_ROLE = {
+    "viewer": {"invite_own_device", "revoke_own_device"},
+    "owner": {
+        "create_token",
+        "create_invitation",
+        "list_tokens",
+        "revoke_token",
+        "list_people",
+        "set_role",
+        "remove_person",
+        "list_access_log",
+    },
+    "observer": {
+        "list_ranches",
+        "get_dawn",
+        "list_gateways",
+        "get_forecast",
+        "list_nodes",
+        "search_collars",
+        "list_cooperative_events",
+        "stream_cooperative_events",
+    },
+    "operator": {"put_gateway", "start_forecast", "transfer_collar"},
+    "manager": {
+        "put_destination",
+        "import_cooperative",
+        "create_staff_token",
+        "create_staff_invitation",
+        "revoke_staff_token",
+        "list_staff",
+        "set_staff_role",
+        "remove_staff_member",
+        "list_cooperative_access_log",
+    },
+    "administrator": {"list_collar_keys"},
+}
+# The destination of `other_ids` belongs to none of the callers.
+OPERATIONS_BY_ROLE["owner"] |= {"update_subscription", "request_test_message", "delete_destination"}
+INCLUDED_ROLES = {
+    "viewer": {"viewer"},
+    "farmer": {"viewer", "farmer"},
+    "owner": {"viewer", "farmer", "owner"},
+    "observer": {"viewer", "observer"},
+    "operator": {"viewer", "farmer", "observer", "operator"},
+    "manager": {"viewer", "farmer", "owner", "observer", "operator", "manager"},
 }
 PRIVATE_NAME = "Private name"
 
@@ -62,6 +108,7 @@ async def other_ids(other_ranch):
         "destination_id": "d",
         "gateway_id": "hill",
         "token_id": token.id,
+        "person_id": token.person_id,
         "file_format": "kml",
     }
 
@@ -92,6 +139,9 @@ def build_requests(operation, template, ids, is_stream_read=False):
             "ForecastRequest": [{}],
             "Subscription": [{"event_types": []}],
             "TokenRequest": [{"name": "changed"}],
+            "StaffTokenRequest": [{"name": "changed"}],
+            "RoleRequest": [{"role": "viewer"}],
+            "StaffRoleRequest": [{"role": "observer"}],
             "FeatureRequest": [{"name": "changed", "geometry": EAST_PADDOCK}],
             "CollarUpdate": [{"herd_id": "taken"}],
             "CollarReplacement": [{"dev_eui": dev_eui}],
@@ -111,12 +161,12 @@ def build_requests(operation, template, ids, is_stream_read=False):
 
 
 async def dump_ranch(ranch):
-    """Return the ranch's rows in every table."""
+    """Return the ranch's rows in every table, without the columns that a permitted read can set."""
     tables = await ranch.database.fetch(
         """SELECT table_name FROM information_schema.columns NATURAL JOIN information_schema.tables
         WHERE column_name = 'ranch_id' AND table_type = 'BASE TABLE'"""
     )
-    query = "SELECT t::text FROM {} t WHERE ranch_id = $1 ORDER BY 1"
+    query = "SELECT to_jsonb(t) - 'last_used_at' - 'stream_sequence' FROM {} t WHERE ranch_id = $1 ORDER BY 1"
     return {name: await ranch.database.fetch(query.format(name), ranch.id) for (name,) in tables}
 
 
@@ -128,15 +178,27 @@ async def test_every_operation_requires_a_valid_token(server, operations, other_
         assert reply.headers["WWW-Authenticate"] == "Bearer"
 
 
-@pytest.mark.parametrize("role", ["viewer", "farmer", "owner"])
+@pytest.mark.parametrize(
+    ("role", "second_ranch"),
+    [("viewer", None), ("farmer", None), ("owner", None), ("owner", "third"), ("farmer", "former")],
+)
 async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
-    server, operations, ranch, other_ranch, other_ids, role
+    server, operations, ranch, other_ranch, other_ids, role, second_ranch
 ):
     token = (await ranch.admin.create_token("Ana", role)).token
+    if second_ranch == "third":
+        async with create_sample_ranch(server) as third_ranch:
+            token = (await join_by_invitation(server, third_ranch, "owner", token))["token"]
+    elif second_ranch == "former":
+        access = await join_by_invitation(server, other_ranch, "owner", token)
+        await other_ranch.admin.people.remove_person(access["person_id"])
+        token = access["token"]
     rows_before = await dump_ranch(other_ranch)
     assert all(rows_before[table] for table in ("collars", "edits", "receipts", "map_features", "events"))
     for (method, template), operation in operations.items():
-        for path, body in build_requests(operation, template, other_ids, is_stream_read=role == "owner"):
+        for path, body in build_requests(
+            operation, template, other_ids, is_stream_read=(role, second_ranch) == ("owner", None)
+        ):
             reply = await server.send_request(method, path, body, token=token)
             assert reply.status == SHARED_PATH_STATUSES.get(template, 403), (method, path)
 
@@ -154,23 +216,43 @@ async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
     assert await dump_ranch(other_ranch) == rows_before
 
 
-@pytest.mark.parametrize("role", ["viewer", "farmer", "owner"])
+def get_required_role(method, operation):
+    roles = (role for role, ids in OPERATIONS_BY_ROLE.items() if operation["operationId"] in ids)
+    return next(roles, "viewer" if method == "GET" else "farmer")
+
+
+@pytest.mark.parametrize(
+    ("roles", "role_elsewhere"),
+    [
+        *(([role], None) for role in INCLUDED_ROLES),
+        (["viewer"], "owner"),
+        (["farmer"], "owner"),
+        (["owner"], "viewer"),
+        (["observer"], "owner"),
+        (["owner", "observer"], None),
+        (["owner", "operator"], None),
+    ],
+    ids=str,
+)
 async def test_each_operation_is_open_to_exactly_the_roles_that_need_it(
-    server, operations, other_ranch, other_ids, role
+    server, operations, ranch, other_ranch, other_ids, roles, role_elsewhere
 ):
-    token = (await other_ranch.admin.create_token("Ana", role)).token
+    token = role_elsewhere and (await join_by_invitation(server, ranch, role_elsewhere))["token"]
+    for role in roles:
+        token = (await join_by_invitation(server, other_ranch, role, token))["token"]
+    included_roles = set().union(*(INCLUDED_ROLES[role] for role in roles))
+    assert (await server.send_request("POST", "/v1/identity/invitations", token=token)).status == 201
     rows_before = await dump_ranch(other_ranch)
-    closed_ids = ADMINISTRATOR_OPERATIONS | (set() if role == "owner" else OWNER_OPERATIONS)
-    del operations["POST", "/v1/invitation/accept"]
+    del operations["POST", "/v1/invitation/accept"], operations["POST", "/v1/identity/invitations"]
     for (method, template), operation in operations.items():
-        is_closed = operation["operationId"] in closed_ids or (role == "viewer" and method != "GET")
+        is_closed = get_required_role(method, operation) not in included_roles
         for path, body in build_requests(operation, template, other_ids):
             reply = await server.send_request(method, path, body, token=token)
             assert reply.status < 500 and (reply.status == 403) == is_closed, (
                 operation["operationId"],
                 reply,
             )
-    assert (await dump_ranch(other_ranch) == rows_before) == (role == "viewer")
+    assert (await dump_ranch(other_ranch) == rows_before) == ("farmer" not in included_roles)
 
 
 async def test_a_ranch_token_cannot_administer_its_own_ranch(ranch):
@@ -178,7 +260,7 @@ async def test_a_ranch_token_cannot_administer_its_own_ranch(ranch):
         ("PUT", "", {"name": "La Loma", "queue_limit": 99_999}),
         ("GET", "/collar-keys", None),
     ]:
-        assert_problem(await ranch.send_request(method, path, body), 403, "forbidden", "administrator")
+        assert_problem(await ranch.send_request(method, path, body), 403, "forbidden", "requires the role")
 
 
 async def test_a_token_is_stored_hashed_and_fails_once_revoked(ranch):

@@ -74,7 +74,9 @@ async def test_an_animal_that_stays_out_of_its_new_fence_for_two_hours_is_report
 
 async def test_a_farmer_chooses_events_but_never_sees_a_url_or_a_secret(ranch):
     await ranch.admin.notifications.put_destination("ana", DestinationRequest(url=EMAIL_URL))
-    request = DestinationRequest(url="http://127.0.0.1/hunter2")
+    request = DestinationRequest(
+        url="http://127.0.0.1/hunter2", person_id=(await ranch.admin.create_token("Ana")).person_id
+    )
     hook = await ranch.admin.notifications.put_destination("hook", request)
     assert await ranch.admin.notifications.put_destination("hook", request) == hook
     saved = await ranch.client.notifications.update_subscription(

@@ -4,7 +4,7 @@ import asyncio
 from datetime import UTC, datetime, timedelta
 
 from cuesta.client.api import CuestaClient
-from cuesta.storage.ranches.tokens import NewToken, save_token
+from cuesta.storage.people.tokens import NewToken, save_token
 from tests.support.api import assert_problem, collect_items, expect_refusal
 
 TOMORROW = datetime.now(UTC) + timedelta(days=1)

@@ -97,7 +97,9 @@ async def test_receipt_tags_bind_the_fence_and_need_every_key(content, collar_ke
 
 async def test_receipts_verify_after_a_change_of_key_and_a_transfer(ranch, other_ranch, content):
     for key in ("ab", "cd", "cd"):
-        await ranch.client.update_collar(ranch.dev_euis[0], CollarUpdate(key=key * 16))
+        await ranch.admin.update_collar(
+            ranch.dev_euis[0], CollarUpdate(key=key * 16, confirm_key_change=True)
+        )
     transfer = CollarTransfer(ranch_id=other_ranch.id, herd_id="bought", confirm_fence_removal=True)
     await ranch.admin.transfer_collar(ranch.dev_euis[1], transfer)
     keys = await fetch_collar_keys(ranch)

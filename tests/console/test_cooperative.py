@@ -87,11 +87,12 @@ def test_forecast_names_a_late_ranch_and_its_remedies(ranch, page):
 
 
 def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, receiver_url):
+    ranch.create_token("Ana")
     page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
     expect(page.get_by_role("heading", name="Cooperative")).to_be_visible()
     page.goto(f"{ranch.console_url}#/ranches/{ranch.id}/notifications")
     click_button(page, "Add destination")
-    page.get_by_label("Name").fill("Office")
+    page.get_by_label("Name").fill("Ana")
     page.get_by_label("Apprise URL").fill("nonsense")
     click_button(page, "Save")
     expect(page.get_by_role("alert")).to_contain_text("cannot send to that address")

@@ -83,10 +83,14 @@ class Faults:
         world, path = self.world, f"/collars/{step.dev_eui}"
         ranch, device = self._get_active_ranch(step.dev_eui), world.devices[step.dev_eui]
         device.faults.add("key_mismatch")
-        await world.require_success(ranch, "PATCH", path, {"key": device.key[::-1].hex()})
+        await world.require_success(
+            ranch, "PATCH", path, {"key": device.key[::-1].hex(), "confirm_key_change": True}
+        )
         for _ in range(3):
             await world.exchange_frames([step.dev_eui], 30)
-        await world.require_success(ranch, "PATCH", path, {"key": device.key.hex()})
+        await world.require_success(
+            ranch, "PATCH", path, {"key": device.key.hex(), "confirm_key_change": True}
+        )
 
     async def replay_uplink(self, step):
         world, name = self.world, step.dev_eui

@@ -9,13 +9,13 @@ from cuesta.notifications.wording import compose_message
 from cuesta.schema.notifications import Language
 
 
-def compose(event_types, language="en", animal_id="ES 17", **details):
+def compose(event_types, language="en", animal_id="ES 17", size_limit=32_768, **details):
     time = datetime(2030, 5, 1, 4, 30, tzinfo=UTC)
     events = [
         NotifiedEvent(sequence, event_type, time, "02AB", animal_id, "heifers", "edit", details)
         for sequence, event_type in enumerate(event_types)
     ]
-    return compose_message(Notification("la-loma", "La Loma", "Europe/Madrid", events), language)
+    return compose_message(Notification("la-loma", "La Loma", "Europe/Madrid", events), language, size_limit)
 
 
 @pytest.mark.parametrize("language", get_args(Language))
@@ -33,7 +33,20 @@ def test_an_escape_comes_first_with_its_local_time_and_position():
     )
 
 
-def test_a_late_herd_is_one_line_and_a_long_section_counts_what_it_omits():
+def test_a_late_herd_is_one_line_and_a_long_section_names_the_remaining_animals():
     late, silent = compose(["collar_overdue", "collar_silent"] * 110).body.split("\n\n")
     assert late.count("\n") == 1 and late.endswith("Collars without the new fence: 110.")
-    assert silent.endswith("- 90 more are shown in the console.")
+    assert silent.endswith("- And 90 more: " + ", ".join(["ES 17"] * 90))
+
+
+def test_a_text_message_keeps_the_animal_and_its_position():
+    message = compose(["animal_outside"], size_limit=160, position=[-4.5, 40.2])
+    assert message.body == "Animal escaped (1): ES 17 (40.20000,-4.50000)"
+
+
+@pytest.mark.parametrize("language", get_args(Language))
+@pytest.mark.parametrize("size_limit", [140, 160, 512, 2000, 4096, 32_768])
+def test_a_message_of_any_size_counts_all_escapes(language, size_limit):
+    event_types = ["animal_outside"] * 700 + [*get_args(EventType)] * 20
+    message = compose(event_types, language, "Ñ" * 200, size_limit, position=[-4.5, 40.2])
+    assert message.size <= size_limit and "(720)" in message.body

@@ -9,7 +9,9 @@ from cuesta.cli.operations.backup import restore_database, restore_tokens
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.keys import FleetKeyError, list_public_keys, register_keys
 from cuesta.storage.maintenance.upgrade import migrate
-from cuesta.storage.ranches.tokens import NewToken, accept_invitation, find_token, revoke_token, save_token
+from cuesta.storage.people.access_changes import revoke_token
+from cuesta.storage.people.invitations import accept_invitation
+from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
 from tests.support.storage import COW_1, FENCE_A, FLEET_KEY
 
 OTHER_KEY = b"\xff" * 32
@@ -27,7 +29,7 @@ async def token_ids(database, ranch):
 
 
 async def list_active_names(database):
-    tokens = [await find_token(database, secret_hash) for secret_hash in (b"employed", b"dismissed")]
+    tokens = [(await find_tokens(database, secret_hash))[0] for secret_hash in (b"employed", b"dismissed")]
     return [token.name for token in tokens if token.status == "active"]
 
 
@@ -69,15 +71,13 @@ async def test_restore_refuses_the_backup_of_another_fleet_than_the_nodes(
 
 
 async def test_restore_keeps_the_revocations_of_the_replaced_database(database, ranch, token_ids, path):
-    invitation = await save_token(
-        database, NewToken(ranch.id, "new", "farmer", None, b"code"), is_invitation=True
-    )
+    await save_token(database, NewToken(ranch.id, "new", "farmer", None, b"code"), is_invitation=True)
     await write_backup(database, path)
     await revoke_token(database, ranch.id, token_ids["dismissed"])
-    await accept_invitation(database, invitation.id, b"first use")
+    await accept_invitation(database, b"code", b"first use")
     await restore_backup(database, path, replace=True)
     assert await list_active_names(database) == ["employed"]
-    assert await accept_invitation(database, invitation.id, b"second use") is None
+    assert await accept_invitation(database, b"code", b"second use") is None
 
 
 async def test_operator_selects_the_tokens_of_a_new_database(

@@ -22,11 +22,15 @@ async def write_gateway_contact(ranch, seen_at):
     await write_gateway_contacts(ranch.database, [contact])
 
 
+def build_change(ranch, destination_id):
+    return destinations.DestinationChange(ranch.id, destination_id, "administrator")
+
+
 async def put_destination(ranch, destination_id, url):
-    destination = destinations.NewDestination(
-        ranch.id, destination_id, url, "", None, "en", ["battery_low"], True
+    change, address = build_change(ranch, destination_id), destinations.Address(url, "", None)
+    await destinations.put_destination(
+        ranch.database, change, address, {"event_types": ["battery_low"]}, True
     )
-    await destinations.put_destination(ranch.database, destination)
 
 
 async def append_event(ranch):
@@ -60,11 +64,11 @@ async def test_restore_sends_nothing_to_a_removed_or_replaced_url(database, ranc
     for name in ("kept", "removed", "replaced"):
         await put_destination(ranch, name, f"{name}-url")
     await write_backup(database, tmp_path / "backup.zip")
-    await destinations.delete_destination(database, ranch.id, "removed")
+    await destinations.delete_destination(database, build_change(ranch, "removed"))
     await put_destination(ranch, "replaced", "new-url")
     await restore_backup(database, tmp_path / "backup.zip", replace=True)
     await append_event(ranch)
-    assert {lease.url for lease in await outbox.lease_destinations(database, 9)} == {"kept-url", "new-url"}
+    assert {lease.url for lease in await outbox.lease_recipients(database, 9)} == {"kept-url", "new-url"}
 
 
 @pytest.mark.parametrize("is_archive", [True, False])
@@ -78,11 +82,11 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
     else:
         await write_backup(database, tmp_path / "backup.zip")
         async with database.write() as connection:
-            await connection.execute("DELETE FROM destinations")
+            await connection.execute("DELETE FROM recipients; DELETE FROM destinations")
         for _ in range(2):
             await restore_backup(database, tmp_path / "backup.zip", replace=True)
     await append_event(ranch)
-    assert await outbox.lease_destinations(database, 9) == []
+    assert await outbox.lease_recipients(database, 9) == []
     records = await destinations.list_destinations(database, ranch.id, "", 9)
     assert [record.is_suspended for record in records] == [True, True]
     assert (await prune_history(database, HOUR)).event_count == 0
@@ -93,23 +97,24 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
         )
     await asyncio.to_thread(backup_commands.restore_destinations, database_url, ["north/kept"])
     assert "north/removed" in capsys.readouterr().out
-    [lease] = await outbox.lease_destinations(database, 9)
-    events, _ = await outbox.read_undelivered_events(database, lease)
+    [lease] = await outbox.lease_recipients(database, 9)
+    events, _ = await outbox.read_undelivered_events(database, lease, START)
     assert (lease.url, len(events)) == ("kept-url", 1)
 
 
 async def test_removed_destination_retains_no_events(database, ranch):
     await put_destination(ranch, "ana", "url")
-    await destinations.delete_destination(database, ranch.id, "ana")
+    await destinations.delete_destination(database, build_change(ranch, "ana"))
     await append_event(ranch)
     assert await destinations.list_destinations(database, ranch.id, "", 9) == []
-    for operation in (destinations.update_destination, destinations.delete_destination):
+    for operation in (destinations.request_test_message, destinations.delete_destination):
         with pytest.raises(NotFoundError):
-            await operation(database, ranch.id, "ana")
+            await operation(database, build_change(ranch, "ana"))
     assert (await prune_history(database, HOUR)).event_count == 1
     await append_event(ranch)
     await put_destination(ranch, "ana", "url")
-    assert await outbox.lease_destinations(database, 9) == []
+    [lease] = await outbox.lease_recipients(database, 9)
+    assert lease.delivered_sequence == lease.last_sequence
 
 
 async def test_move_at_risk_names_a_renamed_herd_by_its_present_id(database, ranch):

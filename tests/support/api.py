@@ -7,7 +7,7 @@ import json
 import socket
 import time
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, get_args
 
 import pytest
 import uvicorn
@@ -26,6 +26,7 @@ from cuesta.reconciler.airtime.gateways import GatewayLoad
 from cuesta.reconciler.estimates.model import Estimate
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
+from cuesta.schema.people import StaffRole
 from cuesta.schema.ranches import RanchRequest
 from cuesta.server.api.app import create_app
 from cuesta.server.ranches.live_view import NodeView, RanchView
@@ -239,6 +240,21 @@ async def create_sample_ranch(server):
             yield SampleRanch(
                 server, database, ranch_id, token, dev_euis, client.select_ranch(ranch_id), admin
             )
+
+
+async def accept_code(server, code, current_token=None, device_name="Phone"):
+    headers = {"Current-Token": current_token} if current_token else None
+    path = f"/v1/invitation/accept?device_name={device_name}"
+    reply = await server.send_request("POST", path, token=code, headers=headers)
+    assert reply.status == 200, reply.text
+    return reply.json
+
+
+async def join_by_invitation(server, ranch, role, current_token=None, name="Eva"):
+    """Accept a new invitation to `ranch`, or to the staff for a staff role. Return the created token."""
+    path = "/v1/staff" if role in get_args(StaffRole) else f"/v1/ranches/{ranch.id}"
+    invitation = await server.send_request("POST", f"{path}/invitations", {"name": name, "role": role})
+    return await accept_code(server, invitation.json["code"], current_token)
 
 
 async def collect_items(iterator):

@@ -47,7 +47,10 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("notifications", "ranch.notifications:app", RANCH, "Send events by email, push or chat."),
     CommandEntry("events", "ranch.events:print_events", RANCH, "Print or follow the ranch's events."),
     CommandEntry("ranch", "ranch.settings:app", RANCH, "Show the ranch's settings and gateways."),
-    CommandEntry("tokens", "ranch.tokens:app", RANCH, "Invite people, and create and revoke tokens."),
+    CommandEntry("people", "people.members:app", RANCH, "Invite, list and remove people.", "list"),
+    CommandEntry("tokens", "people.tokens:app", RANCH, "Create and revoke tokens."),
+    CommandEntry("devices", "people.devices:app", RANCH, "Add and revoke your own devices.", "list"),
+    CommandEntry("staff", "people.staff:app", OPERATE, "Invite, list and remove the staff.", "list"),
     CommandEntry("forecast", "operations.forecast:forecast_dawn", OPERATE, "Predict a dawn rush."),
     CommandEntry("cooperative", "operations.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
     # Commands for operators.

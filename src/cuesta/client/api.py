@@ -11,6 +11,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self
 
+from cuesta.client.people import PeopleClient
 from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
@@ -19,7 +20,7 @@ from cuesta.schema.dawn import Dawn
 from cuesta.schema.forecasts import Forecast, ForecastRequest
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
 from cuesta.schema.imports import CollarImportResult, CooperativeImportOptions
-from cuesta.schema.people import CreatedToken, Identity
+from cuesta.schema.people import CreatedToken, Device, Identity, Invitation
 from cuesta.schema.proof import PublicKeys
 from cuesta.schema.ranches import Node, Ranch
 
@@ -56,12 +57,27 @@ class CuestaClient:
         """Return the operations on one ranch. Sends no request."""
         return RanchClient(self._root / "ranches" / ranch_id)
 
+    @property
+    def staff(self) -> PeopleClient:
+        return PeopleClient(self._root / "staff", self._root / "access-log")
+
     async def get_identity(self) -> Identity:
         return await (self._root / "identity").get(Identity)
 
-    async def accept_invitation(self) -> CreatedToken:
+    def list_own_devices(self) -> AsyncIterator[Device]:
+        return (self._root / "identity" / "devices").iterate(Page[Device])
+
+    async def invite_own_device(self) -> Invitation:
+        return await (self._root / "identity" / "invitations").write("POST", None, Invitation)
+
+    async def revoke_own_device(self, device_id: str) -> None:
+        await (self._root / "identity" / "devices" / device_id).delete()
+
+    async def accept_invitation(self, device_name: str | None = None) -> CreatedToken:
         """Exchange the invitation code, which this client has as its token, for a token."""
-        return await (self._root / "invitation" / "accept").write("POST", None, CreatedToken)
+        return await (self._root / "invitation" / "accept").write(
+            "POST", None, CreatedToken, device_name=device_name
+        )
 
     async def get_public_key(self) -> str:
         """Return the key that verifies the deployment's new proofs, in hexadecimal."""

@@ -7,6 +7,7 @@ from datetime import datetime
 
 from cuesta.client.destinations import DestinationClient
 from cuesta.client.operations import PlanOperations
+from cuesta.client.people import PeopleClient
 from cuesta.schema.base import MAX_PAGE_SIZE, Page
 from cuesta.schema.change_feed import CollarChanges
 from cuesta.schema.changes import ChangeSet
@@ -51,6 +52,10 @@ class RanchClient(PlanOperations):
     def notifications(self) -> DestinationClient:
         return DestinationClient(self._root / "destinations")
 
+    @property
+    def people(self) -> PeopleClient:
+        return PeopleClient(self._root, self._root / "access-log")
+
     def select_dry_run(self) -> PlanOperations:
         """Return the operations on plans as dry runs, which save nothing."""
         return PlanOperations(replace(self._root, write_query={"dry_run": True}))
@@ -77,19 +82,19 @@ class RanchClient(PlanOperations):
         self, name: str, role: RanchRole = "farmer", expires_at: datetime | None = None
     ) -> CreatedToken:
         request = TokenRequest(name=name, role=role, expires_at=expires_at)
-        return await (self._root / "tokens").write("POST", request, CreatedToken)
+        return await self.people.create_token(request)
 
     async def create_invitation(
         self, name: str, role: RanchRole = "farmer", expires_at: datetime | None = None
     ) -> Invitation:
         request = TokenRequest(name=name, role=role, expires_at=expires_at)
-        return await (self._root / "invitations").write("POST", request, Invitation)
+        return await self.people.create_invitation(request)
 
     def list_tokens(self) -> AsyncIterator[Token]:
         return (self._root / "tokens").iterate(Page[Token])
 
     async def revoke_token(self, token_id: str) -> None:
-        await (self._root / "tokens" / token_id).delete()
+        await self.people.revoke_token(token_id)
 
     # Collars and herds
 

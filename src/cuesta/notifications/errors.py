@@ -6,4 +6,12 @@ class InvalidDestinationError(ValueError):
 
 
 class DeliveryError(Exception):
-    """A destination did not accept a notification."""
+    """A recipient did not accept a message of `size` bytes."""
+
+    def __init__(self, reason: str, size: int = 0) -> None:
+        super().__init__(reason)
+        self.size = size
+
+
+class MessageTooLargeError(DeliveryError):
+    """The recipient gave the size as its reason."""

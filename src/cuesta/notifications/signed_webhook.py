@@ -6,14 +6,19 @@ import hmac
 import logging
 import secrets
 import time
+from bisect import bisect_right
+from http import HTTPStatus
+from itertools import accumulate
 
 import msgspec
 import requests
+from msgspec.structs import replace
 
-from cuesta.notifications.errors import DeliveryError, InvalidDestinationError
+from cuesta.notifications.errors import DeliveryError, InvalidDestinationError, MessageTooLargeError
 from cuesta.notifications.model import Notification
 
 SERVICE_NAME = "Signed webhook"
+MAX_BODY_BYTES = 2**16  # Below the default limits of common web servers and frameworks.
 
 _SECRET_PREFIX = "whsec_"
 
@@ -35,18 +40,33 @@ def create_secret() -> str:
     return _SECRET_PREFIX + base64.b64encode(secrets.token_bytes(32)).decode()
 
 
-def post_notification(url: str, secret: str, notification: Notification, timeout_s: float) -> None:
-    """Blocks. A redirect is a failure, so requests go only to `url`."""
-    body = msgspec.json.encode(notification)
+def post_notification(
+    url: str, secret: str, notification: Notification, timeout_s: float, size_limit: int | None = None
+) -> int:
+    """Post the first events that fit into `size_limit` bytes, at least one, and return their number.
+
+    Blocks. A redirect is a failure, so requests go only to `url`.
+    """
+    event_count = _count_fitting_events(notification, size_limit or MAX_BODY_BYTES)
+    body = msgspec.json.encode(replace(notification, events=notification.events[:event_count]))
     headers = _sign_body(body, secret)
     try:
         with requests.post(
             url, body, headers=headers, timeout=timeout_s, allow_redirects=False, stream=True
         ) as response:
-            if not 200 <= response.status_code < 300:
-                raise DeliveryError(f"the webhook answered with status {response.status_code}")
+            status = response.status_code
     except (requests.RequestException, ValueError) as error:  # urllib3's for a host that it cannot encode.
-        raise DeliveryError(f"the webhook's request failed with {type(error).__name__}") from None
+        raise DeliveryError(f"the webhook's request failed with {type(error).__name__}", len(body)) from None
+    if not 200 <= status < 300:
+        error_class = MessageTooLargeError if status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE else DeliveryError
+        raise error_class(f"the webhook answered with status {status}", len(body))
+    return event_count
+
+
+def _count_fitting_events(notification: Notification, size_limit: int) -> int:
+    free_size = size_limit - len(msgspec.json.encode(replace(notification, events=[])))
+    sizes = list(accumulate(len(msgspec.json.encode(event)) + len(",") for event in notification.events))
+    return bisect_right(sizes, free_size) or min(len(sizes), 1)
 
 
 def _sign_body(body: bytes, secret: str) -> dict[str, str]:

@@ -1,7 +1,8 @@
-"""Words a notification as plain text, with one section for each type of event."""
+"""Words a notification as one plain text of bounded size, with one section for each type of event."""
 
 import tomllib
 from collections import defaultdict
+from collections.abc import Iterator
 from datetime import datetime
 from functools import cache
 from importlib.resources import files
@@ -13,31 +14,95 @@ from cuesta.notifications.model import Notification, NotifiedEvent
 
 MAX_LINES_PER_SECTION = 20
 
+# Chat services differ in how they escape mentions, links and formatting, and some cannot. None of them reads
+# the full-width form of a character as markup.
+_FULL_WIDTH_OFFSET = 0xFEE0
+_INERT_CHARACTERS = {ord(character): ord(character) + _FULL_WIDTH_OFFSET for character in "@<>[]&`*~|:"}
+
 
 class Message(NamedTuple):
     title: str
     body: str
 
+    @property
+    def size(self) -> int:
+        """In bytes, as a service without titles joins them."""
+        return len(f"{self.title}\r\n{self.body}".encode())
 
-def compose_message(notification: Notification, language: str) -> Message:
+
+class _Item(NamedTuple):
+    """The three lengths at which an event can be told."""
+
+    line: str
+    name_with_position: str
+    name: str
+
+
+def compose_message(
+    notification: Notification, language: str, size_limit: int, *, is_plain_text: bool = False
+) -> Message:
+    """Return the most detailed message within `size_limit` bytes. It counts the events that it omits.
+
+    Unless the service shows plain text, the characters of markup in users' text are replaced.
+    """
     phrases, time_zone = _load_phrases()[language], ZoneInfo(notification.time_zone)
+    replacements = {} if is_plain_text else _INERT_CHARACTERS
     sections = {}
     for event_type in get_args(EventType):
         if groups := _group_events([event for event in notification.events if event.type == event_type]):
-            heading, template = phrases[event_type]
-            lines = [
-                _format_line(template, group, phrases, time_zone) for group in groups[:MAX_LINES_PER_SECTION]
-            ]
-            if omitted_count := len(groups) - len(lines):
-                lines.append(phrases["omitted"].format(count=omitted_count))
-            sections[heading] = "\n".join([heading, *lines])
-    title = f"{notification.ranch_name}: {next(iter(sections), phrases['test'][0])}"
-    return Message(title, "\n\n".join(sections.values()) or phrases["test"][1])
+            heading = phrases[event_type][0]
+            sections[heading] = [_format_item(group, phrases, time_zone, replacements) for group in groups]
+    ranch_name = notification.ranch_name.translate(replacements)[: size_limit // 4]
+    title = f"{ranch_name}: {next(iter(sections), phrases['test'][0])}"
+    if not sections:
+        return Message(title, phrases["test"][1])
+    for body in _generate_bodies(sections, phrases):
+        if (message := Message(title, body)).size <= size_limit:
+            break
+    return message
 
 
 @cache
 def _load_phrases() -> dict[str, dict[str, Any]]:
     return tomllib.loads(files(__package__).joinpath("phrases.toml").read_text(encoding="utf-8"))
+
+
+def _generate_bodies(sections: dict[str, list[_Item]], phrases: dict[str, Any]) -> Iterator[str]:
+    """Yield ever shorter texts. The last ones have only the counts of the most urgent sections."""
+    for line_count in _halve_count(MAX_LINES_PER_SECTION):
+        yield "\n\n".join(
+            _format_section(heading, items, line_count, phrases) for heading, items in sections.items()
+        )
+    yield "\n".join(
+        _format_summary(heading, [item.name_with_position for item in items], len(items))
+        for heading, items in sections.items()
+    )
+    for name_count in _halve_count(max(map(len, sections.values()))):
+        yield "\n".join(
+            _format_summary(heading, [item.name for item in items[:name_count]], len(items))
+            for heading, items in sections.items()
+        )
+    counts = [(heading, len(items)) for heading, items in sections.items()]
+    for section_count in range(len(counts), 0, -1):
+        lines = [f"{heading} ({count})" for heading, count in counts[:section_count]]
+        if omitted_count := sum(count for _, count in counts[section_count:]):
+            lines.append(phrases["omitted"].format(count=omitted_count))
+        yield "\n".join(lines)
+
+
+def _halve_count(count: int) -> Iterator[int]:
+    return (count >> shift for shift in range(count.bit_length()))
+
+
+def _format_section(heading: str, items: list[_Item], line_count: int, phrases: dict[str, Any]) -> str:
+    lines = [heading, *(item.line for item in items[:line_count])]
+    if names := [item.name for item in items[line_count:]]:
+        lines.append(phrases["others"].format(count=len(names), names=", ".join(names)))
+    return "\n".join(lines)
+
+
+def _format_summary(heading: str, names: list[str], item_count: int) -> str:
+    return f"{heading} ({item_count}): {', '.join(names)}{', ...' if len(names) < item_count else ''}"
 
 
 def _group_events(events: list[NotifiedEvent]) -> list[list[NotifiedEvent]]:
@@ -49,24 +114,34 @@ def _group_events(events: list[NotifiedEvent]) -> list[list[NotifiedEvent]]:
     return list(groups.values())
 
 
-def _format_line(
-    template: str, events: list[NotifiedEvent], phrases: dict[str, Any], time_zone: ZoneInfo
-) -> str:
+def _format_item(
+    events: list[NotifiedEvent], phrases: dict[str, Any], time_zone: ZoneInfo, replacements: dict[int, int]
+) -> _Item:
     def format_time(timestamp: float) -> str:
         return f"{datetime.fromtimestamp(timestamp, time_zone):%Y-%m-%d %H:%M}"
 
     event, details = events[0], events[0].details
     occurred_at = event.occurred_at.timestamp()
-    text = template.format(
-        animal=event.animal_id or event.dev_eui,
-        herd=event.herd_id or "-",
+    # The first of these that an event has is its name in a summary.
+    user_texts = {
+        "animal": event.animal_id or event.dev_eui if len(events) == 1 else None,
+        "herd": event.herd_id,
+        "gateway": details.get("gateway_name") or details.get("gateway_id"),
+        "destination": details.get("destination_id"),
+        "author": details.get("author"),
+        "hazard": details.get("hazard_name"),
+        "paddock": details.get("paddock_name") or phrases["drawn_fence"],
+    }
+    text = phrases[event.type][1].format(
         count=len(events),
-        paddock=details.get("paddock_name") or phrases["drawn_fence"],
         activation_time=format_time(details.get("activate_at") or occurred_at),
-        gateway=details.get("gateway_name") or details.get("gateway_id"),
-        hazard=details.get("hazard_name"),
         battery_percent=details.get("battery_percent"),
+        **{field: (value or "-").translate(replacements) for field, value in user_texts.items()},
     )
-    if position := details.get("position"):
-        text += phrases["position"].format(longitude=position[0], latitude=position[1])
-    return f"- {format_time(occurred_at)}: {text}"
+    line = f"- {format_time(occurred_at)}: {text}"
+    name = next(filter(None, user_texts.values())).translate(replacements)
+    if not (position := details.get("position")):
+        return _Item(line, name, name)
+    longitude, latitude = position
+    line += phrases["position"].format(longitude=longitude, latitude=latitude)
+    return _Item(line, f"{name} ({latitude:.5f},{longitude:.5f})", name)

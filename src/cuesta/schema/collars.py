@@ -47,6 +47,12 @@ class HerdChoice(RemovalConsent):
     )
 
 
+class KeyChangeConsent(RequestModel):
+    confirm_key_change: StrictBool = Field(
+        default=False, description="Permits an owner to change the key of a registered collar."
+    )
+
+
 class CollarRegistration(RequestModel):
     dev_eui: DevEui
     herd_id: ResourceId
@@ -54,7 +60,7 @@ class CollarRegistration(RequestModel):
     animal_id: Name | None = Field(default=None, description="The animal's ear tag.")
 
 
-class RegistrationRequest(HerdChoice):
+class RegistrationRequest(HerdChoice, KeyChangeConsent):
     collars: list[CollarRegistration] = Field(
         min_length=1, max_length=MAX_COLLARS_PER_REQUEST, fail_fast=True
     )
@@ -65,7 +71,7 @@ class RegistrationResult(ChangeResult):
     created_count: int
 
 
-class CollarUpdate(HerdChoice):
+class CollarUpdate(HerdChoice, KeyChangeConsent):
     """An omitted field keeps its value."""
 
     herd_id: ResourceId | None = None
@@ -74,7 +80,7 @@ class CollarUpdate(HerdChoice):
     wrong_clock: StrictBool | None = Field(default=None, description="False clears that flag.")
 
 
-class CollarReplacement(RequestModel):
+class CollarReplacement(KeyChangeConsent):
     dev_eui: DevEui
     key: HexKey | None = Field(default=None, repr=False)
 

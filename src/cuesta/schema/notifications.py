@@ -6,7 +6,7 @@ from typing import Annotated, Literal, get_args
 from pydantic import Field, StringConstraints
 
 from cuesta.event_types import EventType
-from cuesta.schema.base import RequestModel, ResponseModel
+from cuesta.schema.base import RequestModel, ResourceId, ResponseModel
 
 Language = Literal["en", "es"]
 
@@ -18,6 +18,11 @@ class Subscription(RequestModel):
 
     language: Language | None = None
     event_types: _EventTypes | None = None
+    person_id: ResourceId | None = Field(
+        default=None,
+        description="The person whose access it ends with, or null for the ranch. "
+        "By default, a new destination belongs to the person whom it is named after.",
+    )
 
 
 class DestinationRequest(Subscription):
@@ -27,14 +32,29 @@ class DestinationRequest(Subscription):
     replace: bool = Field(default=False, description="Permits changing an existing destination's URL.")
 
 
+class Recipient(ResponseModel):
+    label: str = Field(description="An email address, the end of any other address, or empty.")
+    last_delivered_at: datetime | None
+    failure_count: int
+    failing_since: datetime | None
+    last_error: str | None
+
+
 class Destination(ResponseModel):
     id: str
     service: str
     language: Language
     event_types: list[EventType]
+    person_id: str | None = Field(description="Null if it belongs to the ranch.")
+    person_name: str | None
+    has_access: bool = Field(
+        description="False once its person's access has ended. It then receives nothing."
+    )
     is_test_pending: bool
     last_delivered_at: datetime | None
     failure_count: int = Field(description="Consecutive failed attempts. No event is dropped meanwhile.")
+    is_failing: bool = Field(description="A recipient has failed for minutes, and needs attention.")
+    recipients: list[Recipient] = Field(description="Empty for a caller who may not change the destination.")
     is_suspended: bool = Field(
         description="After a restore, events are held until the operator reinstates it."
     )

@@ -8,6 +8,10 @@ from cuesta.domain.errors import NotFoundError as NotFoundError
 from cuesta.domain.errors import RequestError as RequestError
 
 
+class ForbiddenError(RequestError):
+    """The caller's role does not permit what the request turns out to change."""
+
+
 class IdempotencyKeyReusedError(InvalidInputError):
     """The idempotency key belongs to a different request."""
 

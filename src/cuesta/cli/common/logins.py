@@ -14,8 +14,9 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     urls: list[str] = []
     # Replaces ``urls`` for a local cluster, whose ports can change at a restart.
     data_directory: str | None = None
-    # None for the administrator.
+    # The ranch of a command without --ranch. None for the staff and the administrator.
     ranch_id: str | None = None
+    other_ranch_ids: list[str] = []
     # The deployment's proof signing key, as seen at login.
     public_key: str | None = None
     previous_keys: list[str] = []
@@ -24,6 +25,9 @@ class Login(msgspec.Struct, frozen=True, omit_defaults=True):
         return (
             self.urls if self.data_directory is None else _read_cluster_file(Path(self.data_directory)).urls
         )
+
+    def is_valid_for(self, ranch_id: str) -> bool:
+        return self.ranch_id in (ranch_id, None) or ranch_id in self.other_ranch_ids
 
     def has_same_scope(self, later: "Login") -> bool:
         return self.ranch_id == later.ranch_id and self.public_key in (later.public_key, *later.previous_keys)

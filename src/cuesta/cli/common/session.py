@@ -22,6 +22,7 @@ from cuesta.client.api import CuestaClient
 from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError, Attempt, InvalidArgumentError, RetryPolicy, UnavailableError
 from cuesta.schema.base import convert_validation_errors, summarize_errors
+from cuesta.schema.people import Identity
 
 ItemT = TypeVar("ItemT")
 Columns = Mapping[str, Callable[[ItemT], object]]
@@ -30,6 +31,7 @@ _PANEL = "Connection"
 _HINTS = {
     "far_from_herd": "Pass --confirm-far-fence if the fence is intended.",
     "fence_removal": "Pass --confirm-fence-removal if that is intended.",
+    "key_change": "Pass --confirm-key-change if the collar holds that key.",
     "plans_differ": "Pass --copy-plan-from with one of those herds.",
     "transit_crosses_hazard": "Pass --confirm-hazard-crossing if the herd is to cross it.",
     "scheduled_move_conflict": "Pass --scheduled-moves cancel or --scheduled-moves keep.",
@@ -44,11 +46,15 @@ class Session:
     as_json: bool
 
     async def select_ranch(self) -> RanchClient:
-        """Return the ranch of ``--ranch``, or else the token's own."""
-        ranch_id = self.ranch_id or self.login.ranch_id or (await self.client.get_identity()).ranch_id
-        if ranch_id is None:
-            raise CommandError("the administrator's token is valid for every ranch: choose one with --ranch")
-        return self.client.select_ranch(ranch_id)
+        """Return the ranch of ``--ranch``, or else that of the login, or else the token's only one."""
+        if ranch_id := self.ranch_id or self.login.ranch_id:
+            return self.client.select_ranch(ranch_id)
+        identity = await self.client.get_identity()
+        if identity.ranch_id is None or len(identity.ranches) > 1:
+            raise CommandError(
+                f"the token is valid for {describe_ranches(identity)}: choose one with --ranch"
+            )
+        return self.client.select_ranch(identity.ranch_id)
 
     def print_result(self, value: object, summary: str) -> None:
         if self.as_json:
@@ -69,6 +75,12 @@ class Session:
         print_table(
             list(columns), ([format_value(get(item), time_zone) for get in getters] for item in items)
         )
+
+
+def describe_ranches(identity: Identity) -> str:
+    if identity.ranch_id is None:
+        return "all ranches"
+    return " and ".join(f"ranch {access.ranch_id}" for access in identity.ranches)
 
 
 async def take_items(iterator: AsyncIterator[ItemT], limit: int) -> AsyncIterator[ItemT]:
@@ -177,7 +189,7 @@ def _resolve_login(
     if token is not None:
         raise CommandError("--token requires --url")
     for login in load_logins():
-        if ranch_id is None or login.ranch_id in (ranch_id, None):
+        if ranch_id is None or login.is_valid_for(ranch_id):
             return login
     scope = "" if ranch_id is None else f" for ranch {ranch_id}"
     raise CommandError(f"no saved login{scope}: run `cuesta login --url URL`, or pass --data-dir")

@@ -22,7 +22,7 @@ async def initialize_ranch(
     time_zone: TimeZoneOption = None,
     author: Annotated[str, typer.Option(help="The name of the new token, recorded in its edits.")] = "farmer",
 ) -> None:
-    """Create a ranch and a token for it, and log in with that token. Requires the administrator."""
+    """Create a ranch and a token for it, and log in with that token. Requires a manager."""
     if ranch_id in {ranch.id async for ranch in session.client.list_ranches()}:
         raise CommandError(
             f"ranch {ranch_id} already exists: choose another id, or get a token with `cuesta tokens create`"
@@ -30,21 +30,36 @@ async def initialize_ranch(
     ranch = session.client.select_ranch(ranch_id)
     request = RanchRequest(name=name, time_zone=time_zone)
     result = await ranch.put_ranch(request)
-    await _save_session(session, (await ranch.create_token(author)).token, ranch_id)
+    await _save_session(session, (await ranch.create_token(author)).token, ranch_id, [])
     session.print_result(result, f"Logged in to ranch {ranch_id} ({result.time_zone}) as {author}.")
 
 
 @api_command
 async def log_in(session: Session) -> None:
-    """Check a token, and save it for later commands together with the deployment's proof key."""
+    """Check a token, and save it for later commands together with the deployment's proof key.
+
+    With a token for several ranches, --ranch selects the one that later commands act on.
+    """
     identity = await session.client.get_identity()
-    await _save_session(session, session.login.token, identity.ranch_id)
-    scope = f"ranch {identity.ranch_id}" if identity.ranch_id else "all ranches"
+    ranch_id = identity.ranch_id and (await (await session.select_ranch()).get_ranch()).id
+    other_ids = [each.ranch_id for each in identity.ranches if each.ranch_id and each.ranch_id != ranch_id]
+    await _save_session(session, session.login.token, ranch_id, other_ids)
+    scope = f"ranch {ranch_id}" if ranch_id else "all ranches"
     session.print_result(identity, f"Logged in to {scope} as {identity.name}. Saved in {get_logins_path()}.")
 
 
-async def _save_session(session: Session, token: str, ranch_id: str | None) -> None:
+async def _save_session(
+    session: Session, token: str, ranch_id: str | None, other_ranch_ids: list[str]
+) -> None:
     keys = await session.client.get_public_keys()
-    save_login(replace(session.login, token=token, ranch_id=ranch_id, **keys.model_dump()))
+    save_login(
+        replace(
+            session.login,
+            token=token,
+            ranch_id=ranch_id,
+            other_ranch_ids=other_ranch_ids,
+            **keys.model_dump(),
+        )
+    )
     if token != session.login.token and os.environ.keys() & {"CUESTA_URL", "CUESTA_TOKEN", "CUESTA_DATA_DIR"}:
         print_warning("to use this login, unset CUESTA_URL, CUESTA_TOKEN and CUESTA_DATA_DIR")

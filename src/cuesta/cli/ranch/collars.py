@@ -18,6 +18,12 @@ app = typer.Typer()
 app.command("import")(import_collars)
 
 CollarArgument = Annotated[str, typer.Argument(metavar="COLLAR", help="A DevEUI or an ear tag.")]
+ConfirmKeyOption = Annotated[
+    bool,
+    typer.Option(
+        "--confirm-key-change", help="Permit changing a registered collar's key. Requires an owner."
+    ),
+]
 KeyOption = Annotated[str | None, typer.Option(help="The collar's key: 32 hexadecimal digits.")]
 
 _COLLAR_COLUMNS: Columns[Collar] = {
@@ -76,6 +82,7 @@ async def update_collar(
     ] = None,
     ear_tag: Annotated[str | None, typer.Option(help="An empty value clears it.")] = None,
     key: KeyOption = None,
+    confirm_key_change: ConfirmKeyOption = False,
     clock_repaired: Annotated[bool, typer.Option("--clock-repaired", help="Clear wrong_clock.")] = False,
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
@@ -84,7 +91,7 @@ async def update_collar(
     texts = {"herd_id": herd, "animal_id": ear_tag, "key": key}
     values: dict[str, object] = {name: text or None for name, text in texts.items() if text is not None}
     values |= {"confirm_fence_removal": confirm, "wrong_clock": False if clock_repaired else None}
-    update = CollarUpdate.model_validate(values)
+    update = CollarUpdate.model_validate(values | {"confirm_key_change": confirm_key_change})
     summary = f"Updated collar {dev_eui}."
     await run_change(session, lambda ranch: ranch.update_collar(dev_eui, update), Review(dry_run), summary)
 
@@ -119,10 +126,11 @@ async def replace_collar(
     dev_eui: CollarArgument,
     new_dev_eui: str,
     key: KeyOption = None,
+    confirm_key_change: ConfirmKeyOption = False,
     dry_run: DryRunOption = False,
 ) -> None:
     """Retire a collar, and give its herd, ear tag and fences to a new one."""
-    replacement = CollarReplacement(dev_eui=new_dev_eui, key=key)
+    replacement = CollarReplacement(dev_eui=new_dev_eui, key=key, confirm_key_change=confirm_key_change)
     summary = f"Collar {replacement.dev_eui} replaces {dev_eui}."
     await run_change(
         session, lambda ranch: ranch.replace_collar(dev_eui, replacement), Review(dry_run), summary

@@ -7,6 +7,8 @@ import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.people.common import find_person
+from cuesta.client.ranch import RanchClient
 from cuesta.event_types import EventType
 from cuesta.schema.notifications import Destination, DestinationRequest, Language, Subscription
 
@@ -21,14 +23,19 @@ _LanguageOption = Annotated[Language | None, typer.Option(help="The language of 
 _EventsOption = Annotated[
     list[str] | None, typer.Option("--event", help=f"Repeatable: {', '.join(get_args(EventType))}.")
 ]
+_PersonOption = Annotated[
+    str | None,
+    typer.Option(help="The person whose access it ends with. An empty value gives it to the ranch."),
+]
 
 _COLUMNS: Columns[Destination] = {
     "Name": lambda destination: destination.id,
+    "Person": lambda destination: destination.person_name,
     "Service": lambda destination: destination.service,
     "Language": lambda destination: destination.language,
     "Last delivery": lambda destination: destination.last_delivered_at,
     "Failures": lambda destination: destination.failure_count,
-    "State": lambda destination: "suspended" if destination.is_suspended else "active",
+    "State": lambda destination: _describe_state(destination),
     "Events": lambda destination: ", ".join(destination.event_types),
 }
 
@@ -44,16 +51,18 @@ async def add_destination(
     ],
     language: _LanguageOption = None,
     event_types: _EventsOption = None,
+    person: _PersonOption = None,
     replace: Annotated[bool, typer.Option("--replace", help="Change an existing destination's URL.")] = False,
 ) -> None:
-    """Send the ranch's events to a destination. Requires the administrator."""
-    options = _build_subscription(language, event_types).model_dump(exclude_none=True)
-    notifications = (await session.select_ranch()).notifications
-    saved = await notifications.put_destination(
+    """Send the ranch's events to a destination. Requires a manager."""
+    ranch = await session.select_ranch()
+    options = (await _build_subscription(ranch, language, event_types, person)).model_dump(exclude_unset=True)
+    saved = await ranch.notifications.put_destination(
         destination_id, DestinationRequest(url=destination_url, replace=replace, **options)
     )
     secret_text = f" Its signing secret is {saved.webhook_secret}" if saved.webhook_secret else ""
-    session.print_result(saved, f"Saved destination {saved.id} ({saved.service}).{secret_text}")
+    holder = saved.person_name or "the ranch; with --person it would end with that person's access"
+    session.print_result(saved, f"Saved destination {saved.id} ({saved.service}) for {holder}.{secret_text}")
 
 
 @app.command("set")
@@ -63,12 +72,12 @@ async def update_subscription(
     destination_id: _IdArgument,
     language: _LanguageOption = None,
     event_types: _EventsOption = None,
+    person: _PersonOption = None,
 ) -> None:
     """Choose the events that a destination receives, and their language."""
-    notifications = (await session.select_ranch()).notifications
-    saved = await notifications.update_subscription(
-        destination_id, _build_subscription(language, event_types)
-    )
+    ranch = await session.select_ranch()
+    subscription = await _build_subscription(ranch, language, event_types, person)
+    saved = await ranch.notifications.update_subscription(destination_id, subscription)
     session.print_result(saved, f"{saved.id} receives, in {saved.language}: {', '.join(saved.event_types)}.")
 
 
@@ -88,25 +97,41 @@ async def send_test_message(session: Session, destination_id: _IdArgument) -> No
     requested = await notifications.request_test_message(destination_id)
     if requested.is_suspended:
         raise CommandError(f"{destination_id} is suspended; see `cuesta restore-destinations`", EXIT_FAILURE)
+    if not requested.has_access:
+        raise CommandError(f"{destination_id} ended with the access of {requested.person_name}", EXIT_FAILURE)
     latest: Destination | None = requested
     while latest and latest.is_test_pending and latest.failure_count <= requested.failure_count:
         await asyncio.sleep(_POLL_INTERVAL_S)
         latest = {each.id: each async for each in notifications.list_destinations()}.get(destination_id)
     if latest is None or latest.is_test_pending:
-        raise CommandError(
-            f"{destination_id} did not accept the message; the nodes log the cause as notification_failed",
-            EXIT_FAILURE,
-        )
+        reason = _describe_failures(latest) if latest else "it was removed"
+        raise CommandError(f"{destination_id} did not accept the message: {reason}", EXIT_FAILURE)
     session.print_result(latest, f"{destination_id} accepted the message.")
 
 
 @app.command("remove")
 @api_command
 async def remove_destination(session: Session, destination_id: _IdArgument) -> None:
-    """Remove a destination. Requires the administrator."""
+    """Remove a destination."""
     await (await session.select_ranch()).notifications.delete_destination(destination_id)
     session.print_result({"removed": destination_id}, f"Removed destination {destination_id}.")
 
 
-def _build_subscription(language: Language | None, event_types: list[str] | None) -> Subscription:
-    return Subscription.model_validate({"language": language, "event_types": event_types})
+async def _build_subscription(
+    ranch: RanchClient, language: Language | None, event_types: list[str] | None, person: str | None
+) -> Subscription:
+    values: dict[str, object] = {"language": language, "event_types": event_types}
+    if person is not None:
+        values["person_id"] = (await find_person(ranch.people, person)).id if person else None
+    return Subscription.model_validate(values)
+
+
+def _describe_state(destination: Destination) -> str:
+    if destination.is_suspended:
+        return "suspended"
+    return (_describe_failures(destination) or "active") if destination.has_access else "access ended"
+
+
+def _describe_failures(destination: Destination) -> str:
+    failures = (each for each in destination.recipients if each.last_error)
+    return "; ".join(f"{each.label}: {each.last_error}".removeprefix(": ") for each in failures)

@@ -24,12 +24,12 @@ from cuesta.server.api import (
     gateways,
     herds,
     imports,
+    people,
     progress,
     proofs,
     ranches,
     registration,
     strips,
-    tokens,
 )
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.features import create_feature_router
@@ -72,7 +72,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     add_problem_handlers(app)
     modules = (
         ranches,
-        tokens,
+        people,
         destinations,
         forecast_routes,
         collars,
@@ -90,7 +90,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
         proofs,
         gateways,
     )
-    routers = [*(module.router for module in modules), registration.bulk_router, tokens.invitation_router]
+    routers = [*(module.router for module in modules), registration.bulk_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(
             router,

@@ -9,7 +9,7 @@ from cuesta.domain.timelines import Step
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, CollarName, Name, Page, RanchId, ResourceId
 from cuesta.schema.collars import Collar, CollarKey
 from cuesta.schema.herds import CollarMove, CollarPlan
-from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_saved_edit
@@ -18,6 +18,7 @@ from cuesta.server.api.route_class import create_router
 from cuesta.storage.collars import collar_states, keys
 from cuesta.storage.collars.ear_tags import resolve_collar
 from cuesta.storage.edits.edit_records import Edit, fetch_edits
+from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
 
 router = create_router("collars")
@@ -74,11 +75,18 @@ async def get_collar_plan(context: Context, ranch_id: RanchId, dev_eui: CollarNa
 
 @router.get("/collar-keys", dependencies=ADMINISTRATOR_ONLY)
 async def list_collar_keys(
-    context: Context, ranch_id: RanchId, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
+    context: Context,
+    caller: Caller,
+    ranch_id: RanchId,
+    cursor: Cursor = None,
+    limit: Limit = DEFAULT_PAGE_SIZE,
 ) -> Page[CollarKey]:
     """List the secret keys, of retired collars too. Whoever holds a key can forge that collar's receipts."""
     async with context.read_ranch(ranch_id) as ranch:
         key_lists = await keys.list_collar_keys(ranch, context.settings.fleet_key, cursor or "", limit + 1)
+    entry = NewEntry(ranch_id, caller.name, "keys_exported", ranch_id, {"count": min(len(key_lists), limit)})
+    async with context.database.write() as connection:
+        await append_entries(connection, [entry])
     items = await asyncio.to_thread(
         lambda: [
             CollarKey(dev_eui=dev_eui, key=key.hex(), former_keys=[each.hex() for each in former_keys])

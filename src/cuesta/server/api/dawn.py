@@ -11,7 +11,7 @@ from cuesta.schema.base import MAX_PAGE_SIZE
 from cuesta.schema.dawn import Dawn, DelayCause, RanchDelay
 from cuesta.schema.gateways import GatewayLoad
 from cuesta.schema.ranches import Ranch
-from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.access import STAFF_ONLY
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.gateways import fetch_gateway_loads
 from cuesta.server.api.ranches import list_ranches
@@ -20,7 +20,7 @@ from cuesta.server.api.route_class import create_router
 router = create_router("ranches", prefix="")
 
 
-@router.get("/dawn", dependencies=ADMINISTRATOR_ONLY)
+@router.get("/dawn", dependencies=STAFF_ONLY)
 async def get_dawn(context: Context) -> Dawn:
     """List the ranches, the last to finish first, each with the cause of its delay."""
     page = await list_ranches(context, None, MAX_PAGE_SIZE)

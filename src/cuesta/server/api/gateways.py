@@ -9,7 +9,7 @@ from msgspec import structs
 
 from cuesta.schema.base import Page, RanchId, ResourceId
 from cuesta.schema.gateways import DelayedHerd, Gateway, GatewayLoad, GatewayRequest
-from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.access import OPERATOR_ONLY, STAFF_ONLY
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.paging import Cursor
 from cuesta.server.api.ranches import list_ranches
@@ -28,7 +28,7 @@ async def list_ranch_gateways(context: Context, ranch_id: RanchId) -> Page[Gatew
     return Page(items=await fetch_gateway_loads(context, [ranch_id]), next_cursor=None)
 
 
-@router.get("/gateways", dependencies=ADMINISTRATOR_ONLY)
+@router.get("/gateways", dependencies=STAFF_ONLY)
 async def list_gateways(context: Context, cursor: Cursor = None) -> Page[GatewayLoad]:
     """List all gateways. A page holds those of up to 100 ranches, and may be empty before the last."""
     page = await list_ranches(context, cursor)
@@ -36,7 +36,7 @@ async def list_gateways(context: Context, cursor: Cursor = None) -> Page[Gateway
     return Page(items=items, next_cursor=page.next_cursor)
 
 
-@router.put("/gateways/{gateway_id}", dependencies=ADMINISTRATOR_ONLY)
+@router.put("/gateways/{gateway_id}", dependencies=OPERATOR_ONLY)
 async def put_gateway(context: Context, gateway_id: ResourceId, request: GatewayRequest) -> Gateway:
     """Name or locate a gateway, also before its first uplink."""
     changes = request.model_dump(exclude_unset=True)

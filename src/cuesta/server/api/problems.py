@@ -27,6 +27,7 @@ _UNAVAILABLE_RETRY_AFTER_S = 1
 _EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT}
 
 _STORAGE_PROBLEMS: dict[type[Exception], tuple[int, str]] = {
+    errors.ForbiddenError: (403, "forbidden"),
     errors.NotFoundError: (404, "not_found"),
     errors.ConflictError: (409, "conflict"),
     errors.InvalidInputError: (422, "invalid_request"),

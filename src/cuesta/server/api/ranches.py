@@ -5,13 +5,11 @@ from dataclasses import asdict
 from fastapi import Response
 
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
-from cuesta.schema.people import Identity
 from cuesta.schema.ranches import Node, Ranch, RanchDetail, RanchRequest
-from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
+from cuesta.server.api.access import STAFF_ONLY, StaffCaller, check_role, has_role
 from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
 from cuesta.server.api.paging import Cursor, Limit, build_page
-from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import RANCH_PATH, create_router
 from cuesta.storage.ranches import ranch_records
 from cuesta.storage.ranches.summaries import RanchSummary, get_ranch_summary, list_ranch_summaries
@@ -19,23 +17,20 @@ from cuesta.storage.ranches.summaries import RanchSummary, get_ranch_summary, li
 router = create_router("ranches", prefix="")
 
 
-@router.get("/identity")
-async def get_identity(caller: Caller) -> Identity:
-    return caller
-
-
 @router.put(RANCH_PATH, responses={201: {"model": Ranch}})
 async def put_ranch(
     context: Context,
-    caller: Caller,
+    caller: StaffCaller,
     ranch_id: RanchId,
     request: RanchRequest,
     response: Response,
     attempt: KeyedAttempt,
 ) -> Ranch:
-    """Create or update a ranch. Only the administrator may set `queue_limit`."""
-    if caller.ranch_id is not None and request.queue_limit is not None:
-        raise ProblemError(403, "forbidden", "setting queue_limit requires the administrator's token")
+    """Create or update a ranch. Creating one and setting `queue_limit` require a manager."""
+    if request.queue_limit is not None:
+        check_role(caller, "manager", "setting queue_limit")
+    if not has_role(caller, "manager"):
+        await ranch_records.get_ranch(context.database, ranch_id)
     if await ranch_records.put_ranch(
         context.database, ranch_id, request.name, request.queue_limit, request.time_zone, attempt
     ):
@@ -51,7 +46,7 @@ async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
     return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
 
 
-@router.get("/ranches", dependencies=ADMINISTRATOR_ONLY)
+@router.get("/ranches", dependencies=STAFF_ONLY)
 async def list_ranches(
     context: Context, cursor: Cursor = None, limit: Limit = DEFAULT_PAGE_SIZE
 ) -> Page[Ranch]:
@@ -59,7 +54,7 @@ async def list_ranches(
     return build_page([_convert_ranch(summary) for summary in summaries], limit, lambda ranch: ranch.id)
 
 
-@router.get("/nodes", dependencies=ADMINISTRATOR_ONLY)
+@router.get("/nodes", dependencies=STAFF_ONLY)
 async def list_nodes(context: Context) -> Page[Node]:
     return Page(
         items=[Node.model_validate(node) for node in await context.live_view.get_nodes()], next_cursor=None

@@ -7,6 +7,7 @@ from typing import Annotated
 from fastapi import Body, Response
 from pydantic import SkipValidation
 
+from cuesta.domain.collar_keys import KeyConsent
 from cuesta.domain.regrouping import Regrouping
 from cuesta.schema.base import CollarName
 from cuesta.schema.changes import ChangeResult
@@ -16,11 +17,13 @@ from cuesta.schema.collars import (
     CollarReplacement,
     CollarTransfer,
     CollarUpdate,
+    KeyChangeConsent,
     RegistrationRequest,
     RegistrationResult,
     TransferredCollar,
 )
-from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.schema.people import Access
+from cuesta.server.api.access import OPERATOR_ONLY, Caller, has_role
 from cuesta.server.api.change_views import convert_change
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.server.api.operations import Operation
@@ -37,6 +40,7 @@ bulk_router = create_router("collars", route_class=UploadRoute)
 @bulk_router.post("/collars", responses={201: {"model": RegistrationResult}})
 async def register_collars(
     operation: Operation,
+    caller: Caller,
     body: Annotated[RegistrationRequest, SkipValidation, Body(title="RegistrationRequest")],
     response: Response,
 ) -> RegistrationResult:
@@ -46,7 +50,9 @@ async def register_collars(
     records = await asyncio.to_thread(lambda: [_convert_registration(entry) for entry in request.collars])
     timeout_s = operation.timeout_s + len(records) * registration.TIMEOUT_PER_COLLAR_S
     change = (
-        await replace(operation, timeout_s=timeout_s).run(registration.register_collars, records, options)
+        await replace(operation, timeout_s=timeout_s).run(
+            registration.register_collars, records, options, _build_key_consent(caller, request)
+        )
     ).change
     if change.summary.created_count and not operation.submission.is_dry_run:
         response.status_code = 201
@@ -58,7 +64,9 @@ async def register_collars(
 
 
 @router.patch("/collars/{dev_eui}")
-async def update_collar(operation: Operation, dev_eui: CollarName, request: CollarUpdate) -> ChangedCollar:
+async def update_collar(
+    operation: Operation, caller: Caller, dev_eui: CollarName, request: CollarUpdate
+) -> ChangedCollar:
     async with operation.begin() as ranch:
         outcome = await claim_submission(ranch, operation.submission) or await registration.update_collar(
             ranch,
@@ -67,6 +75,7 @@ async def update_collar(operation: Operation, dev_eui: CollarName, request: Coll
             Regrouping(request.copy_plan_from, request.confirm_fence_removal),
             herd_id=request.herd_id,
             key=_decode_key(request.key),
+            key_consent=_build_key_consent(caller, request),
             animal_id=request.animal_id if "animal_id" in request.model_fields_set else ...,
             has_wrong_clock=request.wrong_clock,
         )
@@ -84,17 +93,22 @@ async def retire_collar(operation: Operation, dev_eui: CollarName) -> ChangeResu
 
 @router.post("/collars/{dev_eui}/replace")
 async def replace_collar(
-    operation: Operation, dev_eui: CollarName, request: CollarReplacement
+    operation: Operation, caller: Caller, dev_eui: CollarName, request: CollarReplacement
 ) -> ChangedCollar:
     """Retire the collar. Another one takes over its herd, ear tag, fence and scheduled moves."""
     async with operation.begin() as ranch:
         outcome = await claim_submission(ranch, operation.submission) or await registration.replace_collar(
-            ranch, operation.submission, dev_eui, request.dev_eui, _decode_key(request.key)
+            ranch,
+            operation.submission,
+            dev_eui,
+            request.dev_eui,
+            _decode_key(request.key),
+            _build_key_consent(caller, request),
         )
         return await _fetch_changed_collar(ranch, outcome)
 
 
-@router.post("/collars/{dev_eui}/transfer", dependencies=ADMINISTRATOR_ONLY)
+@router.post("/collars/{dev_eui}/transfer", dependencies=OPERATOR_ONLY)
 async def transfer_collar(
     operation: Operation, dev_eui: CollarName, request: CollarTransfer
 ) -> TransferredCollar:
@@ -127,6 +141,10 @@ async def _fetch_changed_collar(ranch: RanchSnapshot, outcome: Outcome) -> Chang
 
 def _convert_registration(entry: CollarRegistration) -> registration.Registration:
     return registration.Registration(entry.dev_eui, entry.herd_id, _decode_key(entry.key), entry.animal_id)
+
+
+def _build_key_consent(caller: Access, request: KeyChangeConsent) -> KeyConsent:
+    return KeyConsent(has_role(caller, "owner"), request.confirm_key_change)
 
 
 def _decode_key(key: str | None) -> bytes | None:

@@ -49,7 +49,7 @@ class ApiWorker:
         self._clock = clock
         self._channel = Channel([self.handle_request, self.get_health, self.warm_up, self.send_notifications])
         self._database = Database(settings.database_url, WORKER_POOL_SIZE)
-        self._notifier = Notifier(self._database, BackgroundTasks())
+        self._notifier = Notifier(self._database, clock, BackgroundTasks())
         live_view = cast(LiveView, _RemoteLiveView(self._channel))
         self._app = create_app(self._database, settings, live_view, clock)
         load_edit_code(self._app)

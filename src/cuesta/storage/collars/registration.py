@@ -9,9 +9,11 @@ from types import EllipsisType
 from asyncpg import Record
 
 from cuesta.domain import regrouping
+from cuesta.domain.collar_keys import NO_CONSENT, KeyConsent
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import PlanState
 from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
+from cuesta.storage.collars.key_changes import admit_keys
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.collars.rows import Registration as Registration
 from cuesta.storage.collars.rows import lock_rows, retire_row, upsert_rows
@@ -27,7 +29,11 @@ TIMEOUT_PER_COLLAR_S = 0.001  # About 10 times the cost of registering one.
 
 
 async def register_collars(
-    ranch: LockedRanch, submission: Submission, registrations: Sequence[Registration], options: Regrouping
+    ranch: LockedRanch,
+    submission: Submission,
+    registrations: Sequence[Registration],
+    options: Regrouping,
+    key_consent: KeyConsent = NO_CONSENT,
 ) -> Outcome:
     """Create, update or reactivate collars."""
     by_dev_eui: dict[str, Registration] = {}
@@ -47,6 +53,7 @@ async def register_collars(
     }
     returning_tags = {dev_eui: row["animal_id"] for dev_eui, row in rows.items() if row["cohort_id"] is None}
     await check_ear_tags(ranch, returning_tags | new_tags)
+    await admit_keys(ranch, submission.author, registrations, key_consent)
     await upsert_rows(ranch, list(by_dev_eui.values()))
     details = ChangeSummary(dev_eui=min(herd_ids, default=""), created_count=len(herd_ids) - len(rows))
     outcome = await save_change(ranch, submission, "registration", before, after, details)
@@ -62,6 +69,7 @@ async def update_collar(
     *,
     herd_id: str | None = None,
     key: bytes | None = None,
+    key_consent: KeyConsent = NO_CONSENT,
     animal_id: str | EllipsisType | None = ...,
     has_wrong_clock: bool | None = None,
 ) -> Outcome:
@@ -76,7 +84,7 @@ async def update_collar(
     )
     tag = None if animal_id is ... else animal_id or ""
     return await register_collars(
-        ranch, submission, [Registration(dev_eui, herd_id or own_herd_id, key, tag)], options
+        ranch, submission, [Registration(dev_eui, herd_id or own_herd_id, key, tag)], options, key_consent
     )
 
 
@@ -91,7 +99,12 @@ async def retire_collar(ranch: LockedRanch, submission: Submission, name: str) -
 
 
 async def replace_collar(
-    ranch: LockedRanch, submission: Submission, name: str, new_dev_eui: str, key: bytes | None = None
+    ranch: LockedRanch,
+    submission: Submission,
+    name: str,
+    new_dev_eui: str,
+    key: bytes | None = None,
+    key_consent: KeyConsent = NO_CONSENT,
 ) -> Outcome:
     """Retire a collar. `new_dev_eui` takes over its herd, ear tag and individual moves."""
     dev_eui = await resolve_collar(ranch, name, include_retired=True)
@@ -110,7 +123,9 @@ async def replace_collar(
             )
         after = _add_inactive_collars(before, [new_dev_eui], rows)
         after = regrouping.replace_collar(after, dev_eui, new_dev_eui)
-        await upsert_rows(ranch, [Registration(new_dev_eui, old["herd_id"], key, old["animal_id"] or "")])
+        registrations = [Registration(new_dev_eui, old["herd_id"], key, old["animal_id"] or "")]
+        await admit_keys(ranch, submission.author, registrations, key_consent)
+        await upsert_rows(ranch, registrations)
         await retire_row(ranch, dev_eui, replaced_by=new_dev_eui)
         await replace_collar_in_patches(ranch, dev_eui, new_dev_eui)
     outcome = await save_change(

@@ -1,4 +1,4 @@
-"""What a restore keeps of the database that it replaces: keys, revocations, notification URLs and airtime."""
+"""What a restore keeps of the database that it replaces: keys, access, notification URLs and airtime."""
 
 from dataclasses import dataclass
 from typing import Self
@@ -12,11 +12,12 @@ from cuesta.storage.maintenance.restored_tokens import suspend_unknown_tokens
 
 @dataclass(frozen=True)
 class ReplacedState:
-    """The rows of six tables as JSON, which is independent of the schema version."""
+    """The rows of these tables as JSON, which is independent of the schema version."""
 
     installation: str
     signing_keys: str
     tokens: str
+    access_log: str
     destinations: str
     airtime_charges: str
     airtime_reserves: str
@@ -35,17 +36,21 @@ class ReplacedState:
             self.installation,
         ):
             raise FleetKeyError
-        await connection.execute(
-            """INSERT INTO signing_keys
-            SELECT * FROM json_populate_recordset(NULL::signing_keys, $1::text::json)
-            ON CONFLICT DO NOTHING""",
-            self.signing_keys,
-        )
+        await _insert_missing_rows(connection, "signing_keys", self.signing_keys)
+        await _insert_missing_rows(connection, "access_log", self.access_log)
         await suspend_unknown_tokens(connection, self.tokens)
         await suspend_unknown_destinations(connection, self.destinations)
         await keep_replaced_airtime(
             connection, self.installation, self.airtime_charges, self.airtime_reserves
         )
+
+
+async def _insert_missing_rows(connection: Connection, table: str, rows: str) -> None:
+    await connection.execute(
+        f"""INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1::text::json)
+        ON CONFLICT DO NOTHING""",
+        rows,
+    )
 
 
 async def _dump_table(connection: Connection, table: str) -> str:

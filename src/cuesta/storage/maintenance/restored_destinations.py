@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 
 _QUALIFIED_ID = "ranch_id || '/' || destination_id"
 
@@ -24,12 +25,15 @@ async def suspend_unknown_destinations(connection: Connection, known_states: str
     await connection.execute(
         """
         UPDATE destinations d SET url = known.url, service = known.service,
-            webhook_secret = known.webhook_secret, is_suspended = known.is_suspended
+            webhook_secret = known.webhook_secret, is_suspended = known.is_suspended,
+            person_id = coalesce(known.person_id, d.person_id)
         FROM json_populate_recordset(NULL::destinations, $1::text::json) known
         WHERE (d.ranch_id, d.destination_id) = (known.ranch_id, known.destination_id)
         """,
         known_states,
     )
+    await delete_unused_recipients(connection)
+    await add_placeholders(connection)
 
 
 async def list_suspended_destinations(database: Database) -> list[SuspendedDestination]:
@@ -41,7 +45,7 @@ async def reinstate_destinations(database: Database, qualified_ids: Sequence[str
     """Reinstate all of `qualified_ids`, or none."""
     async with database.write() as connection:
         rows = await connection.fetch(
-            f"""UPDATE destinations SET is_suspended = false, next_attempt_at = now()
+            f"""UPDATE destinations SET is_suspended = false
             WHERE is_suspended AND {_QUALIFIED_ID} = ANY ($1) RETURNING {_QUALIFIED_ID}""",
             qualified_ids,
         )

@@ -9,11 +9,12 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import NotFoundError
+from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, log_token_changes
 
 
 class SuspendedToken(NamedTuple):
     id: str
-    ranch_id: str
+    ranch_id: str | None  # None for the staff.
     name: str
     role: str
 
@@ -26,6 +27,7 @@ async def suspend_unknown_tokens(connection: Connection, known_states: str = "[]
     await connection.execute(
         """
         UPDATE tokens SET revoked_at = known.revoked_at, is_suspended = known.is_suspended IS TRUE,
+            role = coalesce(known.role, tokens.role),
             token_hash = known.token_hash  -- An accepted invitation must not become usable again.
         FROM json_populate_recordset(NULL::tokens, $1::text::json) known
         WHERE tokens.token_id = known.token_id
@@ -43,12 +45,13 @@ async def reinstate_tokens(database: Database, token_ids: Sequence[str]) -> None
     """Reinstate all of `token_ids`, or none. A pending invitation may have been used, so it expires."""
     async with database.write() as connection:
         rows = await connection.fetch(
-            """
+            f"""
             UPDATE tokens SET revoked_at = NULL, is_suspended = false,
                 invitation_expires_at = CASE WHEN token_hash IS NULL THEN now() ELSE invitation_expires_at END
-            WHERE is_suspended AND token_id::text = ANY ($1) RETURNING token_id::text
+            WHERE is_suspended AND token_id::text = ANY ($1) RETURNING {TOKEN_COLUMNS}
             """,
             token_ids,
         )
         if unknown_ids := set(token_ids) - {row[0] for row in rows}:
             raise NotFoundError(f"no suspended token has the id {', '.join(sorted(unknown_ids))}")
+        await log_token_changes(connection, None, "token_reinstated", [TokenRecord(*row) for row in rows])

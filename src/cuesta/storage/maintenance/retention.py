@@ -64,7 +64,7 @@ _DELETE_CHANGES = """
 _DELETE_EVENTS = """
     DELETE FROM events WHERE ranch_id = $1
         AND sequence IN (SELECT sequence FROM events WHERE ranch_id = $1 AND occurred_at < $2 LIMIT $3)
-        AND sequence <= ALL (SELECT delivered_sequence FROM destinations WHERE ranch_id = $1 AND url NOTNULL)
+        AND sequence <= ALL (SELECT delivered_sequence FROM recipients WHERE ranch_id = $1)
 """
 
 _DELETE_REQUESTS = "DELETE FROM decided_requests WHERE date_part('epoch', now() - decided_at) > $1"

@@ -2,31 +2,48 @@
 
 from dataclasses import dataclass
 from datetime import datetime
-from typing import NamedTuple, get_args
-
-import asyncpg
+from typing import Any, NamedTuple, get_args
 
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import ConflictError, NotFoundError
+from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
+from cuesta.storage.notifications.outbox import HAS_ACCESS, PERMANENT_FAILURE_COUNT
+from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
+from cuesta.storage.people.access_log import Action, NewEntry, append_entries
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 # The events about single edits are for programs: `herd_ready` tells a person the same.
 _DEFAULT_EVENT_TYPES = [name for name in get_args(EventType) if not name.startswith("edit_")]
-_COLUMNS = """destination_id, service, webhook_secret, language, event_types, is_test_pending,
-    last_delivered_at, failure_count, is_suspended"""
+_IS_SELECTED = "ranch_id = $1 AND destination_id = $2"
+_SELECT_DESTINATIONS = f"""
+    SELECT destination_id, service, webhook_secret, language, event_types, is_suspended, person_id::text,
+        (SELECT name FROM tokens WHERE token_id = d.person_id), {HAS_ACCESS}, summary.*
+    FROM destinations d, LATERAL (
+        SELECT bool_or(is_test_pending), max(last_delivered_at), max(failure_count),
+            max(failure_count) >= {PERMANENT_FAILURE_COUNT} AND {HAS_ACCESS},
+            coalesce(jsonb_agg(r ORDER BY label)
+                FILTER (WHERE recipient_key <> '' OR failure_count > 0), '[]')
+        FROM recipients r WHERE (r.ranch_id, r.destination_id) = (d.ranch_id, d.destination_id)
+    ) AS summary
+    WHERE url IS NOT NULL
+"""
 
 
-class NewDestination(NamedTuple):
+class DestinationChange(NamedTuple):
+    """A request to change a destination. It is limited to those of `only_person_id`, unless that is None."""
+
     ranch_id: str
     destination_id: str
+    author: str
+    only_person_id: str | None = None
+    attempt: Attempt | None = None
+
+
+class Address(NamedTuple):
     url: str
     service: str
     webhook_secret: str | None
-    language: str | None
-    event_types: list[EventType] | None
-    may_replace: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,111 +53,155 @@ class DestinationRecord:
     webhook_secret: str | None
     language: str
     event_types: list[EventType]
+    is_suspended: bool
+    person_id: str | None
+    person_name: str | None
+    has_access: bool
     is_test_pending: bool
     last_delivered_at: datetime | None
     failure_count: int
-    is_suspended: bool
+    is_failing: bool
+    recipients: list[dict[str, Any]]
 
 
 async def put_destination(
-    database: Database, destination: NewDestination, attempt: Attempt | None = None
+    database: Database,
+    change: DestinationChange,
+    address: Address,
+    settings: dict[str, Any],
+    may_replace: bool,
 ) -> DestinationRecord:
-    """An existing destination keeps its undelivered events, omitted fields and, for the same URL, secret."""
+    """An existing one keeps its undelivered events, omitted settings and, for the same URL, secret."""
     async with database.write() as connection:
-        await fetch_ranch(connection, destination.ranch_id)
-        if not await claim_request(connection, attempt):
-            return await _fetch_destination(connection, destination.ranch_id, destination.destination_id)
-        rows = await connection.fetch(
-            f"""
-            INSERT INTO destinations AS d (
-                ranch_id, destination_id, url, service, webhook_secret, language, event_types,
-                delivered_sequence
+        await fetch_ranch(connection, change.ranch_id)
+        if await claim_request(connection, change.attempt):
+            await _save_address(connection, change, address, may_replace)
+            await _save_settings(connection, change, settings)
+            await _log_change(
+                connection, change, "destination_saved", settings | {"service": address.service}
             )
-            SELECT $1, $2, $3, $4, $5, coalesce($6, 'en'), coalesce($7, $9::text[]),
-                coalesce(max(last_sequence), 0)
-            FROM event_counters WHERE ranch_id = $1
-            ON CONFLICT (ranch_id, destination_id) DO UPDATE SET
-                url = $3, service = $4, failure_count = 0,
-                language = CASE WHEN d.url IS NULL THEN excluded.language ELSE coalesce($6, d.language) END,
-                event_types = CASE WHEN d.url IS NULL
-                    THEN excluded.event_types ELSE coalesce($7, d.event_types) END,
-                webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END,
-                delivered_sequence = CASE WHEN d.url IS NULL
-                    THEN excluded.delivered_sequence ELSE d.delivered_sequence END,
-                next_attempt_at = now(), is_suspended = false
-            WHERE $8 OR d.url IS NULL OR d.url = $3
-            RETURNING {_COLUMNS}
-            """,
-            *destination,
-            _DEFAULT_EVENT_TYPES,
-        )
-        if not rows:
-            message = f"destination {destination.destination_id!r} has another URL, and replace is not set"
-            raise ConflictError(message, "destination_exists", name=destination.destination_id)
-    return DestinationRecord(*rows[0])
+        return await _fetch_destination(connection, change)
 
 
 async def update_destination(
-    database: Database,
-    ranch_id: str,
-    destination_id: str,
-    *,
-    language: str | None = None,
-    event_types: list[EventType] | None = None,
-    is_test_requested: bool = False,
-    attempt: Attempt | None = None,
+    database: Database, change: DestinationChange, settings: dict[str, Any]
 ) -> DestinationRecord:
+    """`settings` has any of the keys `language`, `event_types` and `person_id`."""
     async with database.write() as connection:
-        if not await claim_request(connection, attempt):
-            return await _fetch_destination(connection, ranch_id, destination_id)
-        rows = await connection.fetch(
-            f"""
-            UPDATE destinations SET language = coalesce($3, language),
-                event_types = coalesce($4, event_types), is_test_pending = is_test_pending OR $5
-            WHERE ranch_id = $1 AND destination_id = $2 AND url IS NOT NULL RETURNING {_COLUMNS}
-            """,
-            *(ranch_id, destination_id, language, event_types, is_test_requested),
-        )
-        return _require_record(rows, ranch_id, destination_id)
+        if await _claim_change(connection, change):
+            await _save_settings(connection, change, settings)
+            await _log_change(connection, change, "destination_changed", settings)
+        return await _fetch_destination(connection, change)
 
 
-async def delete_destination(
-    database: Database, ranch_id: str, destination_id: str, attempt: Attempt | None = None
-) -> None:
+async def request_test_message(database: Database, change: DestinationChange) -> DestinationRecord:
+    """A failing recipient is tried at once, so that whoever has repaired it sees the result."""
     query = f"""
-        UPDATE destinations
-        SET url = NULL, webhook_secret = NULL, is_test_pending = false, last_delivered_at = NULL,
-            is_suspended = false
-        WHERE ranch_id = $1 AND destination_id = $2 AND url IS NOT NULL RETURNING {_COLUMNS}
+        UPDATE recipients SET is_test_pending = true,
+            next_attempt_at = CASE WHEN failure_count > 0 THEN now() ELSE next_attempt_at END
+        WHERE {_IS_SELECTED}
     """
     async with database.write() as connection:
-        if await claim_request(connection, attempt):
-            _require_record(await connection.fetch(query, ranch_id, destination_id), ranch_id, destination_id)
+        if await _claim_change(connection, change):
+            await connection.execute(query, change.ranch_id, change.destination_id)
+        return await _fetch_destination(connection, change)
+
+
+async def delete_destination(database: Database, change: DestinationChange) -> None:
+    query = f"""UPDATE destinations SET url = NULL, webhook_secret = NULL, is_suspended = false
+        WHERE {_IS_SELECTED}"""
+    async with database.write() as connection:
+        if await _claim_change(connection, change):
+            await connection.execute(query, change.ranch_id, change.destination_id)
+            await delete_unused_recipients(connection)
+            await _log_change(connection, change, "destination_removed", {})
 
 
 async def list_destinations(
     database: Database, ranch_id: str, after: str, limit: int
 ) -> list[DestinationRecord]:
+    query = f"{_SELECT_DESTINATIONS} AND ranch_id = $1 AND destination_id > $2 ORDER BY 1 LIMIT $3"
     async with database.read() as connection:
         await fetch_ranch(connection, ranch_id)
-        rows = await connection.fetch(
-            f"""SELECT {_COLUMNS} FROM destinations
-            WHERE ranch_id = $1 AND destination_id > $2 AND url IS NOT NULL
-            ORDER BY destination_id LIMIT $3""",
-            *(ranch_id, after, limit),
-        )
+        rows = await connection.fetch(query, ranch_id, after, limit)
     return [DestinationRecord(*row) for row in rows]
 
 
-async def _fetch_destination(connection: Connection, ranch_id: str, destination_id: str) -> DestinationRecord:
-    rows = await connection.fetch(
-        f"SELECT {_COLUMNS} FROM destinations WHERE ranch_id = $1 AND destination_id = $2 AND url NOTNULL",
-        *(ranch_id, destination_id),
+async def _save_address(
+    connection: Connection, change: DestinationChange, address: Address, may_replace: bool
+) -> None:
+    query = f"DELETE FROM destinations WHERE {_IS_SELECTED} AND url IS NULL"
+    await connection.execute(query, change.ranch_id, change.destination_id)
+    is_saved = await connection.fetchval(
+        """
+        INSERT INTO destinations AS d (
+            ranch_id, destination_id, url, service, webhook_secret, language, event_types, person_id
+        )
+        VALUES ($1, $2, $3, $4, $5, 'en', $6, find_namesake($1, $2))
+        ON CONFLICT (ranch_id, destination_id) DO UPDATE SET url = $3, service = $4, is_suspended = false,
+            webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END
+        WHERE $7 OR d.url = $3 RETURNING true
+        """,
+        change.ranch_id,
+        change.destination_id,
+        address.url,
+        address.service,
+        address.webhook_secret,
+        _DEFAULT_EVENT_TYPES,
+        may_replace,
     )
-    return _require_record(rows, ranch_id, destination_id)
+    if not is_saved:
+        message = f"destination {change.destination_id!r} has another URL, and replace is not set"
+        raise ConflictError(message, "destination_exists", name=change.destination_id)
+    await add_placeholders(connection, change.ranch_id, change.destination_id)
 
 
-def _require_record(rows: list[asyncpg.Record], ranch_id: str, destination_id: str) -> DestinationRecord:
-    if not rows:
-        raise NotFoundError(f"destination {destination_id!r} does not exist in ranch {ranch_id!r}")
-    return DestinationRecord(*rows[0])
+async def _save_settings(connection: Connection, change: DestinationChange, settings: dict[str, Any]) -> None:
+    person_id = settings.get("person_id")
+    query = "SELECT true FROM tokens WHERE ranch_id = $1 AND person_id::text = $2 AND grants_access(tokens)"
+    if person_id and not await connection.fetchval(query, change.ranch_id, person_id):
+        raise InvalidInputError(f"person_id {person_id!r} has no access to ranch {change.ranch_id!r}")
+    await connection.execute(
+        f"""
+        UPDATE destinations SET language = coalesce($3, language), event_types = coalesce($4, event_types),
+            person_id = CASE WHEN $5 THEN $6 ELSE person_id END
+        WHERE {_IS_SELECTED}
+        """,
+        change.ranch_id,
+        change.destination_id,
+        settings.get("language"),
+        settings.get("event_types"),
+        "person_id" in settings,
+        person_id,
+    )
+
+
+async def _claim_change(connection: Connection, change: DestinationChange) -> bool:
+    """Lock the destination and check the permission. Return False if another attempt has made the change."""
+    if not await claim_request(connection, change.attempt):
+        return False
+    query = f"SELECT FROM destinations WHERE {_IS_SELECTED} FOR NO KEY UPDATE"
+    await connection.execute(query, change.ranch_id, change.destination_id)
+    await _fetch_destination(connection, change)
+    return True
+
+
+async def _fetch_destination(connection: Connection, change: DestinationChange) -> DestinationRecord:
+    query = f"{_SELECT_DESTINATIONS} AND {_IS_SELECTED}"
+    if (row := await connection.fetchrow(query, change.ranch_id, change.destination_id)) is None:
+        raise NotFoundError(
+            f"destination {change.destination_id!r} does not exist in ranch {change.ranch_id!r}"
+        )
+    record = DestinationRecord(*row)
+    if change.only_person_id not in (None, record.person_id):
+        raise ForbiddenError(
+            f"destination {record.id!r} is not yours, so changing it requires the role owner"
+        )
+    return record
+
+
+async def _log_change(
+    connection: Connection, change: DestinationChange, action: Action, details: dict[str, Any]
+) -> None:
+    entry = NewEntry(change.ranch_id, change.author, action, change.destination_id, details)
+    await append_entries(connection, [entry])

@@ -1,8 +1,8 @@
-"""At-least-once delivery of the event log.
+"""At-least-once delivery of the event log (journal/notification-progress.md).
 
-Each destination has a cursor in its ranch's log. Any node may lease a destination whose cursor is behind. It
-advances the cursor only after the destination has accepted the events, so another node repeats the delivery
-when the lease of a failed node expires.
+Each recipient has a cursor in its ranch's log. Any node may lease a recipient whose cursor is behind, and
+sends it one message. The cursor advances only after the recipient has accepted that, so another node repeats
+the message when the lease of a failed node expires.
 """
 
 from dataclasses import dataclass
@@ -11,45 +11,64 @@ from typing import Any
 
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Database
+from cuesta.storage.plans.herd_states import fetch_herds
+from cuesta.storage.ranches.event_log import NewEvent, append_events
+from cuesta.storage.ranches.transactions import read_ranch
 
 LEASE = timedelta(seconds=20)
 MESSAGE_INTERVAL = timedelta(seconds=10)  # Events within it share the next message.
 RETRY_STEP = timedelta(seconds=5)  # The delay grows by this much with each consecutive failure.
 MAX_RETRY_DELAY = timedelta(minutes=5)
 MAX_EVENTS_PER_MESSAGE = 1000
+PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try every size twice.
+
+# Whether the destination `d` belongs to the ranch, or to a person who still has access to it.
+HAS_ACCESS = """(d.person_id IS NULL
+    OR EXISTS (SELECT FROM tokens WHERE person_id = d.person_id AND grants_access(tokens)))"""
+_IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
 
 
 @dataclass(frozen=True, slots=True)
 class Lease:
     ranch_id: str
     destination_id: str
+    recipient_key: str
     ranch_name: str
     time_zone: str
     url: str
     webhook_secret: str | None
     language: str
     event_types: list[EventType]
+    has_access: bool
     is_test_pending: bool
+    size_limit: int | None
     delivered_sequence: int
     last_sequence: int
 
 
-async def lease_destinations(database: Database, limit: int) -> list[Lease]:
+async def lease_recipients(database: Database, limit: int) -> list[Lease]:
+    """The events of a person whose tokens a restore has suspended wait for the operator's decision."""
     async with database.write() as connection:
         rows = await connection.fetch(
-            """
+            f"""
             WITH due AS (
-                SELECT ranch_id, destination_id, coalesce(last_sequence, 0) AS last_sequence
-                FROM destinations d LEFT JOIN event_counters USING (ranch_id)
-                WHERE next_attempt_at <= now() AND (is_test_pending OR last_sequence > delivered_sequence)
-                    AND url IS NOT NULL AND NOT is_suspended
-                ORDER BY failure_count, next_attempt_at LIMIT $1 FOR UPDATE OF d SKIP LOCKED
+                SELECT ranch_id, destination_id, recipient_key, url, webhook_secret, language, event_types,
+                    {HAS_ACCESS} AS has_access, coalesce(last_sequence, 0) AS last_sequence
+                FROM recipients r JOIN destinations d USING (ranch_id, destination_id)
+                LEFT JOIN event_counters USING (ranch_id)
+                WHERE next_attempt_at <= now() AND url IS NOT NULL AND NOT is_suspended
+                    AND (is_test_pending OR last_sequence > delivered_sequence OR recipient_key = '')
+                    AND ({HAS_ACCESS}
+                        OR NOT EXISTS (SELECT FROM tokens t WHERE person_id = d.person_id AND t.is_suspended))
+                ORDER BY failure_count, next_attempt_at LIMIT $1 FOR UPDATE OF r SKIP LOCKED
             )
-            UPDATE destinations d SET next_attempt_at = now() + $2
-            FROM due JOIN ranches r USING (ranch_id)
-            WHERE (d.ranch_id, d.destination_id) = (due.ranch_id, due.destination_id)
-            RETURNING d.ranch_id, d.destination_id, r.name, r.time_zone, url, webhook_secret, language,
-                event_types, is_test_pending, delivered_sequence, due.last_sequence
+            UPDATE recipients r SET next_attempt_at = now() + $2
+            FROM due JOIN ranches USING (ranch_id)
+            WHERE (r.ranch_id, r.destination_id, r.recipient_key)
+                = (due.ranch_id, due.destination_id, due.recipient_key)
+            RETURNING r.ranch_id, r.destination_id, r.recipient_key, name, time_zone, url, webhook_secret,
+                language, event_types, has_access, is_test_pending, size_limit, delivered_sequence,
+                due.last_sequence
             """,
             limit,
             LEASE,
@@ -57,44 +76,89 @@ async def lease_destinations(database: Database, limit: int) -> list[Lease]:
     return [Lease(*row) for row in rows]
 
 
-async def read_undelivered_events(database: Database, lease: Lease) -> tuple[list[dict[str, Any]], int]:
-    """Return the next events that the destination subscribes to, and the cursor after them."""
+async def read_undelivered_events(
+    database: Database, lease: Lease, now: float
+) -> tuple[list[dict[str, Any]], int]:
+    """Return the next events that the recipient is to be told of, and the cursor after them."""
     rows = await database.fetch(
         """
         SELECT sequence, type, to_timestamp(occurred_at) AS occurred_at, dev_eui, edit_id, details, animal_id,
-            coalesce(details ->> 'herd_id', herd_id) AS herd_id
-        FROM events LEFT JOIN collars USING (ranch_id, dev_eui)
-        WHERE ranch_id = $1 AND sequence > $2 AND sequence <= $3 AND type = ANY ($4)
+            herd_id
+        FROM described_events WHERE ranch_id = $1 AND sequence > $2 AND sequence <= $3 AND type = ANY ($4)
         ORDER BY sequence LIMIT $5
         """,
-        *(lease.ranch_id, lease.delivered_sequence, lease.last_sequence, lease.event_types),
+        lease.ranch_id,
+        lease.delivered_sequence,
+        lease.last_sequence,
+        lease.event_types,
         MAX_EVENTS_PER_MESSAGE,
     )
     cursor = rows[-1]["sequence"] if len(rows) == MAX_EVENTS_PER_MESSAGE else lease.last_sequence
+    if any(row["type"] == "herd_ready" for row in rows):
+        # A farmer opens the gate on this message, so it is sent only while it is true.
+        async with read_ranch(database, lease.ranch_id, now) as ranch:
+            herds = await fetch_herds(ranch, None)
+        ready_edit_ids = {herd.due_move.edit_id for herd in herds if herd.readiness == "ready"}
+        rows = [row for row in rows if row["type"] != "herd_ready" or row["edit_id"] in ready_edit_ids]
     return [dict(row) for row in rows], cursor
 
 
-async def record_delivery(database: Database, lease: Lease, cursor: int, is_message_sent: bool) -> None:
-    interval = MESSAGE_INTERVAL if is_message_sent and cursor == lease.last_sequence else timedelta()
-    async with database.write() as connection:
-        await connection.execute(
-            """
-            UPDATE destinations SET delivered_sequence = greatest(delivered_sequence, $3),
-                is_test_pending = is_test_pending AND NOT $4, next_attempt_at = now() + $5,
-                last_delivered_at = CASE WHEN $6 THEN now() ELSE last_delivered_at END, failure_count = 0
-            WHERE ranch_id = $1 AND destination_id = $2
-            """,
-            *(lease.ranch_id, lease.destination_id, cursor, lease.is_test_pending, interval, is_message_sent),
-        )
+async def record_delivery(database: Database, lease: Lease, cursor: int) -> None:
+    is_complete = cursor == lease.last_sequence
+    await _update_recipient(
+        database,
+        lease,
+        """delivered_sequence = greatest(delivered_sequence, $4),
+        is_test_pending = is_test_pending AND NOT $5, next_attempt_at = now() + $6, size_limit = $7,
+        last_delivered_at = now(), failure_count = 0, failing_since = NULL, last_error = NULL""",
+        cursor,
+        lease.is_test_pending,
+        MESSAGE_INTERVAL if is_complete else timedelta(),
+        None if is_complete else lease.size_limit,
+    )
 
 
-async def record_failure(database: Database, lease: Lease) -> None:
+async def skip_events(database: Database, lease: Lease, cursor: int) -> None:
+    """Advance over events that needed no message. That says nothing about whether the recipient works."""
+    assignments = """delivered_sequence = greatest(delivered_sequence, $4),
+        is_test_pending = is_test_pending AND NOT $5, next_attempt_at = now()"""
+    await _update_recipient(database, lease, assignments, cursor, lease.is_test_pending)
+
+
+async def reduce_size_limit(database: Database, lease: Lease, size_limit: int) -> None:
+    """Make the recipient due again at once, for a message of at most `size_limit` bytes."""
+    await _update_recipient(database, lease, "size_limit = $4, next_attempt_at = now()", size_limit)
+
+
+async def record_failure(
+    database: Database, lease: Lease, reason: str, size_limit: int | None, now: float
+) -> None:
+    """Schedule the next attempt. A failure that has become permanent is an event for the other recipients."""
     async with database.write() as connection:
-        await connection.execute(
-            """
-            UPDATE destinations SET failure_count = failure_count + 1,
-                next_attempt_at = now() + least((failure_count + 1) * $3::interval, $4)
-            WHERE ranch_id = $1 AND destination_id = $2
+        failure_count = await connection.fetchval(
+            f"""
+            UPDATE recipients SET failure_count = failure_count + 1, last_error = $4, size_limit = $5,
+                failing_since = coalesce(failing_since, now()),
+                next_attempt_at = now() + least((failure_count + 1) * $6::interval, $7)
+            WHERE {_IS_LEASED_RECIPIENT} RETURNING failure_count
             """,
-            *(lease.ranch_id, lease.destination_id, RETRY_STEP, MAX_RETRY_DELAY),
+            lease.ranch_id,
+            lease.destination_id,
+            lease.recipient_key,
+            reason,
+            size_limit,
+            RETRY_STEP,
+            MAX_RETRY_DELAY,
         )
+        if failure_count == PERMANENT_FAILURE_COUNT:
+            details = {"destination_id": lease.destination_id}
+            await append_events(
+                connection, [NewEvent(lease.ranch_id, "notification_failing", now, details=details)]
+            )
+
+
+async def _update_recipient(database: Database, lease: Lease, assignments: str, *values: object) -> None:
+    """The parameters of the SQL `assignments` start at $4."""
+    async with database.write() as connection:
+        query = f"UPDATE recipients SET {assignments} WHERE {_IS_LEASED_RECIPIENT}"
+        await connection.execute(query, lease.ranch_id, lease.destination_id, lease.recipient_key, *values)

@@ -15,6 +15,7 @@ from cuesta.storage.plans.change_records import build_conflict
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
 from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission
+from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import LockedRanch
 
 
@@ -71,7 +72,11 @@ async def save_plan(
 
 async def release_ranch(ranch: LockedRanch, submission: Submission) -> Outcome:
     before = await load_plans(ranch)
-    return await save_change(ranch, submission, "release", before, editing.release_ranch(before))
+    outcome = await save_change(ranch, submission, "release", before, editing.release_ranch(before))
+    details = {"author": submission.author}
+    event = NewEvent(ranch.ranch_id, "ranch_released", ranch.now, None, outcome.edits[0].edit_id, details)
+    await append_events(ranch.connection, [event])
+    return outcome
 
 
 async def check_herd_version(ranch: LockedRanch, herd: Herd, expected_version: int | None) -> None:

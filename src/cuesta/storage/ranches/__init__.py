@@ -1,1 +1,1 @@
-"""Ranches, with their map features, tokens and events."""
+"""Ranches, with their map features and events."""

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
 
+from cuesta.domain.collar_keys import is_placeholder_key
 from cuesta.domain.ear_tags import normalize_ear_tag
 from cuesta.geometry.errors import quote_value
 from cuesta.geometry.files.collars import spreadsheet_numbers
@@ -38,6 +39,7 @@ def match_rows(
         _check_collar(row, collar, reactivate)
     _refuse_duplicates(rows, _compute_tag_key, "duplicate_ear_tag", "ear tag")
     _refuse_tags_in_use(rows, wearers, collars)
+    _refuse_unsafe_keys(rows, registered)
     spreadsheet_numbers.refuse_similar_ear_tags(rows, registered)
     _unify_herd_ids(rows, herds)
     for row in _iterate_included(rows):
@@ -91,6 +93,16 @@ def _refuse_duplicates(
             for refused, other in ((row, first), (first, row)):
                 message = f"the same {noun} is also on {format_location(other.sheet, other.line_number)}"
                 refused.leave_out("unusable", create_note(code, message, line_number=other.line_number))
+
+
+def _refuse_unsafe_keys(rows: Sequence[CollarRow], registered: Sequence[RegisteredCollar]) -> None:
+    stored_keys = {collar.dev_eui: collar.key for collar in registered}
+    rekeyed_rows = [row for row in _iterate_included(rows) if row.key != stored_keys.get(row.dev_eui or "")]
+    for row in rekeyed_rows:
+        if row.key and is_placeholder_key(row.key):
+            message = "the key is a placeholder, which anyone can guess; leave it empty to derive one"
+            row.leave_out("unusable", create_note("placeholder_key", message))
+    _refuse_duplicates(rekeyed_rows, lambda row: row.key, "duplicate_key", "key")
 
 
 def _refuse_tags_in_use(

@@ -12,7 +12,7 @@ from subprocess import PIPE
 from cuesta.forecast.inputs import ForecastInput
 from cuesta.schema.base import ResourceId
 from cuesta.schema.forecasts import Forecast, ForecastRequest
-from cuesta.server.api.access import ADMINISTRATOR_ONLY
+from cuesta.server.api.access import OPERATOR_ONLY, STAFF_ONLY
 from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
 from cuesta.server.api.forecasts.observation import observe_fleet
@@ -27,7 +27,7 @@ router = create_router("forecasts", prefix="/forecasts")
 _RENEWAL_INTERVAL_S = forecasts.LEASE.total_seconds() / 6
 
 
-@router.post("", status_code=202, dependencies=ADMINISTRATOR_ONLY)
+@router.post("", status_code=202, dependencies=OPERATOR_ONLY)
 async def start_forecast(context: Context, request: ForecastRequest, attempt: KeyedAttempt) -> Forecast:
     """Start a forecast, unless another is running. Poll it until its `status` is not `running`."""
     forecast_id = (attempt.request_id if attempt else secrets.token_bytes()).hex()[:16]
@@ -37,7 +37,7 @@ async def start_forecast(context: Context, request: ForecastRequest, attempt: Ke
     return await get_forecast(context, forecast_id)
 
 
-@router.get("/{forecast_id}", dependencies=ADMINISTRATOR_ONLY)
+@router.get("/{forecast_id}", dependencies=STAFF_ONLY)
 async def get_forecast(context: Context, forecast_id: ResourceId) -> Forecast:
     """Return one of the last 20 forecasts. The id `latest` selects the newest."""
     return Forecast.model_validate(await forecasts.get_forecast(context.database, forecast_id))

@@ -8,6 +8,7 @@ from typing import Annotated
 from fastapi import Query, Request
 from pydantic import ValidationError
 
+from cuesta.domain.collar_keys import KeyConsent
 from cuesta.domain.regrouping import FenceRemovalError
 from cuesta.geometry.files.collars.items import CollarFile, CollarRow, RegisteredCollar, import_collar_list
 from cuesta.geometry.files.collars.matching import match_rows
@@ -28,9 +29,9 @@ from cuesta.schema.imports import (
     CooperativeImportOptions,
     parse_numbers,
 )
-from cuesta.schema.people import Identity
+from cuesta.schema.people import Access
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
+from cuesta.server.api.access import MANAGER_ONLY, Caller, has_role
 from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.imports import approval
@@ -69,7 +70,7 @@ async def import_collars(
     return await _import_file(context, caller, await request.body(), attempt, options, ranch_id, None)
 
 
-@router.post("/imports/collars", openapi_extra=FILE_BODY, dependencies=ADMINISTRATOR_ONLY)
+@router.post("/imports/collars", openapi_extra=FILE_BODY, dependencies=MANAGER_ONLY)
 async def import_cooperative(
     context: Context,
     caller: Caller,
@@ -84,7 +85,7 @@ async def import_cooperative(
 
 async def _import_file(
     context: ApiContext,
-    caller: Identity,
+    caller: Access,
     content: bytes,
     attempt: Attempt | None,
     options: CollarImportOptions,
@@ -98,6 +99,8 @@ async def _import_file(
     new_ranches = await asyncio.to_thread(assign_ranches, file.rows, ranch_names, default_ranch_id)
     rows_by_ranch = await asyncio.to_thread(_group_valid_rows, file.rows)
     ranch_ids = sorted(rows_by_ranch)
+    # A changed row is saved only with the digest of its preview, which names each change of a key.
+    key_consent = KeyConsent(has_role(caller, "owner"), is_confirmed=True)
     timeout_s = TIMEOUT_S + len(file.rows) * TIMEOUT_PER_COLLAR_S + len(ranch_ids) * _TIMEOUT_PER_RANCH_S
     async with (
         context.database.write(timeout_s, lock_key=default_ranch_id, priority="preemptible") as connection,
@@ -114,7 +117,12 @@ async def _import_file(
             return await compute_in_transaction(connection, _build_result, file, [])
         change_digests = [
             await register_rows(
-                ranch, rows_by_ranch[ranch.ranch_id], caller.name, options.copy_plan_from, file.notes
+                ranch,
+                rows_by_ranch[ranch.ranch_id],
+                caller.name,
+                options.copy_plan_from,
+                file.notes,
+                key_consent,
             )
             for ranch in ranches
         ]

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from cuesta.domain.collar_keys import KeyConsent
 from cuesta.domain.regrouping import Regrouping
 from cuesta.geometry.files.collars.items import CollarRow
 from cuesta.geometry.files.notes import Note, create_note
@@ -15,7 +16,12 @@ FENCE_REMOVED = create_note("fence_removed", "its fence is removed, because that
 
 
 async def register_rows(
-    ranch: LockedRanch, rows: Sequence[CollarRow], author: str, copy_plan_from: str | None, notes: list[Note]
+    ranch: LockedRanch,
+    rows: Sequence[CollarRow],
+    author: str,
+    copy_plan_from: str | None,
+    notes: list[Note],
+    key_consent: KeyConsent,
 ) -> str | None:
     """Return the digest of the change set. The caller must check that a removed fence is confirmed."""
     registrations = [
@@ -26,7 +32,9 @@ async def register_rows(
     if not registrations:
         return None
     regrouping = Regrouping(copy_plan_from, confirm_fence_removal=True)
-    summary = (await register_collars(ranch, Submission(author), registrations, regrouping)).change.summary
+    summary = (
+        await register_collars(ranch, Submission(author), registrations, regrouping, key_consent)
+    ).change.summary
     _add_row_notes(rows, summary)
     notes += _list_herd_notes(ranch.ranch_id, summary)
     return summary.change_set.digest

@@ -1,0 +1,74 @@
+"""``cuesta devices``: the devices of the person who is logged in."""
+
+import asyncio
+import socket
+from typing import Annotated
+
+import typer
+
+from cuesta.cli.common.errors import CommandError
+from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.people.common import DeviceOption, print_invitation
+from cuesta.cli.ranch.account import log_in
+from cuesta.client.api import CuestaClient
+from cuesta.client.transport import ApiError, InvalidArgumentError, RetryPolicy, UnavailableError
+from cuesta.schema.people import CreatedToken, Device
+
+app = typer.Typer()
+
+_COLUMNS: Columns[Device] = {
+    "Id": lambda device: device.id,
+    "Device": lambda device: device.device_name,
+    "Status": lambda device: "this device" if device.is_current else device.status,
+    "Added": lambda device: device.created_at,
+    "Last used": lambda device: device.last_used_at,
+}
+
+
+@app.command("list")
+@api_command
+async def list_devices(session: Session) -> None:
+    """List your devices, with the last use of each."""
+    await session.print_items(session.client.list_own_devices(), _COLUMNS)
+
+
+@app.command("invite")
+@api_command
+async def invite_device(session: Session) -> None:
+    """Print a link that signs another device in to all the ranches of this one."""
+    print_invitation(session, await session.client.invite_own_device())
+
+
+@app.command("accept")
+def accept_invitation(
+    link: Annotated[str, typer.Argument(help="An invitation's link.")], device_name: DeviceOption = None
+) -> None:
+    """Accept an invitation on this machine, and log in with it."""
+    url, _, code = link.partition("/console/#invitation=")
+    if not code:
+        raise CommandError("LINK must have the form https://HOST/console/#invitation=CODE")
+
+    async def exchange_code() -> CreatedToken:
+        async with CuestaClient(url, code) as client:
+            return await client.accept_invitation(device_name or socket.gethostname())
+
+    try:
+        token = asyncio.run(exchange_code())
+    except (ApiError, InvalidArgumentError, UnavailableError) as error:
+        raise CommandError(str(error)) from None
+    log_in(
+        as_json=False,
+        url=url,
+        token=token.token,
+        data_directory=None,
+        selected_ranch_id=token.ranch_id,
+        retry_timeout_s=RetryPolicy().timeout_s,
+    )
+
+
+@app.command("revoke")
+@api_command
+async def revoke_device(session: Session, device_id: str) -> None:
+    """Revoke one of your devices in all the ranches of this one."""
+    await session.client.revoke_own_device(device_id)
+    session.print_result({"revoked": device_id}, f"Revoked device {device_id}.")

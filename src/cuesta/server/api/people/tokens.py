@@ -1,0 +1,85 @@
+"""What the routes for people share: deriving secrets, saving tokens, and grouping them by person."""
+
+import hmac
+import json
+import secrets
+from collections import defaultdict
+
+from cuesta.schema.base import Page
+from cuesta.schema.people import (
+    Access,
+    AccessLogEntry,
+    CreatedToken,
+    Invitation,
+    Person,
+    StaffTokenRequest,
+    Token,
+    TokenRequest,
+)
+from cuesta.server.api.access import TOKEN_PREFIX, hash_token
+from cuesta.server.api.context import ApiContext
+from cuesta.server.api.paging import build_page
+from cuesta.storage.people import access_log, tokens
+
+INVITATION_PREFIX = "invitation_"
+
+_Request = TokenRequest | StaffTokenRequest
+
+
+async def create_token(
+    context: ApiContext, caller: Access, ranch_id: str | None, request: _Request, key: str | None
+) -> CreatedToken:
+    token, secret = await _save_token(context, caller, ranch_id, request, key, TOKEN_PREFIX)
+    return CreatedToken(**dict(token), token=secret)
+
+
+async def create_invitation(
+    context: ApiContext, caller: Access, ranch_id: str | None, request: _Request, key: str | None
+) -> Invitation:
+    token, secret = await _save_token(context, caller, ranch_id, request, key, INVITATION_PREFIX)
+    return Invitation(**dict(token), code=secret)
+
+
+async def list_people(context: ApiContext, ranch_id: str | None) -> Page[Person]:
+    records = await tokens.list_tokens(context.database, ranch_id)
+    devices_by_person = defaultdict(list)
+    for record in sorted(records, key=lambda record: (record.name.casefold(), record.created_at)):
+        if record.status in ("active", "invited"):
+            devices_by_person[record.person_id].append(Token.model_validate(record))
+    people = [
+        Person(id=person_id, name=devices[0].name, role=devices[0].role, devices=devices)
+        for person_id, devices in devices_by_person.items()
+    ]
+    return Page(items=people, next_cursor=None)
+
+
+async def list_log_entries(
+    context: ApiContext, ranch_id: str | None, cursor: str | None, limit: int
+) -> Page[AccessLogEntry]:
+    entries = await access_log.list_entries(context.database, ranch_id, cursor, limit + 1)
+    return build_page([AccessLogEntry.model_validate(each) for each in entries], limit, lambda each: each.id)
+
+
+def derive_secret(context: ApiContext, prefix: str, idempotency_key: str | None, *inputs: str | None) -> str:
+    """Derivation lets a retry return the same secret although only its hash is stored."""
+    message = json.dumps([prefix, idempotency_key or secrets.token_hex(), *inputs])
+    return prefix + hmac.digest(context.settings.signing_key, message.encode(), "sha256").hex()
+
+
+async def _save_token(
+    context: ApiContext, caller: Access, ranch_id: str | None, request: _Request, key: str | None, prefix: str
+) -> tuple[Token, str]:
+    secret = derive_secret(context, prefix, key, caller.token_id, ranch_id, request.model_dump_json())
+    # An owner cannot extend their own access by creating a token.
+    expires_at = min(filter(None, (request.expires_at, caller.expires_at)), default=None)
+    token = tokens.NewToken(
+        ranch_id,
+        request.name,
+        request.role,
+        expires_at,
+        hash_token(secret),
+        caller.token_id,
+        request.device_name,
+    )
+    record = await tokens.save_token(context.database, token, is_invitation=prefix == INVITATION_PREFIX)
+    return Token.model_validate(record), secret

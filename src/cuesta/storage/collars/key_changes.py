@@ -1,0 +1,54 @@
+"""Checks and records the keys that a request gives to collars."""
+
+from collections.abc import Sequence
+
+from cuesta.domain.collar_keys import KeyConsent, is_placeholder_key
+from cuesta.storage.collars.rows import Registration
+from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError
+from cuesta.storage.people.access_log import NewEntry, append_entries
+from cuesta.storage.ranches.transactions import LockedRanch
+
+
+async def admit_keys(
+    ranch: LockedRanch, author: str, registrations: Sequence[Registration], consent: KeyConsent
+) -> None:
+    """Call before the rows are written. A key that a collar already has is always accepted."""
+    if not any(each.key for each in registrations):
+        return
+    rows = await ranch.connection.fetch(
+        "SELECT dev_eui, key FROM collars WHERE ranch_id = $1", ranch.ranch_id
+    )
+    stored_keys = {row["dev_eui"]: row["key"] for row in rows}
+    holders: dict[bytes, str] = {}
+    async for batch in iterate_batches(registrations):
+        for each in batch:
+            if each.key and each.key != stored_keys.get(each.dev_eui):
+                _check_new_key(each.dev_eui, each.key, holders.setdefault(each.key, each.dev_eui))
+    if changed_dev_euis := sorted(stored_keys.keys() & holders.values()):
+        _check_consent(changed_dev_euis[0], consent)
+        entries = [
+            NewEntry(ranch.ranch_id, author, "key_changed", dev_eui, {}) for dev_eui in changed_dev_euis
+        ]
+        await append_entries(ranch.connection, entries)
+
+
+def _check_new_key(dev_eui: str, key: bytes, first_holder: str) -> None:
+    if is_placeholder_key(key):
+        message = f"the key of collar {dev_eui} is a placeholder, which anyone can guess"
+        raise InvalidInputError(message, "placeholder_key", dev_eui=dev_eui)
+    if first_holder != dev_eui:
+        message = f"collars {first_holder} and {dev_eui} have the same key; each needs its own"
+        raise InvalidInputError(message, "duplicate_key", dev_eui=dev_eui)
+
+
+def _check_consent(dev_eui: str, consent: KeyConsent) -> None:
+    if not consent.is_owner:
+        message = f"changing the key of collar {dev_eui} requires the role owner"
+        raise ForbiddenError(message, "key_change_forbidden", dev_eui=dev_eui)
+    if not consent.is_confirmed:
+        message = (
+            f"the key of collar {dev_eui} would change, and it gets no fence unless it holds the new one; "
+            "confirm_key_change is not set"
+        )
+        raise ConflictError(message, "key_change", dev_eui=dev_eui)
