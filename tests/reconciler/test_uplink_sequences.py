@@ -64,7 +64,7 @@ def test_webhooks_that_are_retried_after_equal_delays_are_no_restart(ranch):
 
 
 @pytest.mark.parametrize("latest_session_id", ["", "rejoined"])
-def test_replay_that_looks_like_a_counter_reset_changes_no_position_or_escape(ranch, latest_session_id):
+def test_replay_that_looks_like_a_counter_reset_changes_no_position_or_containment(ranch, latest_session_id):
     collar = ranch.add_collar(FIRST)
     ranch.run_transfer(collar)
     outside = collar.build_report((CENTER[0] + 5000, CENTER[1]), 90)
@@ -76,8 +76,10 @@ def test_replay_that_looks_like_a_counter_reset_changes_no_position_or_escape(ra
     expected = CENTER, ranch.now, Containment.CONTAINED
     for uplink in old_uplinks:
         ranch.now += 30
-        assert ranch.handle_event(structs.replace(uplink, received_at=ranch.now)) == NO_COMMANDS
+        commands = ranch.handle_event(structs.replace(uplink, received_at=ranch.now))
+        assert structs.replace(commands, escape_contact=None) == NO_COMMANDS
     [contact] = ranch.reconciler.drain_contacts()
+    assert len({each.digest for each in contact.containment_reports if each.is_escaped}) == len(old_uplinks)
     assert (contact.position, contact.position_at, contact.containment) == expected
 
 
@@ -170,10 +172,12 @@ def test_position_keeps_its_time_while_the_collar_has_no_fix(ranch):
 def test_every_copy_of_an_escape_needs_a_commit_until_it_is_resolved(ranch):
     collar = ranch.add_collar(FIRST)
     ranch.run_transfer(collar)
-    uplink = structs.replace(ranch.build_uplink(collar), payload=collar.build_report((0, 0), 80))
+    uplink = structs.replace(
+        ranch.build_uplink(collar), payload=collar.build_report((CENTER[0] + 5000, CENTER[1]), 80)
+    )
     assert ranch.reconciler.needs_commit(uplink)
     contact = ranch.handle_event(uplink).escape_contact
     assert contact.containment is Containment.ESCAPED
     assert ranch.handle_event(uplink).escape_contact == contact
-    ranch.reconciler.resolve_escape(contact)
+    ranch.reconciler.resolve_escape(contact, is_escaped=True)
     assert ranch.handle_event(uplink) == NO_COMMANDS

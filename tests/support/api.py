@@ -19,7 +19,7 @@ from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError, RetryPolicy
 from cuesta.geometry.geojson import parse_fence
 from cuesta.protocol.fence import NO_FENCE, Assignment, snap_point
-from cuesta.protocol.records import ClaimResult, Contact, ReceiptClaim
+from cuesta.protocol.records import ClaimResult, ReceiptClaim
 from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag, derive_collar_key
 from cuesta.reconciler.airtime.gateways import GatewayLoad
@@ -37,6 +37,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
+from tests.support.storage import build_contact
 
 ADMIN_TOKEN = "administrator-token"
 FLEET_KEY = bytes(range(32))
@@ -217,7 +218,7 @@ class SampleRanch:
             "fragment_count": 0,
             "condition": None,
         }
-        await write_contacts(self.database, [Contact(dev_eui, self.now - age_s, **values | fields)])
+        await write_contacts(self.database, [build_contact(dev_eui, self.now - age_s, **values | fields)])
 
 
 @contextlib.asynccontextmanager

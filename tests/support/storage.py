@@ -7,7 +7,8 @@ from msgspec import structs
 from cuesta.domain.regrouping import Regrouping
 from cuesta.domain.state import EditDraft
 from cuesta.protocol.fence import NO_FENCE, Fence
-from cuesta.protocol.records import Contact, ReceiptClaim
+from cuesta.protocol.records import Contact, ContainmentReport, ReceiptClaim
+from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag
 from cuesta.server.api.collar_views import convert_collar
 from cuesta.storage.collars.changes import load_ranch
@@ -40,9 +41,24 @@ BULLS = [BULL_1, BULL_2]
 
 
 def build_contact(dev_eui, seen_at, **values):
-    return structs.replace(
+    """Build the contact of a live uplink, with the containment report that the reconciler would add."""
+    contact = structs.replace(
         Contact(dev_eui, seen_at, None, None, None, None, None, "g1", -90.0, 0, 0, None), **values
     )
+    if contact.containment in (None, Containment.NOT_ENTERED) or "containment_reports" in values:
+        return contact
+    frame_counter = round(seen_at * 1e6)
+    report = ContainmentReport(
+        digest=frame_counter * len(Containment) + contact.containment,
+        session=0,
+        frame_counter=frame_counter,
+        may_be_replay=False,
+        reported_at=seen_at,
+        version=contact.reported_version or 0,
+        containment=Containment(contact.containment),
+        position=contact.position,
+    )
+    return structs.replace(contact, containment_reports=(report,))
 
 
 def build_claim(record, kind=ReceiptKind.CONFIRMED, received_at=START):

@@ -20,6 +20,7 @@ CollarFlag = Literal[
     "not_receiving",
     "key_mismatch",
     "malformed_report",
+    "implausible_position",
     "storage_lost",
     "wrong_clock",
     "no_valid_time",
@@ -44,6 +45,7 @@ class CollarFacts(NamedTuple):
     lacks_valid_time: bool = False
     reports_older_version: bool = False  # Than its confirmed one.
     awaits_report: bool = False  # It has not reported its active version since a restore.
+    is_contradicted: bool = False  # A report that is newer than its receipt names another active version.
 
     @property
     def is_unreachable(self) -> bool:
@@ -96,7 +98,7 @@ def get_collar_readiness(facts: CollarFacts, due_version: int) -> Readiness:
     # A collar that does not answer the storage probe cannot prove its loss.
     may_have_lost_fence = facts.reports_older_version and facts.is_unreachable
     is_uncertain = facts.unknown_version or may_have_lost_fence or facts.awaits_report
-    if facts.confirmed_version == due_version and not is_uncertain:
+    if facts.confirmed_version == due_version and not (is_uncertain or facts.is_contradicted):
         return "ready"
     return "needs_attention" if facts.is_silent or facts.condition or facts.unknown_version else "waiting"
 

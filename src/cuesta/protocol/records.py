@@ -4,6 +4,7 @@ Times are Unix seconds on the backend's clock.
 """
 
 from enum import Enum
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -33,6 +34,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     capabilities: Capabilities | None = None  # None for a protocol 1 collar, or one that has not been heard.
     may_be_ahead_of_backup: bool = False  # It has acknowledged no version from after the latest restore.
     confirmed_fence: Fence | None = None  # None if it is unknown.
+    reported_version: int = 0  # The active version in its latest contact.
 
     @property
     def last_version(self) -> int:
@@ -69,11 +71,37 @@ class StorageLoss(Struct, frozen=True, gc=False):
 
 
 class Condition(Enum):
-    """Why delivery to a collar that transmits makes no progress."""
+    """A fault of a collar that transmits. Most of them stop its delivery."""
 
     NOT_RECEIVING = "not_receiving"
     KEY_MISMATCH = "key_mismatch"
     MALFORMED_REPORT = "malformed_report"
+    IMPLAUSIBLE_POSITION = "implausible_position"
+
+
+class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
+    """A report of an escape, or an *inside report*: one of a contained animal or of a removed fence.
+
+    It is stored as JSON, so add fields only at the end.
+    """
+
+    # After a counter reset, an uplink continues another only if its counter is at most this much higher.
+    MAX_FRAME_GAP: ClassVar[int] = 32
+
+    digest: int  # Equal for all copies and replays of the uplink.
+    session: int
+    frame_counter: int
+    may_be_replay: bool  # False if it was the collar's latest uplink, with its session's highest counter.
+    reported_at: float
+    version: int
+    containment: Containment
+    position: Point | None
+    # For an escaped report that arrived late: the counter of the first inside report after it, if known.
+    return_counter: int | None = None
+
+    @property
+    def is_escaped(self) -> bool:
+        return self.containment is Containment.ESCAPED
 
 
 class Contact(Struct, frozen=True, gc=False):
@@ -97,4 +125,7 @@ class Contact(Struct, frozen=True, gc=False):
     has_valid_time: bool | None = None
     handover: HandoverState | None = None
     late_activation_s: int = 0  # The span of the reports that have shown a due move as not active.
+    reported_at: float | None = None  # The collar had `reported_version` active at this time or later.
+    # Only these start or end an escape. They count even if the contact is not the latest.
+    containment_reports: tuple[ContainmentReport, ...] = ()
     ranch_id: str = ""  # The ranch that handled the uplink. The server sets it before a write.

@@ -1,7 +1,7 @@
 """Reconciles one ranch: network server events in, commands out.
 
 All state here can be rebuilt from the database and the next uplinks. An uplink that is not the collar's
-latest can only yield receipt claims and a proved storage loss, which the database records idempotently.
+latest can only yield receipt claims, an escape and a proved storage loss, which the database records once.
 
 `now` is the backend's clock. Timestamps are converted to it here, so the dispatcher sees no other time.
 """
@@ -16,9 +16,14 @@ from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
-from cuesta.protocol.report import Containment, Report, decode_report
+from cuesta.protocol.report import Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.ledger import AirtimeClaim
+from cuesta.reconciler.collars.observing import (
+    has_unsaved_escape,
+    observe_earlier_report,
+    observe_latest_report,
+)
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
 from cuesta.reconciler.collars.storage_loss import detect_storage_loss
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
@@ -46,7 +51,7 @@ class Commands(Struct, frozen=True, gc=False):
     queue_update: QueueUpdate | None
     claims: list[ReceiptClaim]
     storage_loss: StorageLoss | None
-    escape_contact: Contact | None = None  # It starts or ends an escape, and must not wait for a batch.
+    escape_contact: Contact | None = None  # It reports an escape or its end, and must not wait for a batch.
     airtime_claim: AirtimeClaim | None = None  # It must be paid before `queue_update` is sent.
     enqueue_at: float | None = None  # `queue_update` must not be sent earlier.
 
@@ -114,7 +119,7 @@ class RanchReconciler:
         """Return whether a known collar's `uplink` has a new receipt or escape. This changes no state."""
         report, collar = _read_report(uplink), self._collars[uplink.dev_eui]
         return report is not None and (
-            collar.is_escaped_after(report) > collar.record.is_escaped
+            has_unsaved_escape(collar, uplink, report)
             or bool(collar.list_claims(uplink, report, uplink.received_at))
         )
 
@@ -135,9 +140,10 @@ class RanchReconciler:
             if not loss.is_new:
                 collar.reissued_at = loss.received_at
 
-    def resolve_escape(self, contact: Contact) -> None:
+    def resolve_escape(self, contact: Contact, is_escaped: bool) -> None:
+        """Record that `contact` is durable, and whether the database has an escape in progress."""
         if collar := self._collars.get(contact.dev_eui):
-            is_escaped = contact.containment is Containment.ESCAPED
+            collar.observation.remove_saved_reports(contact.containment_reports)
             collar.record = structs.replace(collar.record, is_escaped=is_escaped)
 
     def drain_contacts(self) -> list[Contact]:
@@ -189,13 +195,20 @@ class RanchReconciler:
             queue_update = self._apply_new_uplink(collar, uplink, report, received_at, frame_gap)
             self._dispatcher.accounting.record_answer(collar, uplink, frame_gap)
             transfer = collar.reported_transfer
+            if report:
+                observe_latest_report(collar, uplink, report, now)
+        elif report:
+            observe_earlier_report(collar, uplink, report, now)
         if report is None:
             return None
         claims = collar.list_claims(uplink, report, received_at)
         if transfer := report.progress.transfer if report.progress else transfer:
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
             storage_loss = detect_storage_loss(collar, delivery, transfer, report, received_at)
-        contact = self._build_contact(collar) if collar.is_escaped != collar.record.is_escaped else None
+        contact = None
+        if collar.observation.unsaved_reports:
+            contact = self._build_contact(collar)
+            self._contacted[uplink.dev_eui] = collar  # The periodic write repeats a commit that has failed.
         if queue_update or claims or storage_loss or contact:
             airtime_claim = enqueue_at = None
             reservation = self._dispatcher.accounting.reservations.get_reservation(uplink.dev_eui)
@@ -211,8 +224,6 @@ class RanchReconciler:
         previous_uplink_at, previous_receptions = collar.uplink_at, collar.receptions
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
-        if report and received_at < collar.order.provisional_until:
-            report = collar.remove_observations(report)
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.measure_link(collar, frame_gap)
         self.link_survey.record_uplink(collar, frame_gap)

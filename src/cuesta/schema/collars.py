@@ -26,6 +26,7 @@ ProbableCause = Literal[
     "unknown_version",
     "not_receiving",
     "malformed_report",
+    "implausible_position",
     "storage_lost",
     "wrong_clock",
     "no_valid_time",

@@ -8,7 +8,7 @@ from msgspec import Struct, field, structs
 
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
-from cuesta.protocol.fence import Assignment, Fence, Point, add_points
+from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, POWER_REDUCTION_DB, PollHint, Transfer
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim
 from cuesta.protocol.report import (
@@ -22,6 +22,7 @@ from cuesta.protocol.report import (
     TransferState,
 )
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.reconciler.collars.observations import Observation
 from cuesta.reconciler.collars.uplink_order import UplinkOrder, decode_order, encode_order
 from cuesta.reconciler.links.uplink_loss import LinkHistory
 
@@ -52,10 +53,7 @@ class CollarState(Struct, gc=False):
     stored: Receipt | None = None
     status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
     announced_capabilities: Capabilities | None = None
-    position: Point | None = None
-    position_at: float | None = None
-    battery_percent: int | None = None
-    is_escaped: bool = False
+    observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
     late_since: float = 0.0  # The time of the first report that showed a due move as not active.
     late_activation_s: int = 0  # From then to the latest such report.
@@ -108,7 +106,8 @@ class CollarState(Struct, gc=False):
             )
         self.record = record
         if record.last_seen_at > self.last_seen_at:
-            self.last_seen_at, self.is_escaped = record.last_seen_at, record.is_escaped
+            self.last_seen_at = record.last_seen_at
+            self.observation = Observation(unsaved_reports=self.observation.unsaved_reports)
             self.announced_capabilities = record.capabilities
             encoded_order = record.uplink_order
             self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
@@ -137,7 +136,8 @@ class CollarState(Struct, gc=False):
 
     def _normalize_receptions(self, uplink: Uplink) -> list[Reception]:
         """Return the receptions of `uplink`, with the `signal_dbm` that full transmit power would give."""
-        if uplink.frame_counter not in self.low_power_counters or self.progress.bitmap or self.is_escaped:
+        is_escaped = self.observation.containment is Containment.ESCAPED
+        if uplink.frame_counter not in self.low_power_counters or self.progress.bitmap or is_escaped:
             return uplink.receptions
         receptions = list(map(copy, uplink.receptions))
         for reception in receptions:
@@ -171,32 +171,6 @@ class CollarState(Struct, gc=False):
             self.reported_transfer = report.progress.transfer
         if report.stored and not (self.stored and _is_repeated(report.stored, self.stored)):
             self.stored = report.stored
-        self.is_escaped = self.is_escaped_after(report)
-        if telemetry := report.telemetry:
-            if telemetry.battery_percent is not None:
-                self.battery_percent = telemetry.battery_percent
-            if position := telemetry.position or self._resolve_offset(telemetry.offset):
-                self.position, self.position_at = position, self.last_seen_at
-
-    def remove_observations(self, report: Report) -> Report:
-        """Return `report` with what delivery needs, and with no news about the animal."""
-        containment = self.active.containment if self.active else Containment.NOT_ENTERED
-        active = report.active and ActiveSection(report.active.receipt, containment)
-        status = report.status
-        if status and self.status:
-            status = StatusSection(status.has_valid_time, self.status.handover, status.capabilities)
-        return Report(active, report.progress, report.stored, status=status)
-
-    def _resolve_offset(self, offset: Point | None) -> Point | None:
-        fence = self.find_fence(self.active.receipt.version) if self.active else None
-        return add_points(fence.rings[0][0], offset) if offset and fence and fence.rings else None
-
-    def is_escaped_after(self, report: Report) -> bool:
-        """An escape lasts until the animal is reported inside its fence, or the farmer removes the fence."""
-        active = report.active
-        if active is None or not active.receipt.version or active.containment is Containment.NOT_ENTERED:
-            return self.is_escaped
-        return active.containment is Containment.ESCAPED
 
     def merge_copy(self, uplink: Uplink) -> None:
         """Add the gateways of another copy of the latest uplink."""
@@ -271,19 +245,23 @@ class CollarState(Struct, gc=False):
         return bool(record.confirmed_version) or (has_later_version and not self.holds_withdrawn_move)
 
     def build_contact(self, condition: Condition | None = None, missing_count: int = 0) -> Contact:
-        active, progress = self.active, self.progress
+        observation, progress = self.observation, self.progress
         transfer = progress.transfer if progress.state is TransferState.RECEIVING else None
         reception = self.receptions[0] if self.receptions else None
         if self.invalid_receipt and self._is_reported(self.invalid_receipt):
             condition = Condition.KEY_MISMATCH
+        elif condition is None and observation.has_faulty_receiver:
+            condition = Condition.IMPLAUSIBLE_POSITION
         return Contact(
             dev_eui=self.record.dev_eui,
             seen_at=self.last_seen_at,
-            position=self.position,
-            position_at=self.position_at,
-            battery_percent=self.battery_percent,
-            containment=Containment.ESCAPED if self.is_escaped else active.containment if active else None,
-            reported_version=active.receipt.version if active else None,
+            position=observation.position,
+            position_at=observation.position_at,
+            battery_percent=observation.battery_percent,
+            containment=observation.containment,
+            reported_version=observation.version,
+            reported_at=observation.version_reported_at,
+            containment_reports=observation.list_reports(),
             reported_stored_version=self.stored.version if self.stored else None,
             gateway_id=reception.gateway_id if reception else None,
             rssi_dbm=reception.rssi_dbm if reception else None,
@@ -293,7 +271,7 @@ class CollarState(Struct, gc=False):
             uplink_order=encode_order(self.order),
             capabilities=self.announced_capabilities.to_int() if self.announced_capabilities else None,
             has_valid_time=self.status.has_valid_time if self.status else None,
-            handover=self.status.handover if self.status else None,
+            handover=observation.handover if self.status else None,
             late_activation_s=self.late_activation_s,
         )
 

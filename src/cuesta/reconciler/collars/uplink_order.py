@@ -12,13 +12,14 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.lorawan.events import Uplink
+from cuesta.protocol.records import ContainmentReport
 
 MAX_WEBHOOK_LATENCY_S = 5.0  # It includes the skew of synchronised clocks.
 RESTART_UPLINK_COUNT = 3
 # Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
 _MIN_RESTART_DURATION_S = 540.0  # Two idle report intervals, less their jitter.
-_MAX_FRAME_GAP = 32
-_ENDED_SESSION_COUNT = 4
+MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
+_ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
 _FINGERPRINT_COUNT = 16
 
@@ -47,6 +48,13 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     # Until this time, the latest uplinks can be a replay that no live uplink has interrupted yet.
     provisional_until: int = 0
     queue_address: str = ""  # Set while a fragment may be queued, so that the next owner can remove it.
+    # The highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be missing.
+    ended_frame_counters: tuple[int, ...] = ()
+
+    @property
+    def may_be_replay(self) -> bool:
+        """Whether the latest uplink is from a counter reset or a replay, which look the same."""
+        return self.frame_counter < self.max_frame_counter or self.provisional_until > 0
 
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
@@ -59,27 +67,37 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         session, counter = crc32(uplink.session_id.encode()), uplink.frame_counter
         fingerprint = crc32(uplink.payload, session ^ counter).to_bytes(_FINGERPRINT_BYTES)
         frame_gap = max(counter - self.frame_counter, 0) if session == self.session else 0
-        if frame_gap and counter > self.max_frame_counter:
+        max_counter = self.max_frame_counter if session == self.session else self._get_ended_counter(session)
+        is_unseen = counter > max_counter
+        # The live session continues at once after a replay of another session has displaced it.
+        if is_unseen and (frame_gap or (self.may_be_replay and session in self.ended_sessions)):
             self.candidate = None
-            if self.frame_counter < self.max_frame_counter:
-                self.provisional_until = 0
         elif fingerprint in self.fingerprints or not self._detect_restart(uplink, session, frame_gap, now):
             return None
+        if is_unseen:
+            self.provisional_until = 0
         if session != self.session:
             self.ended_sessions = (self.session, *self.ended_sessions)[:_ENDED_SESSION_COUNT]
-            self.session, self.max_frame_counter = session, counter
-        self.frame_counter = counter
-        self.max_frame_counter = max(self.max_frame_counter, counter)
+            ended_counters = self.max_frame_counter, *self.ended_frame_counters
+            self.ended_frame_counters = ended_counters[:_ENDED_SESSION_COUNT]
+        self.session, self.frame_counter, self.max_frame_counter = session, counter, max(max_counter, counter)
         self.max_timestamp = max(self.max_timestamp, uplink.received_at)
         self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
         return frame_gap
+
+    def _get_ended_counter(self, session: int) -> int:
+        """Return the highest counter of an earlier `session`, or -1 if that session is unknown."""
+        if session not in self.ended_sessions:
+            return -1
+        index = self.ended_sessions.index(session)
+        return self.ended_frame_counters[index] if index < len(self.ended_frame_counters) else 2**32
 
     def _detect_restart(self, uplink: Uplink, session: int, frame_gap: int, now: float) -> bool:
         """Return whether `uplink` begins or continues a new sequence of frame counters."""
         timestamp = uplink.received_at
         is_recent = timestamp > self.max_timestamp or abs(timestamp - now) <= MAX_WEBHOOK_LATENCY_S
         is_new_session = session != self.session and session not in self.ended_sessions
-        if is_recent and (is_new_session or 0 < frame_gap <= _MAX_FRAME_GAP):
+        if is_recent and (is_new_session or 0 < frame_gap <= ContainmentReport.MAX_FRAME_GAP):
             self.candidate = None
             if is_new_session:
                 self.provisional_until = 0

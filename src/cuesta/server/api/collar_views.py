@@ -73,7 +73,7 @@ def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[st
         "animal_id": collar.animal_id,
         "last_contact_at": collar.seen_at,
         "position": position,
-        "position_at": collar.position_at,
+        "position_at": collar.position_at if position else None,
         "probable_cause": _diagnose_delay(collar) if is_waiting and collar.retired_at is None else None,
     }
 

@@ -68,16 +68,15 @@ class Receipts:
             losses = self._losses_by_ranch[ranch.ranch_id]
             commits.append(losses.submit((loss.dev_eui, loss.confirmed_version), (ranch, loss)))
         if contact := commands.escape_contact:
-            commits.append(
-                self._escapes.submit(ranch.ranch_id, (contact.dev_eui, contact.seen_at), (ranch, contact))
-            )
+            key = contact.dev_eui, contact.containment_reports
+            commits.append(self._escapes.submit(ranch.ranch_id, key, (ranch, contact)))
         return commits
 
     async def _commit_escapes(self, batch: list[tuple[LoadedRanch, Contact]]) -> Sequence[bool]:
         contacts = [structs.replace(contact, ranch_id=ranch.ranch_id) for ranch, contact in batch]
-        await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)
+        escaped_dev_euis = await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)
         for ranch, contact in batch:
-            ranch.reconciler.resolve_escape(contact)
+            ranch.reconciler.resolve_escape(contact, contact.dev_eui in escaped_dev_euis)
         return [True] * len(batch)
 
     async def _commit_claims(self, batch: list[tuple[LoadedRanch, ReceiptClaim]]) -> Sequence[ClaimResult]:

@@ -33,11 +33,11 @@ _Versions = tuple[int, ...]
 _SELECT_COLLARS = f"""
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
-        capabilities IS NOT NULL AND (SELECT ranch_id = $1 FROM receipts r
+        (SELECT ranch_id = $1 FROM receipts r
             WHERE r.dev_eui = collars.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup,
-        has_wrong_clock, containment, uplink_order, gateway_id
+        has_wrong_clock, containment, reported_version, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
 """
@@ -151,6 +151,7 @@ async def _build_records(
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),
             has_wrong_clock=row["has_wrong_clock"],
+            reported_version=row["reported_version"] or 0,
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",
             gateway_id=row["gateway_id"] and intern(row["gateway_id"]),

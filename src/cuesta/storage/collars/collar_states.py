@@ -15,6 +15,7 @@ from cuesta.storage.plans.loading import decode_timeline
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 # The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
+# `counter_floor` is the time of the latest restore, in microseconds.
 FACT_COLUMNS = f"""
     desired_version, confirmed_version, stored_version, CASE
         WHEN coalesce(reported_version, 0) > confirmed_version
@@ -29,8 +30,11 @@ FACT_COLUMNS = f"""
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,
     (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version,
-    reported_version IS NULL AND confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)
-        AS awaits_report
+    confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)
+        AND (reported_version IS NULL OR reported_at < (SELECT counter_floor / 1e6 FROM installation)) IS TRUE
+        AS awaits_report,
+    (reported_version > confirmed_version
+        OR (reported_version < confirmed_version AND reported_at > confirmed_at)) IS TRUE AS is_contradicted
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 

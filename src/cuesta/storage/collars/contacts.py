@@ -1,20 +1,26 @@
 """Writes the latest uplink of each collar, in batches. An older uplink never replaces a newer one."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from operator import attrgetter
 
-from cuesta.event_types import EventType
+from asyncpg import Record
+
+from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import convert_to_degrees
-from cuesta.protocol.records import Contact
+from cuesta.protocol.records import Contact, ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.storage.collars.escapes import record_escapes
+from cuesta.storage.collars.incidents import HAS_UNFENCED_CHANGE, update_unfenced_periods
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
 _COPIED_COLUMNS = """
-    dev_eui, seen_at, containment, position_at, battery_percent, reported_version, reported_stored_version,
+    dev_eui, seen_at, reported_at, position_at, battery_percent, reported_version, reported_stored_version,
     gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, capabilities, has_valid_time,
     handover, late_activation_s
 """
+_HAS_NEW_POSITION = "excluded.longitude NOTNULL AND (excluded.position_at <= stored.position_at) IS NOT TRUE"
 # The parameter is a list of `Contact`s. As JSON, it costs a node a third as much as an array per column.
 _UPSERT_CONTACTS = f"""
     WITH batch AS (
@@ -23,26 +29,36 @@ _UPSERT_CONTACTS = f"""
             battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
             rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
-            late_activation_s int4
+            late_activation_s int4, reported_at float8
         )
-    ), written AS (
-        INSERT INTO contacts AS stored (
-            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, escaped_at, straggling_at
-        )
-        SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
-            CASE WHEN containment = {Containment.ESCAPED} THEN seen_at END,
-            CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END
-        FROM batch
-        WHERE dev_eui NOT IN (
+    ), admitted AS (
+        SELECT * FROM batch WHERE dev_eui NOT IN (
             SELECT dev_eui FROM batch AS source JOIN departures d USING (dev_eui, ranch_id)
             WHERE d.ranch_id <> (SELECT ranch_id FROM collars WHERE dev_eui = source.dev_eui)
         )
+    ), written AS (
+        INSERT INTO contacts AS stored (
+            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at
+        )
+        SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
+            nullif(containment, {Containment.ESCAPED}),
+            CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END
+        FROM admitted
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
-            containment = coalesce(excluded.containment, stored.containment),
-            longitude = coalesce(excluded.longitude, stored.longitude),
-            latitude = coalesce(excluded.latitude, stored.latitude),
-            position_at = coalesce(excluded.position_at, stored.position_at),
+            previous_seen_at = stored.seen_at,
+            containment = CASE
+                WHEN stored.containment = {Containment.ESCAPED} THEN stored.containment
+                WHEN excluded.reported_version <> stored.reported_version THEN excluded.containment
+                ELSE coalesce(excluded.containment, stored.containment)
+            END,
+            reported_at = CASE
+                WHEN excluded.reported_version <> stored.reported_version THEN excluded.reported_at
+                ELSE greatest(excluded.reported_at, stored.reported_at)
+            END,
+            longitude = CASE WHEN {_HAS_NEW_POSITION} THEN excluded.longitude ELSE stored.longitude END,
+            latitude = CASE WHEN {_HAS_NEW_POSITION} THEN excluded.latitude ELSE stored.latitude END,
+            position_at = greatest(excluded.position_at, stored.position_at),
             uplink_order = excluded.uplink_order,
             battery_percent = coalesce(excluded.battery_percent, stored.battery_percent),
             reported_version = coalesce(excluded.reported_version, stored.reported_version),
@@ -65,32 +81,42 @@ _UPSERT_CONTACTS = f"""
             straggling_at = CASE
                 WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at
                 ELSE excluded.straggling_at
-            END,
-            escaped_at = CASE
-                WHEN stored.containment = {Containment.ESCAPED} THEN stored.escaped_at
-                ELSE excluded.escaped_at
             END
         WHERE excluded.seen_at > stored.seen_at
-        RETURNING dev_eui, seen_at, escaped_at, straggling_at, longitude, latitude
+        RETURNING dev_eui, seen_at, previous_seen_at, longitude, latitude,
+            straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
+            {HAS_UNFENCED_CHANGE} AS has_unfenced_change
+    ), silences AS (
+        INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
+        SELECT dev_eui, 'silent', started_at, seen_at FROM written w, coalesce(
+            previous_seen_at, (SELECT registered_at FROM collars WHERE dev_eui = w.dev_eui)
+        ) AS started_at
+        WHERE seen_at - coalesce(previous_seen_at, 0) > {SILENCE_S} AND seen_at - started_at > {SILENCE_S}
     )
-    SELECT ranch_id, event_type, seen_at, dev_eui, longitude, latitude
-    FROM written JOIN collars USING (dev_eui), LATERAL (
-        VALUES ('animal_outside', escaped_at), ('animal_straggling', straggling_at)
-    ) AS event (event_type, started_at)
-    WHERE seen_at IN (escaped_at, straggling_at) AND started_at = seen_at
+    SELECT *, (SELECT ranch_id FROM collars WHERE dev_eui = changed.dev_eui) FROM (
+        SELECT * FROM (SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change) AS w
+        FULL JOIN (SELECT dev_eui FROM admitted WHERE dev_eui = ANY ($2)) AS escaping USING (dev_eui)
+    ) AS changed
 """
 
 
 async def write_contacts(
     database: Database, contacts: Iterable[Contact], lock_timeout_s: float | None = None
-) -> None:
+) -> set[str]:
     """Store the contacts of any number of ranches, with an event for each new escape or straggler.
 
-    A contact is discarded if its collar has been transferred out of `contact.ranch_id`.
+    A contact is discarded if its collar has been transferred out of `contact.ranch_id`. Return the DevEUIs
+    whose containment reports leave an escape in progress.
     """
-    latest = {each.dev_eui: each for each in sorted(contacts, key=attrgetter("dev_eui", "seen_at"))}
+    latest: dict[str, Contact] = {}
+    reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
+    for contact in sorted(contacts, key=attrgetter("dev_eui", "seen_at")):
+        latest[contact.dev_eui] = contact
+        reports[contact.dev_eui] += contact.containment_reports
     if not latest:
-        return
+        return set()
+    # An idle contact has one inside report, which matters only if the stored contact has an escape.
+    reporting_dev_euis = [key for key, each in reports.items() if each and (each[1:] or each[0].is_escaped)]
     async with database.write(lock_timeout_s=lock_timeout_s) as connection:
         # A separate statement, so that the snapshot of the upsert includes a transfer that held the lock.
         await connection.execute(
@@ -98,8 +124,41 @@ async def write_contacts(
             FROM unnest($1::text[]) AS ranch_id""",
             sorted({contact.ranch_id for contact in latest.values()}),
         )
-        rows = await connection.fetch(_UPSERT_CONTACTS, list(latest.values()))
-        await append_events(connection, [_build_event(*row) for row in rows])
+        rows = await connection.fetch(_UPSERT_CONTACTS, list(latest.values()), reporting_dev_euis)
+        rows = [row for row in rows if row["ranch_id"]]
+        ranch_ids = {row["dev_eui"]: row["ranch_id"] for row in rows}
+        dev_euis = ranch_ids.keys() & reporting_dev_euis | {
+            row["dev_eui"] for row in rows if row["is_escaped"]
+        }
+        relevant_reports = {dev_eui: reports[dev_eui] for dev_eui in sorted(dev_euis) if reports[dev_eui]}
+        escaped_dev_euis, events = await record_escapes(connection, relevant_reports, ranch_ids)
+        if rows:
+            await update_unfenced_periods(connection, list(ranch_ids))
+        events += [_build_straggler_event(row) for row in rows if row["is_new_straggler"]]
+        await append_events(connection, events)
+    return escaped_dev_euis
+
+
+async def forget_animals(connection: Connection, dev_euis: Collection[str], now: float) -> None:
+    """Erase the positions of collars that have left their animals, and end their incidents.
+
+    `position_at` becomes `now`, so that no later contact brings back an earlier position.
+    """
+    await connection.execute(
+        """
+        WITH erased AS (
+            UPDATE contacts
+            SET (longitude, latitude, position_at, containment, unfenced_since) = (NULL, NULL, $2, NULL, NULL)
+            WHERE dev_eui = ANY (ARRAY(
+                SELECT dev_eui FROM contacts WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE
+            )) RETURNING dev_eui
+        )
+        UPDATE incidents SET ended_at = greatest(started_at, $2), escape = NULL
+        WHERE dev_eui = ANY (ARRAY(TABLE erased)) AND ended_at = 'Infinity'
+        """,
+        dev_euis,
+        now,
+    )
 
 
 async def erase_position(connection: Connection, ranch_id: str, dev_eui: str) -> None:
@@ -112,8 +171,7 @@ async def erase_position(connection: Connection, ranch_id: str, dev_eui: str) ->
     )
 
 
-def _build_event(
-    ranch_id: str, event_type: EventType, time: float, dev_eui: str, longitude: int | None, latitude: int
-) -> NewEvent:
-    details = {} if longitude is None else {"position": convert_to_degrees((longitude, latitude))}
-    return NewEvent(ranch_id, event_type, time, dev_eui, details=details)
+def _build_straggler_event(row: Record) -> NewEvent:
+    position = row["longitude"], row["latitude"]
+    details = {} if row["longitude"] is None else {"position": convert_to_degrees(position)}
+    return NewEvent(row["ranch_id"], "animal_straggling", row["seen_at"], row["dev_eui"], details=details)

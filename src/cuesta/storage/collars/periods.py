@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from cuesta.storage.collars.contacts import forget_animals
 from cuesta.storage.ranches.transactions import LockedRanch
 
 # OFFSET 0 keeps each lookup an index scan: the statistics know nothing of a ranch that is being imported.
@@ -35,10 +36,17 @@ _START_PERIODS = """
     ) AS latest ON true
     WHERE dev_eui = ANY ($2) AND latest.ended_at IS DISTINCT FROM 'Infinity'
     ORDER BY cohort_id, dev_eui  -- Finishes the lookups before the table grows.
+    RETURNING dev_eui, index > 1 AND (
+        SELECT end_reason IN ('retired', 'replaced', 'transferred') OR animal_id <> periods.animal_id
+            OR (animal_id IS NOT NULL AND periods.animal_id IS NULL)
+        FROM periods previous WHERE dev_eui = periods.dev_eui AND index = periods.index - 1
+    ) AS is_reused
 """
 
 
 async def update_periods(ranch: LockedRanch, dev_euis: Collection[str]) -> None:
     """Make the periods of `dev_euis` agree with their rows. Call this before raising the version counter."""
-    for statement in (_END_PERIODS, _START_PERIODS):
-        await ranch.connection.execute(statement, ranch.ranch_id, dev_euis, ranch.plan_time)
+    await ranch.connection.execute(_END_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
+    rows = await ranch.connection.fetch(_START_PERIODS, ranch.ranch_id, dev_euis, ranch.plan_time)
+    if reused_dev_euis := [row["dev_eui"] for row in rows if row["is_reused"]]:
+        await forget_animals(ranch.connection, reused_dev_euis, ranch.plan_time)

@@ -15,6 +15,7 @@ import msgspec
 
 from cuesta.deploy.files import sync_directory
 from cuesta.domain.schedules import VERSION_BURST
+from cuesta.storage.collars.incidents import record_lost_period
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance.replaced_state import ReplacedState
@@ -77,6 +78,7 @@ async def restore_backup(
                 await _replace_tables(connection, archive, manifest, issued_version)
                 await apply_migrations(connection, list_migration_ids())
                 await replaced_state.apply_to_restored_data(connection, fleet_key)
+                await record_lost_period(connection, manifest.taken_at.timestamp())
     except (
         BadZipFile,
         KeyError,
@@ -96,6 +98,7 @@ async def finish_archive_restore(database: Database) -> None:
             "SELECT greatest(created_at, (SELECT max(seen_at) FROM nodes)) FROM installation"
         )
         await _advance_counters(connection, written_at, 0)
+        await record_lost_period(connection, written_at.timestamp())
         await suspend_unknown_tokens(connection)
         await suspend_unknown_destinations(connection)
         await mark_airtime_lost(connection)

@@ -1,4 +1,7 @@
-"""What a restore keeps of the database that it replaces: keys, access, notification URLs and airtime."""
+"""What a restore keeps of the database that it replaces.
+
+That is keys, access, notification URLs, airtime and the order of each collar's uplinks.
+"""
 
 from dataclasses import dataclass
 from typing import Self
@@ -24,6 +27,7 @@ class ReplacedState:
 
     @classmethod
     async def fetch(cls, connection: Connection) -> Self:
+        await _copy_uplink_orders(connection)
         return cls(*[await _dump_table(connection, table) for table in cls.__dataclass_fields__])
 
     async def apply_to_restored_data(self, connection: Connection, fleet_key: bytes | None) -> None:
@@ -38,6 +42,11 @@ class ReplacedState:
             raise FleetKeyError
         await _insert_missing_rows(connection, "signing_keys", self.signing_keys)
         await _insert_missing_rows(connection, "access_log", self.access_log)
+        await connection.execute(
+            """UPDATE contacts c SET uplink_order = r.uplink_order FROM replaced_uplink_orders r
+            WHERE r.dev_eui = c.dev_eui AND r.uplink_order <> ''
+            """
+        )
         await suspend_unknown_tokens(connection, self.tokens)
         await suspend_unknown_destinations(connection, self.destinations)
         await keep_replaced_airtime(
@@ -51,6 +60,18 @@ async def _insert_missing_rows(connection: Connection, table: str, rows: str) ->
         ON CONFLICT DO NOTHING""",
         rows,
     )
+
+
+async def _copy_uplink_orders(connection: Connection) -> None:
+    """With these, a duplicate of an uplink from the lost period is recognised whatever its timestamp."""
+    await connection.execute(
+        "CREATE TEMPORARY TABLE replaced_uplink_orders (dev_eui text, uplink_order bytea) ON COMMIT DROP"
+    )
+    if await connection.fetchval("SELECT to_regclass('contacts') IS NOT NULL"):
+        await connection.execute(
+            """INSERT INTO replaced_uplink_orders
+            SELECT dev_eui, (to_jsonb(contacts) ->> 'uplink_order')::bytea FROM contacts"""
+        )
 
 
 async def _dump_table(connection: Connection, table: str) -> str:

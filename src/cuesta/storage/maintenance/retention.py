@@ -67,6 +67,14 @@ _DELETE_EVENTS = """
         AND sequence <= ALL (SELECT delivered_sequence FROM recipients WHERE ranch_id = $1)
 """
 
+_DELETE_INCIDENTS = """
+    WITH reports AS (
+        DELETE FROM containment_reports
+        WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND reported_at < $2
+    )
+    DELETE FROM incidents WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND ended_at < $2
+"""
+
 _DELETE_REQUESTS = "DELETE FROM decided_requests WHERE date_part('epoch', now() - decided_at) > $1"
 
 
@@ -83,6 +91,8 @@ async def prune_history(database: Database, retention_s: float, now: float | Non
     for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches"):
         result.edit_count += await _prune_plans(database, ranch_id, cutoff)
         result.event_count += await _prune_events(database, ranch_id, cutoff)
+        async with database.write(BULK_TIMEOUT_S) as connection:
+            await connection.execute(_DELETE_INCIDENTS, ranch_id, cutoff)
     async with database.write(BULK_TIMEOUT_S) as connection:
         await connection.execute(_DELETE_REQUESTS, retention_s)
     return result

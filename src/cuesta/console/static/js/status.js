@@ -17,6 +17,7 @@ const CAUSE_LABELS = {
   unknown_version: translate("Holds a fence unknown to the server: choose a new one"),
   not_receiving: translate("Reports but receives nothing"),
   malformed_report: translate("Sends unreadable reports"),
+  implausible_position: translate("Reports impossible positions"),
   storage_lost: translate("Lost its stored fence"),
   wrong_clock: translate("Its clock is wrong: it gets each move only when that is due"),
   no_valid_time: translate("Its clock is wrong: it gets each move only when that is due"),

@@ -1,0 +1,68 @@
+"""Groups a collar's escaped reports into escapes, in whichever order they arrive.
+
+An escape ends with the first inside report that certainly followed it. Two escaped reports therefore belong
+to one escape exactly if the same report ends both, or if none ends either.
+"""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from operator import attrgetter
+
+from cuesta.protocol.fence import Point
+from cuesta.protocol.records import ContainmentReport
+
+_get_order = attrgetter("reported_at", "frame_counter")
+
+
+@dataclass
+class Escape:
+    first: ContainmentReport
+    last: ContainmentReport
+    position: Point | None  # The first that was reported. A small report has none.
+    end: ContainmentReport | None = None
+    incident_id: str | None = None  # None until it is stored.
+
+
+def is_followed_by(report: ContainmentReport, other: ContainmentReport) -> bool:
+    """Return whether the collar certainly sent `other` after `report`. A time alone does not show that."""
+    if other.reported_at < report.reported_at:
+        return False
+    is_same_session = other.session == report.session
+    frame_gap = other.frame_counter - report.frame_counter
+    if not other.may_be_replay:
+        return frame_gap > 0 or not is_same_session
+    if other.version != report.version:
+        return other.version > report.version
+    return is_same_session and 0 < frame_gap <= ContainmentReport.MAX_FRAME_GAP
+
+
+def update_escapes(
+    escapes: list[Escape],
+    escaped_reports: Iterable[ContainmentReport],
+    inside_reports: Collection[ContainmentReport],
+) -> None:
+    """End those of `escapes` that one of `inside_reports` follows, and add the new `escaped_reports`."""
+
+    def find_end(report: ContainmentReport) -> ContainmentReport | None:
+        later_reports = (each for each in inside_reports if is_followed_by(report, each))
+        return min(later_reports, key=_get_order, default=None)
+
+    for each in escapes:
+        each.end = each.end or find_end(each.last)
+    for report in sorted(escaped_reports, key=_get_order):
+        end = find_end(report)
+        if escape := next((each for each in escapes if _is_same_escape(each, report, end)), None):
+            escape.first = min(escape.first, report, key=_get_order)
+            escape.last = max(report, escape.last, key=_get_order)
+            if escape.first is report or escape.position is None:
+                escape.position = report.position or escape.position
+        else:
+            escapes.append(Escape(report, report, report.position, end))
+
+
+def _is_same_escape(escape: Escape, report: ContainmentReport, end: ContainmentReport | None) -> bool:
+    """Two late reports can have the same stored `end`, although an unstored report separates them."""
+    if end is None or end != escape.end:
+        return end == escape.end
+    counters = {each.return_counter or end.frame_counter for each in (escape.last, report)}
+    return len(counters) == 1 or min(counters) >= end.frame_counter

@@ -1,0 +1,121 @@
+"""What a collar has reported about its animal: its position, its containment and each escape."""
+
+import math
+from hashlib import blake2s
+
+from msgspec import Struct
+
+from cuesta.lorawan.events import Uplink
+from cuesta.protocol.fence import Point, subtract_points
+from cuesta.protocol.records import ContainmentReport
+from cuesta.protocol.report import Containment, HandoverState, Report
+
+# Distances are in grid units, of at most 1.1 m each.
+_MAX_FIX_DISTANCE = 450_000  # 4.5 degrees, which is beyond the range of any gateway.
+_NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where there is no land.
+_FAULT_WINDOW_FIX_COUNT = 12  # One hour of idle reports.
+_MAX_UNSAVED_REPORT_COUNT = 64
+_INSIDE_BITMAP_BITS = 60
+
+
+class Observation(Struct, gc=False):
+    """None means that no report on this node has had the value, so that the stored one remains."""
+
+    position: Point | None = None
+    position_at: float | None = None
+    battery_percent: int | None = None
+    handover: HandoverState | None = None
+    version: int | None = None  # The active version, to which `containment` belongs.
+    version_reported_at: float | None = None
+    containment: Containment | None = None
+    reported_at: float = 0.0  # When the collar sent its latest report. It never falls.
+    clock_offset_s: float = 0.0  # `reported_at` minus that report's timestamp.
+    delay_s: float = 0.0  # From that timestamp to the webhook's arrival.
+    last_inside: ContainmentReport | None = None  # The latest report that would end an escape.
+    inside_bitmap: int = 0  # Bit N is set if the uplink N counters before `last_inside` was one too.
+    unsaved_reports: tuple[ContainmentReport, ...] = ()
+    saved_digest: int = 0  # Of the report that was saved last, so that its copies cost no query.
+    discarded_position: Point | None = None  # The latest fix, if it was discarded.
+    fault_score: int = 0  # It rises with each discarded fix, and falls with each other one.
+
+    @property
+    def has_faulty_receiver(self) -> bool:
+        return self.fault_score > _FAULT_WINDOW_FIX_COUNT
+
+    def is_plausible(self, position: Point, fence_corner: Point | None) -> bool:
+        """Return whether `position` is near the previous one or near the collar's fence.
+
+        Without a fence, the previous position can be the wrong one, so two fixes that agree replace it.
+        """
+        if math.hypot(*position) < _NULL_FIX_RADIUS:
+            return False
+        if self.position is None and fence_corner is None:
+            return True
+        return _is_near(position, self.position) or _is_near(
+            position, fence_corner or self.discarded_position
+        )
+
+    def count_fix(self, position: Point, is_plausible: bool) -> None:
+        if not is_plausible:
+            self.discarded_position = position
+            self.fault_score = min(self.fault_score, _FAULT_WINDOW_FIX_COUNT) + _FAULT_WINDOW_FIX_COUNT
+        elif self.fault_score:
+            self.discarded_position = None
+            self.fault_score -= 1
+
+    def apply_report(self, report: Report, is_plausible: bool, reported_at: float) -> None:
+        """The containment of a report that is not `is_plausible` was computed from a wrong fix."""
+        if report.telemetry and report.telemetry.battery_percent is not None:
+            self.battery_percent = report.telemetry.battery_percent
+        if report.status:
+            self.handover = report.status.handover
+        if active := report.active:
+            if is_plausible:
+                self.containment = active.containment
+            elif active.receipt.version != self.version:
+                self.containment = None
+            self.version, self.version_reported_at = active.receipt.version, reported_at
+
+    def set_last_inside(self, report: ContainmentReport) -> None:
+        frame_gap = -self._get_frame_distance(report.session, report.frame_counter)
+        earlier_bits = self.inside_bitmap << frame_gap if 0 < frame_gap < _INSIDE_BITMAP_BITS else 0
+        self.last_inside, self.inside_bitmap = report, (earlier_bits | 1) % (1 << _INSIDE_BITMAP_BITS)
+
+    def find_return_counter(self, session: int, frame_counter: int) -> int | None:
+        """Return the counter of the first inside report after `frame_counter` that this node has received."""
+        distance = self._get_frame_distance(session, frame_counter)
+        if not 0 < distance <= _INSIDE_BITMAP_BITS:
+            return None
+        return frame_counter + distance + 1 - (self.inside_bitmap % (1 << distance)).bit_length()
+
+    def _get_frame_distance(self, session: int, frame_counter: int) -> int:
+        """Return by how much the counter of `last_inside` exceeds `frame_counter`; 0 in another session."""
+        inside = self.last_inside
+        return inside.frame_counter - frame_counter if inside and inside.session == session else 0
+
+    def add_unsaved_report(self, report: ContainmentReport) -> None:
+        """Keep `report` until it is saved, with the inside report that separates it from earlier escapes."""
+        if report.digest != self.saved_digest:
+            reports = {each.digest: each for each in self.list_reports()}
+            reports.setdefault(report.digest, report)
+            unsaved_reports = list(reports.values())
+            # In a long database outage, the start of the first escape and the latest reports are kept.
+            del unsaved_reports[_MAX_UNSAVED_REPORT_COUNT // 2 : -_MAX_UNSAVED_REPORT_COUNT // 2]
+            self.unsaved_reports = tuple(unsaved_reports)
+
+    def list_reports(self) -> tuple[ContainmentReport, ...]:
+        return (self.last_inside, *self.unsaved_reports) if self.last_inside else self.unsaved_reports
+
+    def remove_saved_reports(self, reports: tuple[ContainmentReport, ...]) -> None:
+        self.unsaved_reports = tuple(each for each in self.unsaved_reports if each not in reports)
+        self.saved_digest = reports[-1].digest
+
+
+def compute_digest(uplink: Uplink) -> int:
+    """Return a signed 64-bit integer that is equal for all copies and replays of `uplink`."""
+    content = b"%b %d %b" % (uplink.session_id.encode(), uplink.frame_counter, uplink.payload)
+    return int.from_bytes(blake2s(content, digest_size=8).digest(), signed=True)
+
+
+def _is_near(position: Point, reference: Point | None) -> bool:
+    return reference is not None and math.hypot(*subtract_points(position, reference)) < _MAX_FIX_DISTANCE

@@ -1,0 +1,79 @@
+"""The periods in which an animal was not known to be contained."""
+
+from collections.abc import Collection
+from typing import Literal, NamedTuple
+
+from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.report import Containment
+from cuesta.storage.connection.database import Connection
+
+IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded"]
+
+_IS_UNFENCED = f"containment IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
+# True for a row of `contacts` whose unfenced period has started or ended.
+HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
+
+_UPDATE_UNFENCED_PERIODS = f"""
+    WITH changed AS (
+        UPDATE contacts SET unfenced_since = CASE WHEN {_IS_UNFENCED} THEN seen_at END
+        WHERE dev_eui = ANY ($1) AND {HAS_UNFENCED_CHANGE}
+        RETURNING *, CASE WHEN position_at = seen_at AND longitude NOTNULL THEN ARRAY[longitude, latitude] END
+            AS position
+    ), ended AS (
+        UPDATE incidents i SET ended_at = seen_at, end_position = c.position, end_containment = containment
+        FROM changed c
+        WHERE i.dev_eui = c.dev_eui AND ended_at = 'Infinity' AND kind = 'unfenced'
+    )
+    INSERT INTO incidents (dev_eui, kind, started_at, version, position)
+    SELECT dev_eui, 'unfenced', seen_at, reported_version, position FROM changed WHERE unfenced_since NOTNULL
+"""
+
+
+class Incident(NamedTuple):
+    dev_eui: str
+    kind: IncidentKind
+    started_at: float
+    ended_at: float  # Infinite while it lasts.
+    version: int | None
+    position: list[int] | None
+    end_position: list[int] | None
+    end_containment: int | None
+
+
+async def update_unfenced_periods(connection: Connection, dev_euis: Collection[str]) -> None:
+    """Make the unfenced periods of `dev_euis` agree with their contacts."""
+    await connection.execute(_UPDATE_UNFENCED_PERIODS, dev_euis)
+
+
+async def record_lost_period(connection: Connection, started_at: float) -> None:
+    """Record for each collar in service that a restore has lost what happened since `started_at`."""
+    await connection.execute(
+        """
+        INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
+        SELECT dev_eui, 'unrecorded', $1, date_part('epoch', clock_timestamp())
+        FROM collars WHERE retired_at IS NULL
+        """,
+        started_at,
+    )
+
+
+async def fetch_incidents(
+    connection: Connection, dev_euis: Collection[str], start: float, end: float, now: float, limit: int
+) -> list[Incident]:
+    """Return up to `limit` incidents that overlap `start` to `end`, a silence that still lasts included."""
+    rows = await connection.fetch(
+        f"""
+        SELECT * FROM (
+            SELECT {", ".join(Incident._fields)} FROM incidents WHERE ended_at >= $2
+            UNION ALL
+            SELECT dev_eui, 'silent', coalesce(seen_at, registered_at), 'Infinity', NULL, NULL, NULL, NULL
+            FROM collars LEFT JOIN contacts USING (dev_eui) WHERE coalesce(seen_at, registered_at) < $4
+        ) AS periods WHERE dev_eui = ANY ($1) AND started_at <= $3 ORDER BY started_at, dev_eui, kind LIMIT $5
+        """,
+        dev_euis,
+        start,
+        end,
+        now - SILENCE_S,
+        limit,
+    )
+    return [Incident(*row) for row in rows]

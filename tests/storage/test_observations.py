@@ -1,0 +1,273 @@
+"""Escapes, positions and readiness, from a real collar through a reconciler into the database."""
+
+import itertools
+import math
+import time
+
+import pytest
+from msgspec import structs
+
+from cuesta.lorawan.events import Reception, Uplink
+from cuesta.protocol.fragment import PORT
+from cuesta.protocol.report import (
+    NO_RECEIPT,
+    NO_TRANSFER,
+    ActiveSection,
+    Containment,
+    HandoverState,
+    Receipt,
+    Report,
+    StatusSection,
+    TelemetrySection,
+    encode_report,
+)
+from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.collars.incidents import fetch_incidents
+from cuesta.storage.collars.registration import retire_collar
+from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from tests.support.fences import CENTER, create_paddock
+from tests.support.storage import COW_1, RanchDriver
+
+OUTSIDE = (CENTER[0] + 5000, CENTER[1])
+DAY_S = 86400
+
+
+class CollarDriver:
+    def __init__(self, ranch):
+        self.ranch = ranch
+        self.session_id, self.frame_counter, self.version, self.clock_error_s = "first", 0, 0, 0
+
+    async def start_node(self):
+        self.reconciler = RanchReconciler(DeliverySettings(max_downlinks_per_minute=6))
+        await self.load_record()
+
+    async def load_record(self):
+        self.reconciler.update_collar(await self.ranch.load_record(COW_1))
+
+    async def confirm_fence(self):
+        self.version = (await self.ranch.save([COW_1], create_paddock(self.version + 1))).version
+        self.ranch.now += 1
+        await self.ranch.acknowledge(COW_1, received_at=self.ranch.now)
+        await self.load_record()
+
+    def build_uplink(self, name="contained", position=None, version=None, after_s=30):
+        self.ranch.now += after_s
+        self.frame_counter += 1
+        position = position or (CENTER if name == "contained" else OUTSIDE)
+        report = Report(
+            ActiveSection(
+                Receipt(self.version if version is None else version, b""), Containment[name.upper()]
+            ),
+            NO_TRANSFER,
+            NO_RECEIPT,
+            TelemetrySection(position, None),
+            StatusSection(True, HandoverState.NONE),
+        )
+        return Uplink(
+            dev_eui=COW_1,
+            queue_address=COW_1,
+            received_at=self.ranch.now + self.clock_error_s,
+            session_id=self.session_id,
+            frame_counter=self.frame_counter,
+            port=PORT,
+            payload=encode_report(report),
+            frequency_hz=868_100_000,
+            spreading_factor=7,
+            bandwidth_hz=125_000,
+            receptions=[Reception("g1", -90.0, 9.0)],
+        )
+
+    async def deliver_uplink(self, uplink):
+        commands = self.reconciler.handle_event(uplink, self.ranch.now)
+        if contact := commands and commands.escape_contact:
+            escaped_dev_euis = await write_contacts(self.ranch.database, [contact])
+            self.reconciler.resolve_escape(contact, COW_1 in escaped_dev_euis)
+        await write_contacts(self.ranch.database, self.reconciler.drain_contacts())
+        return uplink
+
+    async def send_reports(self, name="contained", count=1, **options):
+        return [await self.deliver_uplink(self.build_uplink(name, **options)) for _ in range(count)]
+
+    async def replay_uplinks(self, uplinks, interval_s=1):
+        for uplink in uplinks:
+            self.ranch.now += interval_s
+            await self.deliver_uplink(structs.replace(uplink, received_at=self.ranch.now))
+
+    async def get_status(self):
+        return await self.ranch.get_collar(COW_1)
+
+    async def get_escape_state(self):
+        """Return the containment and the number of `animal_outside` events."""
+        events = await self.ranch.list_events()
+        return (await self.get_status()).containment, events.count(("animal_outside", COW_1, None))
+
+    async def list_incidents(self):
+        async with self.ranch.database.read() as connection:
+            return await fetch_incidents(connection, [COW_1], 0, math.inf, self.ranch.now, 99)
+
+
+@pytest.fixture
+async def collar(ranch):
+    driver = CollarDriver(ranch)
+    await driver.start_node()
+    await driver.confirm_fence()
+    await driver.send_reports()
+    return driver
+
+
+@pytest.mark.parametrize("live_session_id", ["first", "rejoined"])
+async def test_a_replay_delays_neither_an_escape_nor_its_end(collar, live_session_id):
+    old_uplinks = await collar.send_reports(count=3)
+    collar.session_id = live_session_id
+    await collar.send_reports(count=17)
+    await collar.replay_uplinks(old_uplinks)
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+    await collar.send_reports()
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.parametrize("live_session_id", ["first", "rejoined"])
+async def test_a_long_replay_does_not_end_an_escape(collar, live_session_id):
+    old_uplinks = await collar.send_reports(count=8)
+    collar.session_id = live_session_id
+    await collar.send_reports("escaped", count=17)
+    expected = await collar.get_status()
+    await collar.start_node()
+    await collar.replay_uplinks(old_uplinks, interval_s=200)
+    status = await collar.get_status()
+    assert (status.containment, status.position) == ("escaped", expected.position)
+
+
+async def test_a_replayed_escape_counts_once(collar):
+    old_uplinks = await collar.send_reports("escaped", count=8)
+    await collar.send_reports(count=17)
+    await collar.start_node()
+    await collar.replay_uplinks(old_uplinks, interval_s=200)
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+@pytest.mark.parametrize("clock_error_s", [0, DAY_S, -DAY_S])
+async def test_each_escape_is_one_event_however_late_its_reports_arrive(collar, clock_error_s):
+    collar.clock_error_s, event_count = clock_error_s, 0
+    names = ["contained", "escaped", "escaped", "contained", "escaped", "contained"]
+    for late_indexes in itertools.chain(*(itertools.permutations([1, 2, 4], size) for size in range(4))):
+        late_uplinks = {}
+        for index, name in enumerate(names):
+            late_uplinks[index] = collar.build_uplink(name)
+            if index not in late_indexes:
+                await collar.deliver_uplink(late_uplinks[index])
+        for index in late_indexes * 2:
+            await collar.deliver_uplink(late_uplinks[index])
+        event_count += 2
+        assert await collar.get_escape_state() == ("contained", event_count), late_indexes
+
+
+async def test_a_late_escape_from_the_previous_fence_lasts(collar):
+    late_uplink = collar.build_uplink("escaped")
+    await collar.confirm_fence()
+    await collar.send_reports("not_entered")
+    await collar.deliver_uplink(late_uplink)
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+async def test_escapes_during_a_database_outage_are_saved_with_the_next_contact(collar):
+    for name in ["escaped", "contained", "contained", "escaped", "escaped", "contained"]:
+        collar.reconciler.handle_event(collar.build_uplink(name), collar.ranch.now)
+    await write_contacts(collar.ranch.database, collar.reconciler.drain_contacts())
+    assert await collar.get_escape_state() == ("contained", 2)
+
+
+async def test_an_escape_and_its_end_count_after_a_counter_reset(collar):
+    collar.frame_counter = 1000
+    await collar.send_reports()
+    collar.frame_counter = 10
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+    await collar.send_reports(count=2)
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+async def test_containment_belongs_to_its_version_after_a_counter_reset(collar):
+    collar.frame_counter = 1000
+    await collar.send_reports()
+    collar.frame_counter = 10
+    await collar.confirm_fence()
+    containments = []
+    for _ in range(4):
+        await collar.send_reports("not_entered")
+        containments.append((await collar.get_status()).containment)
+    assert containments == [None, None, "not_entered", "not_entered"]
+
+
+@pytest.mark.parametrize("position", [(0, 0), (CENTER[0] + 3_000_000, CENTER[1])])
+async def test_an_implausible_fix_is_discarded_and_flagged_if_it_recurs(collar, position):
+    expected = await collar.get_status()
+    await collar.start_node()
+    for expected_flags in ([], ["implausible_position"]):
+        await collar.send_reports("escaped", position=position)
+        status = await collar.get_status()
+        assert (status.position, status.flags) == (expected.position, expected_flags)
+        assert await collar.get_escape_state() == ("contained", 0)
+    await collar.send_reports("escaped", count=12)
+    assert await collar.get_escape_state() == ("escaped", 1)
+    assert (await collar.get_status()).flags == []
+
+
+@pytest.mark.parametrize("reported_version", [0, 2])
+async def test_a_newer_report_of_another_version_contradicts_the_receipt(collar, reported_version):
+    await collar.ranch.save([COW_1], create_paddock(2), activate_at=int(collar.ranch.now) + DAY_S)
+    late_uplink = collar.build_uplink("no_fence", version=0)
+    await collar.send_reports()
+    await collar.deliver_uplink(late_uplink)
+    assert (await collar.get_status()).has_due_fence
+    await collar.send_reports("no_fence", version=reported_version)
+    assert not (await collar.get_status()).has_due_fence
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+async def test_a_duplicate_from_before_a_restore_confirms_nothing(
+    collar, is_replaced, open_database, create_database, tmp_path
+):
+    await write_backup(collar.ranch.database, tmp_path / "backup.zip")
+    collar.ranch.now = time.time() - 600
+    [old_uplink] = await collar.send_reports()
+    if not is_replaced:
+        collar.ranch = RanchDriver(open_database(create_database()), collar.ranch.id)
+    await restore_backup(collar.ranch.database, tmp_path / "backup.zip", replace=is_replaced)
+    collar.ranch.now = time.time()
+    await collar.start_node()
+    await (collar.replay_uplinks([old_uplink]) if is_replaced else collar.deliver_uplink(old_uplink))
+    assert not (await collar.get_status()).has_due_fence
+    await collar.send_reports()
+    assert (await collar.get_status()).has_due_fence
+    assert "unrecorded" in [incident.kind for incident in await collar.list_incidents()]
+
+
+async def test_incidents_hold_escapes_and_unfenced_and_silent_periods(collar):
+    start = collar.ranch.now
+    for name, after_s in [("escaped", 10), ("contained", 10), ("not_entered", 10), ("contained", 4000)]:
+        await collar.send_reports(name, after_s=after_s)
+    collar.ranch.now += 4000
+    assert [
+        (each.kind, each.started_at - start, each.ended_at - start, each.position, each.end_position)
+        for each in await collar.list_incidents()
+    ] == [
+        ("escaped", 10, 20, list(OUTSIDE), list(CENTER)),
+        ("silent", 30, 4030, None, None),
+        ("unfenced", 30, 4030, list(OUTSIDE), list(CENTER)),
+        ("silent", 4030, math.inf, None, None),
+    ]
+
+
+async def test_a_reused_collar_shows_nothing_of_its_previous_animal(collar):
+    await collar.send_reports("escaped")
+    await collar.ranch.run(retire_collar, COW_1)
+    collar.ranch.now += 60
+    await collar.ranch.register(cows=[COW_1])
+    status = await collar.get_status()
+    assert (status.position, status.position_at, status.containment) == (None, None, None)
+    await collar.send_reports()
+    assert (await collar.get_status()).position is not None
