@@ -5,6 +5,7 @@ recorded before it is sent and a response after it has arrived, so the checker t
 preceding another only if it really did. `simulated_s` is the time on the ranch's own clock.
 """
 
+from enum import IntFlag
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -206,6 +207,30 @@ class GatewayLog(_RanchEvent, frozen=True):
     frames: list[Frame]
 
 
+class UplinkFlag(IntFlag):
+    REPORT = 1  # The payload is a genuine report.
+    HALF_RECEIVED = 2  # That report shows a partial transfer.
+    IN_BURST = 4
+    MAC_REQUESTED = 8  # An extra uplink after a join accept or FPending.
+
+
+class ReceivedFragment(NamedTuple):
+    uplink_index: int
+    payload_bytes: int
+    is_multicast: bool
+
+
+class RadioLog(_RanchEvent, frozen=True):
+    """The radio use of one collar whose firmware has groups. Three lists have one element per uplink."""
+
+    dev_eui: str
+    max_unicast_bytes: int  # As the collar announces it.
+    start_times_ms: list[int]  # Simulated times, without the error of the collar's clock.
+    listen_delays_ms: list[int]  # From the end of the uplink to its last window.
+    flags: list[int]  # Of UplinkFlag.
+    fragments: list[ReceivedFragment]
+
+
 Event = (
     RanchCreation
     | Registration
@@ -227,6 +252,7 @@ Event = (
     | StatusRead
     | Replay
     | GatewayLog
+    | RadioLog
 )
 
 

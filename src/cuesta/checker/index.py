@@ -68,6 +68,7 @@ class RanchHistory:
         self.edits: dict[str, EditHistory] = {}
         self.collars: dict[str, CollarHistory] = {}
         self.replays: list[events.Replay] = []
+        self.radio_logs: list[events.RadioLog] = []
         self.gateway_logs: list[events.GatewayLog] = []
         self.operations_start: events.OperationsStart | None = None
         self.operation_log: list[events.OperationResponse | events.HerdRead] = []
@@ -163,6 +164,8 @@ class RanchHistory:
                 collar.registration_confirmed_at = event.time
             case events.Retirement():
                 collar.retired_at = event.time
+            case events.RadioLog():
+                self.radio_logs.append(event)
 
     def _add_collars(self, registration: events.Registration) -> None:
         for dev_eui in registration.dev_euis:

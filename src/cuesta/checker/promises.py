@@ -9,6 +9,7 @@ from cuesta.checker.durability import check_durability
 from cuesta.checker.events import Event, Violation
 from cuesta.checker.index import index_events
 from cuesta.checker.intent import check_intent
+from cuesta.checker.radio_use import check_radio_use
 from cuesta.checker.safety import check_safety
 from cuesta.checker.status import check_status
 
@@ -20,6 +21,7 @@ _CHECKS = (
     check_backpressure,
     check_intent,
     check_airtime,
+    check_radio_use,
 )
 
 

@@ -133,6 +133,9 @@ class CollarSettings(_Table, frozen=True):
     slotted_uplinks: bool = True
     short_reports: bool = True
     timed_hints: bool = True
+    group_fraction: Fraction = 0.0
+    clock_drift_ppm: Annotated[float, Meta(ge=0, le=100)] = 20.0
+    clock_sync_interval_s: Annotated[float, Meta(ge=0, le=86_400)] = 0.0
 
     def __post_init__(self) -> None:
         if (
@@ -169,6 +172,8 @@ class NetworkServerSettings(_Table, frozen=True):
     basics_station: bool = False
     rx_window: Literal[0, 1, 2] = 0
     gateway_roles: Annotated[tuple[GatewayRole, ...], Meta(min_length=1)] = ("own",)
+    gateway_gps_fraction: Fraction = 1.0
+    backhaul_jitter_s: Annotated[float, Meta(ge=0, le=1)] = 0.05
     mac_command_probability: Fraction = 0.0
     rejected_mac_command_fraction: Fraction = 0.0
     tx_ack_loss_probability: Fraction = 0.0
@@ -245,6 +250,7 @@ class Scenario(_Table, frozen=True):
     name: Annotated[str, Meta(min_length=1, max_length=200)]
     seed: Annotated[int, Meta(ge=0)] = 1
     max_duration_s: PositiveSeconds = 43_200.0
+    warmup_s: Seconds = 0.0
     fleet: FleetSettings = field(default_factory=FleetSettings)
     radio: RadioSettings = field(default_factory=RadioSettings)
     collar: CollarSettings = field(default_factory=CollarSettings)

@@ -153,7 +153,7 @@ def test_downlink_needs_sensitivity_and_capture_at_the_collar(powers_dbm, is_dec
     signals = [DownlinkSignal(0, 1, 1, DataRate(9), gateway, 0.0) for gateway in gateways]
     for signal in signals:
         air.start_downlink(signal)
-    assert air.finish_downlink(signals[0], create_links(*powers_dbm)) is is_decoded
+    assert air.draw_downlink_reception(signals[0], create_links(*powers_dbm)) is is_decoded
 
 
 def test_received_power_follows_distance_shadowing_and_fading():

@@ -39,6 +39,12 @@ class Handovers(Struct, frozen=True):
     extra_fixes_per_handover: float | None
 
 
+class GroupTraffic(Struct, frozen=True):
+    frame_count: int
+    received_fragment_count: int
+    received_unicast_fragment_count: int
+
+
 class EstimateAccuracy(Struct, frozen=True):
     edit_count: int
     relative_error: Percentiles
@@ -78,6 +84,10 @@ class Report(Struct, frozen=True):
     downlinks_per_confirmation: float | None
     uplinks_per_confirmation: float | None
     uplink_delivery_ratio: float | None
+    receive_s_per_collar_day: float | None
+    transmit_s_per_collar_day: float | None
+    radio_mah_per_collar_day: float | None
+    groups: GroupTraffic
     max_downlink_payload_bytes: int
     refused_edit_count: int
     unfenced_animal_s: float

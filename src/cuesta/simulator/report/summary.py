@@ -6,11 +6,13 @@ from itertools import chain
 from math import inf
 from typing import Any
 
+from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.simulator.report.estimates import summarize_estimates
 from cuesta.simulator.report.ideal import compute_ideal_latencies
 from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.model import (
     FaultResult,
+    GroupTraffic,
     Handovers,
     RanchSummary,
     Report,
@@ -21,6 +23,9 @@ from cuesta.simulator.report.timeline import build_timeline
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.results import CellResult, EditResult, HandoverCounts
 
+# An SX1262 at 14 dBm. A collar that transmits with more power spends a smaller share on receiving.
+TRANSMIT_CURRENT_MA = 25.5
+RECEIVE_CURRENT_MA = 4.6
 SWITCH_TOLERANCE_S = 5.0
 THROUGHPUT_PERCENT = 90  # The confirmation rate excludes the tail, in which gateways are idle.
 
@@ -48,6 +53,10 @@ def build_report(
     timeline = build_timeline(cells, edits)
     uplink_count = sum(timeline.uplink_counts)
     lost_uplink_count = sum(chain(*timeline.lost_uplink_counts.values()))
+    collar_days = sum(cell.radio_use.collar_s for cell in cells) / (24 * HOUR_S)
+    receive_s = sum(cell.radio_use.receive_s for cell in cells)
+    transmit_s = sum(cell.radio_use.transmit_s for cell in cells)
+    radio_mah = (receive_s * RECEIVE_CURRENT_MA + transmit_s * TRANSMIT_CURRENT_MA) / HOUR_S
     lower_bound = compute_lower_bound(scenario, cells)
     return Report(
         assignment_count=assignment_count,
@@ -71,6 +80,14 @@ def build_report(
             sum(counts.measured_uplink_count for counts in traffic), confirmed_count
         ),
         uplink_delivery_ratio=compute_ratio(uplink_count - lost_uplink_count, uplink_count),
+        receive_s_per_collar_day=compute_ratio(receive_s, collar_days),
+        transmit_s_per_collar_day=compute_ratio(transmit_s, collar_days),
+        radio_mah_per_collar_day=compute_ratio(radio_mah, collar_days),
+        groups=GroupTraffic(
+            frame_count=sum(cell.radio_use.group_frame_count for cell in cells),
+            received_fragment_count=sum(cell.radio_use.group_fragment_count for cell in cells),
+            received_unicast_fragment_count=sum(cell.radio_use.unicast_fragment_count for cell in cells),
+        ),
         max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
         refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
         unfenced_animal_s=round(sum(cell.unfenced_animal_s for cell in cells), 3),

@@ -19,6 +19,7 @@ from cuesta.simulator.world.layout import CellLayout, RanchLayout
 from cuesta.simulator.world.messages import (
     CollarFault,
     FenceEnforced,
+    MulticastRequest,
     Output,
     QueueRequest,
     QueueResponse,
@@ -55,6 +56,19 @@ class ConnectedCell:
         if response.delay_s:  # The webhook may be answered first, and the clock must not skip ahead then.
             self.clock.start_task(asyncio.sleep(_FOLLOW_UP_FACTOR * response.delay_s))
         return response
+
+    def request_multicast(self, request: MulticastRequest) -> QueueResponse:
+        self.clock.synchronize()
+        return self.cell.request_multicast(request) if isinstance(self.cell, Cell) else QueueResponse(404)
+
+    def list_gateway_ids(self) -> list[str]:
+        """List the ids under which either network server knows the gateways."""
+        return [
+            gateway_id
+            for ranch in self.layout.ranches
+            for gateway in ranch.gateways
+            for gateway_id in (gateway.gateway_id, gateway.eui.lower())
+        ]
 
     def _handle_output(self, output: Output) -> None:
         if isinstance(output, Webhook):
@@ -125,6 +139,10 @@ class CellRunner(ConnectedCell):
             await self.clock.run_paced(lambda: self.cell.time_s >= until_s or self._check_completion())
         else:
             await self.clock.run_accelerated(until_s, limiter, self._check_completion)
+
+    def record_radio_logs(self) -> None:
+        for logger in self.cell.list_radio_loggers():
+            self._recorder.write_event(logger.build_event(time.monotonic(), self.ranch_ids[logger.dev_eui]))
 
     def _check_completion(self) -> bool:
         """Stop the collars once the cell has converged, and return whether no webhook remains."""

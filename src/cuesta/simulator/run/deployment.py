@@ -39,11 +39,13 @@ def configure_cluster(
     default_queue_url: str,
     ranch_queue_urls: Mapping[str, str],
     node_clock: SharedClock | None,
+    ranch_broker_urls: Mapping[str, str] | None = None,
 ) -> ClusterConfig:
     settings = {
         "network_server_url": default_queue_url,
         "network_server_urls": json.dumps(ranch_queue_urls),
         "network_server_key": queue_api_key,
+        **({"gateway_broker_urls": json.dumps(ranch_broker_urls)} if ranch_broker_urls else {}),
         # An accelerated cell waits for each response, so a delay would only slow the run.
         **({"batch_interval_ms": 0} if node_clock else {}),
         **describe_network(scenario),

@@ -104,7 +104,7 @@ class InteractiveFleet:
 
     async def _create_cell(self, layout: CellLayout) -> ConnectedCell:
         clock = self._node_clock
-        epoch = clock.get_time(layout.ranches[0].ranch_id)
+        epoch = clock.get_time(layout.ranches[0].ranch_id) + self._scenario.warmup_s
 
         def publish_time(time_s: float, _is_running: bool) -> None:
             """A ranch can have several cells here. Its clock follows the one that is furthest ahead."""

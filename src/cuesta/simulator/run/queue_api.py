@@ -19,14 +19,17 @@ from starlette.types import Receive, Scope, Send
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.http_server import serve_application
-from cuesta.simulator.world.messages import QueueItem, QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import MulticastRequest, QueueItem, QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server import chirpstack_format, tts_format
+from cuesta.simulator.world.network_server.tts_multicast_devices import MulticastDeviceRegistry
 
+MulticastHandler = Callable[[MulticastRequest], QueueResponse]
 QueueHandler = Callable[[QueueRequest], QueueResponse]
 
 _TTS_PATH = re.compile(
-    r"/api/v3/as/applications/[^/]+(?:/webhooks/[^/]+)?/devices/([^/]+)/down(?:/(push|replace))?"
+    r"/api/v3/as/applications/([^/]+)(?:/webhooks/[^/]+)?/devices/([^/]+)/down(?:/(push|replace))?"
 )
+_TTS_DEVICE_PATH = re.compile(r"/api/v3/(ns/|as/|)applications/([^/]+)/devices(?:/([^/]+))?")
 _GRPC_CODES = {
     404: grpc.StatusCode.NOT_FOUND,
     409: grpc.StatusCode.INTERNAL,  # ChirpStack does not translate a primary key violation.
@@ -35,12 +38,22 @@ _GRPC_CODES = {
 }
 
 
+def _refuse_multicast(request: MulticastRequest) -> QueueResponse:
+    return QueueResponse(404)
+
+
 def serve_queue_api(
-    dialect: str, key: str, handle_request: QueueHandler, address: tuple[str, int] = (LOOPBACK_HOST, 0)
+    dialect: str,
+    key: str,
+    handle_request: QueueHandler,
+    address: tuple[str, int] = (LOOPBACK_HOST, 0),
+    handle_multicast: MulticastHandler = _refuse_multicast,
 ) -> AbstractAsyncContextManager[str]:
     """Return a context that serves the API to holders of `key`, and yields its URL."""
-    server_type = {"tts": _TtsServer, "chirpstack": _ChirpStackServer}[dialect]
-    return server_type(key, handle_request).serve(*address)
+    host, port = address
+    if dialect == "tts":
+        return _TtsServer(key, handle_request, handle_multicast).serve(host, port)
+    return _ChirpStackServer(key, handle_request).serve(host, port)
 
 
 class _QueueServer(ABC):
@@ -62,6 +75,11 @@ class _QueueServer(ABC):
 
 
 class _TtsServer(_QueueServer):
+    def __init__(self, key: str, handle_request: QueueHandler, handle_multicast: MulticastHandler) -> None:
+        super().__init__(key, handle_request)
+        self._handle_multicast = handle_multicast
+        self._registry = MulticastDeviceRegistry()
+
     def serve(self, host: str, port: int) -> AbstractAsyncContextManager[str]:
         return serve_application(self, host, port)
 
@@ -74,17 +92,36 @@ class _TtsServer(_QueueServer):
             return Response(status_code=HTTPStatus.UNAUTHORIZED)
         if scope["path"] == "/api/v3/events":
             return await self._stream_events(await Request(scope, receive).body())
-        route = _TTS_PATH.fullmatch(scope["path"])
-        if route is None or scope["method"] != ("POST" if route[2] else "GET"):
-            return Response(status_code=HTTPStatus.NOT_FOUND)
         try:
-            request = tts_format.parse_queue_request(route[1], route[2], await Request(scope, receive).body())
+            body = await Request(scope, receive).body()
+            if route := _TTS_DEVICE_PATH.fullmatch(scope["path"]):
+                return Response(b"{}", self._access_device(scope["method"], route, body))
+            if (route := _TTS_PATH.fullmatch(scope["path"])) and scope["method"] == (
+                "POST" if route[3] else "GET"
+            ):
+                return await self._access_queue(route, body)
         except (ValueError, ClientDisconnect):
             return Response(status_code=HTTPStatus.BAD_REQUEST)
-        response = await self._update_queue(request)
+        return Response(status_code=HTTPStatus.NOT_FOUND)
+
+    def _access_device(self, method: str, route: re.Match[str], body: bytes) -> HTTPStatus:
+        component, application_id, device_id = route.groups("")
+        if method == "POST":
+            return self._registry.create_record(component, application_id, body)
+        if method == "DELETE":
+            return self._registry.delete_record(component, application_id, device_id)
+        return self._registry.find_record(component, application_id, device_id)
+
+    async def _access_queue(self, route: re.Match[str], body: bytes) -> Response:
+        application_id, device_id, operation = route.groups("")
+        if multicast_request := self._registry.parse_push(application_id, device_id, body):
+            response = self._handle_multicast(multicast_request)
+            await asyncio.sleep(response.delay_s)
+        else:
+            response = await self._update_queue(tts_format.parse_queue_request(device_id, operation, body))
         if response.status == HTTPStatus.TOO_MANY_REQUESTS.value:
             return Response(None, response.status, {"X-Rate-Limit-Retry": str(int(response.retry_after_s))})
-        return Response(tts_format.encode_queue(() if route[2] else response.queue), response.status)
+        return Response(tts_format.encode_queue(() if operation else response.queue), response.status)
 
     async def _stream_events(self, body: bytes) -> Response:
         items: asyncio.Queue[QueueItem] = asyncio.Queue()

@@ -8,6 +8,7 @@ import secrets
 import shutil
 import tempfile
 import time
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
@@ -98,14 +99,17 @@ class _Simulation:
             probe_url = await stack.enter_async_context(
                 serve_queue_api(scenario.network_server.dialect, key, self._probes.update_queue)
             )
-            ranch_urls = {
-                ranch.ranch_id: url
-                for plan, url in zip(plans, await workers.call_all(Worker.start_queue_api), strict=True)
-                for layout in plan.layouts
-                for ranch in layout.ranches
-            }
+            ranch_urls = _map_ranches_to_urls(plans, await workers.call_all(Worker.start_queue_api))
+            broker_urls = _map_ranches_to_urls(plans, await workers.call_all(Worker.start_gateway_broker))
             config = configure_cluster(
-                scenario, self._options, scratch_directory, key, probe_url, ranch_urls, node_clock
+                scenario,
+                self._options,
+                scratch_directory,
+                key,
+                probe_url,
+                ranch_urls,
+                node_clock,
+                broker_urls,
             )
             stack.callback(_copy_logs, scratch_directory / "logs", log_directory)
             return await self._run_scenario(await stack.enter_async_context(LocalCluster(config)), workers)
@@ -122,10 +126,11 @@ class _Simulation:
             async with access.create_client() as client:
                 await self._probes.create_ranches(client)
         # Collars keep activation times in whole seconds.
-        epoch = math.ceil(time.time() + collar_count * _MAX_SETUP_S_PER_COLLAR)
+        epoch = math.ceil(time.time() + collar_count * _MAX_SETUP_S_PER_COLLAR + scenario.warmup_s)
         await workers.call_all(Worker.create_cells, access, epoch=epoch)
         if not self._options.is_accelerated:
-            await asyncio.sleep(epoch - time.time())  # The cells then agree with the nodes' system clock.
+            # The cells then agree with the nodes' system clock.
+            await asyncio.sleep(epoch - scenario.warmup_s - time.time())
         if self._options.pause:
             pause_s, callback = self._options.pause
             await workers.call_all(Worker.run_until, pause_s, is_accelerated=self._options.is_accelerated)
@@ -185,6 +190,16 @@ class _Simulation:
             )
             for index, layouts in enumerate(shares)
         ]
+
+
+def _map_ranches_to_urls(plans: list[WorkerPlan], worker_urls: Sequence[str | None]) -> dict[str, str]:
+    return {
+        ranch.ranch_id: url
+        for plan, url in zip(plans, worker_urls, strict=True)
+        if url
+        for layout in plan.layouts
+        for ranch in layout.ranches
+    }
 
 
 def _count_collars(layout: CellLayout) -> int:

@@ -1,7 +1,7 @@
 """The share of a run that one process performs: some cells, their queue API, farmers and status readers.
 
-The coordinator calls `start_queue_api`, `register_ranches` and `create_cells`, then `run_until` any number
-of times, and finally `finish`.
+The coordinator calls `start_queue_api`, `start_gateway_broker`, `register_ranches` and `create_cells`, then
+`run_until` any number of times, and finally `finish`.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.cell_runner import CellRunner
 from cuesta.simulator.run.clock import CellLimiter
 from cuesta.simulator.run.farmer import register_ranch
+from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.options import RealServer
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.readers import poll_status, read_back_ranch
@@ -31,7 +32,7 @@ from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
-from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, QueueResponse
 from cuesta.simulator.world.results import CellResult
 
 
@@ -66,6 +67,7 @@ class Worker:
         self._resources = contextlib.AsyncExitStack()
         self._runners: list[CellRunner] = []
         self._runners_by_dev_eui: dict[str, CellRunner] = {}
+        self._runners_by_gateway_id: dict[str, CellRunner] = {}
         self._readers: list[asyncio.Task[None]] = []
         self._stop_readers = asyncio.Event()
         self._clock_tasks: list[asyncio.Task[None]] = []
@@ -76,9 +78,21 @@ class Worker:
         if self._plan.real_server:
             return self._plan.real_server.url
         server = serve_queue_api(
-            self._plan.scenario.network_server.dialect, self._plan.queue_api_key, self._update_queue
+            self._plan.scenario.network_server.dialect,
+            self._plan.queue_api_key,
+            self._update_queue,
+            handle_multicast=self._request_multicast,
         )
         return await self._resources.enter_async_context(server)
+
+    async def start_gateway_broker(self) -> str | None:
+        """Return the URL of the MQTT broker for this worker's ranches, if their network has one."""
+        if self._plan.real_server:
+            return self._plan.real_server.broker_url
+        if self._plan.scenario.network_server.dialect != "chirpstack":
+            return None
+        broker = serve_gateway_broker(self._plan.queue_api_key, self._request_multicast)
+        return await self._resources.enter_async_context(broker)
 
     async def register_ranches(self, access: BackendAccess) -> None:
         queue_limit = self._plan.scenario.backend.ranch_queue_limit
@@ -104,6 +118,7 @@ class Worker:
             runner.start_farmers(client, plan.scenario, edits, epoch)
             self._runners.append(runner)
             self._runners_by_dev_eui |= dict.fromkeys(runner.ranch_ids, runner)
+            self._runners_by_gateway_id |= dict.fromkeys(runner.list_gateway_ids(), runner)
         self._readers = [
             asyncio.create_task(
                 poll_status(
@@ -163,6 +178,8 @@ class Worker:
             for ranch in self._ranches:
                 await read_back_ranch(client, self._recorder, ranch)
         self._recorder.record_gateways(gateway for result in results for gateway in result.gateways)
+        for runner in self._runners:
+            runner.record_radio_logs()
         return WorkerResult(results, self._recorder.close())
 
     async def _create_cell(
@@ -188,6 +205,12 @@ class Worker:
         if self._replayer and request.items:
             self._replayer.record_enqueue(runner.ranch_ids[request.dev_eui], request.dev_eui)
         return runner.update_queue(request)
+
+    def _request_multicast(self, request: MulticastRequest) -> QueueResponse:
+        for gateway_id in request.gateway_ids:
+            if runner := self._runners_by_gateway_id.get(gateway_id):
+                return runner.request_multicast(request)
+        return QueueResponse(200)  # The Things Stack accepts it, and drops it later.
 
 
 async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:

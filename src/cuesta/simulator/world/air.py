@@ -93,9 +93,11 @@ class Air:
                 other.interferers.append(signal)
         self._downlinks.append(signal)
 
-    def finish_downlink(self, signal: DownlinkSignal, links: Links) -> bool:
-        """Return whether the collar with `links` decodes the frame."""
+    def finish_downlink(self, signal: DownlinkSignal) -> None:
         self._downlinks.remove(signal)
+
+    def draw_downlink_reception(self, signal: DownlinkSignal, links: Links) -> bool:
+        """Return whether the collar with `links` decodes a finished frame."""
         is_lost = links.downlink_loss.draw_loss(signal.gateway.index)
         power_dbm = links.draw_received_power_dbm(signal.gateway.index, signal.eirp_dbm)
         if (

@@ -22,14 +22,16 @@ MAX_WALK_DURATION_S = 1500.0
 
 
 class Animal:
-    def __init__(self, home: Position, range_m: float, projection: Projection, stream: Random) -> None:
+    def __init__(
+        self, home: Position, range_m: float, projection: Projection, stream: Random, start_s: float = 0.0
+    ) -> None:
         self.position = home
         self.point = projection.to_point(home)
         self._home = home
         self._range_m = range_m
         self._projection = projection
         self._stream = stream
-        self._time_s = 0.0
+        self._time_s = start_s
 
     @property
     def is_walking(self) -> bool:
@@ -65,9 +67,14 @@ class RotatingAnimal(Animal):
     """Starts in the first paddock of `loop`, and walks through the openings to the one that is fenced."""
 
     def __init__(
-        self, loop: tuple[Paddock, ...], range_m: float, projection: Projection, stream: Random
+        self,
+        loop: tuple[Paddock, ...],
+        range_m: float,
+        projection: Projection,
+        stream: Random,
+        start_s: float = 0.0,
     ) -> None:
-        super().__init__(_draw_grazing_position(loop[0], stream), range_m, projection, stream)
+        super().__init__(_draw_grazing_position(loop[0], stream), range_m, projection, stream, start_s)
         self._loop = loop
         self._paddock_index = 0  # During a walk, its destination.
         self._followed_fence: Fence | None = None

@@ -4,13 +4,23 @@ The caller advances the clock, sends the emitted webhooks to a backend, and pass
 backend's queue requests. Every call acts at `time_s`. Equal arguments and calls give equal outputs.
 """
 
+from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout
-from cuesta.simulator.world.messages import Output, QueueItem, QueueRequest, QueueResponse, Webhook
+from cuesta.simulator.world.messages import (
+    MulticastRequest,
+    Output,
+    QueueItem,
+    QueueRequest,
+    QueueResponse,
+    Webhook,
+)
 from cuesta.simulator.world.network_server.chirpstack import ChirpStackServer
+from cuesta.simulator.world.network_server.multicast import GatewayCommandScheduler, TtsMulticastScheduler
 from cuesta.simulator.world.network_server.tts import TtsServer
+from cuesta.simulator.world.radio_log import RadioLogger
 from cuesta.simulator.world.radio_network import RadioNetwork
 from cuesta.simulator.world.results import CellResult
 
@@ -50,6 +60,9 @@ class RadioCell:
         """End all uplinks, so that only delayed webhooks and scheduled downlinks remain."""
         self._radio.stop_collars()
 
+    def list_radio_loggers(self) -> list[RadioLogger]:
+        return self._radio.list_loggers()
+
     def get_result(self) -> CellResult:
         return self._radio.get_result()
 
@@ -61,8 +74,10 @@ class Cell(RadioCell):
         self, scenario: Scenario, layout: CellLayout, edits: list[PlannedEdit], fleet_key: bytes, epoch: float
     ) -> None:
         context = CellContext(scenario, layout, edits, fleet_key, epoch)
-        server_type = TtsServer if scenario.network_server.dialect == "tts" else ChirpStackServer
-        self._server = server_type(context)
+        is_tts = scenario.network_server.dialect == "tts"
+        self._server = TtsServer(context) if is_tts else ChirpStackServer(context)
+        scheduler_type = TtsMulticastScheduler if is_tts else GatewayCommandScheduler
+        self._multicast = scheduler_type(context, self._server.radio, self._server.queue_service)
         super().__init__(context, self._server.radio)
 
     def complete_webhook(self, webhook: Webhook, succeeded: bool) -> None:
@@ -74,6 +89,23 @@ class Cell(RadioCell):
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:
         return self._server.queue_service.handle_request(request)
+
+    def request_multicast(self, request: MulticastRequest) -> QueueResponse:
+        return self._multicast.handle_request(request)
+
+    def send_multicast_frame(self, frame: MulticastFrame) -> bool:
+        """Do what the adapters do with `frame`. Return False where they would raise an error."""
+        request = MulticastRequest(
+            phy_payload=frame.encode_phy_payload(),
+            channel=frame.session.channel,
+            transmit_at=frame.transmit_at,
+            gateway_ids=frame.gateway_ids,
+            application_id=frame.session.queue_address.partition("/")[0],
+            nonce=frame.nonce,
+        )
+        response = self.request_multicast(request)
+        refusal_count = sum(status != "OK" for status in response.gateway_statuses)
+        return response.status == 200 and refusal_count < len(frame.gateway_ids)
 
     def set_network_server_online(self, is_online: bool) -> None:
         self._server.set_online(is_online)

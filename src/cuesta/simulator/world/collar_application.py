@@ -7,10 +7,12 @@ moment at which the network can observe them.
 from math import inf
 from random import Random
 
+from cuesta.checker.events import UplinkFlag
 from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
-from cuesta.protocol.fragment import PORT, decode_fragment
-from cuesta.protocol.report import decode_report
+from cuesta.protocol.fragment import PORT, Transfer, decode_fragment
+from cuesta.protocol.group_fragment import decode_group_fragment
+from cuesta.protocol.report import Report, TransferState, decode_report
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
 from cuesta.simulator.world.firmware import create_firmware
@@ -42,6 +44,7 @@ class CollarApplication:
         self._last_fragment_version = 0
         self._has_used_wrong_clock = False
         self._reported_state: ReportedState | None = None
+        self._report_flags = UplinkFlag(0)
         self.animal = context.create_animal(layout, stream)
         self._gps = GpsReceiver(context, self.firmware, self.animal, stream)
 
@@ -67,7 +70,11 @@ class CollarApplication:
         data = collar.build_report(self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
         self._observe_enforcement()
         self._gps.record_fix(self._events.time_s)
-        state = self._get_reported_state(data)
+        report = decode_report(data)
+        self._report_flags = UplinkFlag.REPORT
+        if report.progress and report.progress.state is TransferState.RECEIVING:
+            self._report_flags |= UplinkFlag.HALF_RECEIVED
+        state = self._get_reported_state(report)
         self._reported_state = state if any(state) else None
         return ApplicationPayload(PORT, data)
 
@@ -75,6 +82,11 @@ class CollarApplication:
         """Return what the latest payload genuinely acknowledges, once."""
         state, self._reported_state = self._reported_state, None
         return state
+
+    def pop_report_flags(self) -> UplinkFlag:
+        """Return what the latest payload is, once."""
+        flags, self._report_flags = self._report_flags, UplinkFlag(0)
+        return flags
 
     def receive_payload(self, payload: ApplicationPayload) -> None:
         self._context.rollout.record_payload_size(len(payload.data))
@@ -86,6 +98,18 @@ class CollarApplication:
         self._observe_enforcement()
         self._start_activation_timer()
 
+    def receive_group_payload(self, data: bytes) -> bool:
+        """Return whether the payload of a group frame is a fragment that names this collar."""
+        self._context.rollout.record_payload_size(len(data))
+        self._gps.take_handover_fixes(self._events.time_s)
+        is_named = self.firmware.receive_group_frame(data, self._context.epoch + self._events.time_s)
+        if is_named and (membership := self.firmware.flash.membership):
+            fragment, _ = decode_group_fragment(membership.group, data)
+            self._record_transfer(fragment.transfer)
+        self._observe_enforcement()
+        self._start_activation_timer()
+        return is_named
+
     def get_report_interval(self) -> float:
         return self.firmware.get_report_interval(
             self._settings.idle_interval_s, self._settings.transfer_interval_s
@@ -95,8 +119,7 @@ class CollarApplication:
         self._events.cancel(self._activation_event_id)
         self._activation_event_id = None
 
-    def _get_reported_state(self, data: bytes) -> ReportedState:
-        report = decode_report(data)
+    def _get_reported_state(self, report: Report) -> ReportedState:
         return ReportedState(
             report.active.receipt.version if report.active and report.active.receipt.tag else 0,
             report.stored.version if report.stored and report.stored.tag else 0,
@@ -143,6 +166,9 @@ class CollarApplication:
             transfer = decode_fragment(data).transfer
         except DecodeError:
             return
+        self._record_transfer(transfer)
+
+    def _record_transfer(self, transfer: Transfer) -> None:
         self._last_fragment_version = transfer.version
         self._context.rollout.record_fragment(self._dev_eui, transfer.version, transfer.fragment_count)
 

@@ -10,6 +10,7 @@ from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.event_queue import EventQueue
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
 from cuesta.simulator.world.randomness import create_stream
+from cuesta.simulator.world.results import RadioUse
 from cuesta.simulator.world.rollout import RolloutTracker
 
 
@@ -24,7 +25,9 @@ class CellContext:
         self.fleet_key = fleet_key
         self.epoch = epoch
         self.region = REGIONS[scenario.radio.region]
-        self.events = EventQueue()
+        self.events = EventQueue(start_s=0 - scenario.warmup_s)
+        self.radio_use = RadioUse()
+        self.clock_stream = self.create_stream("clocks")
         self.rollout = RolloutTracker(layout, edits, self.events)
         loops_by_herd = {(edit.ranch_id, edit.herd_id): edit.loop for edit in edits if edit.loop}
         self._loops_by_animal_id = {
@@ -38,8 +41,8 @@ class CellContext:
     def create_animal(self, collar: CollarLayout, stream: Random) -> Animal:
         range_m, projection = self.scenario.fleet.herd_radius_m, self.layout.projection
         if loop := self._loops_by_animal_id.get(collar.animal_id):
-            return RotatingAnimal(loop, range_m, projection, stream)
-        return Animal(collar.position, range_m, projection, stream)
+            return RotatingAnimal(loop, range_m, projection, stream, self.events.time_s)
+        return Animal(collar.position, range_m, projection, stream, self.events.time_s)
 
     def list_gateway_locations(self) -> list[dict[str, float]]:
         """List them by gateway index, in the form that both network servers report."""

@@ -1,4 +1,4 @@
-"""The Class A cycle of one collar: when it transmits, on which channel and data rate, and when it listens.
+"""The radio cycle of one collar: when it transmits, on which channel and data rate, and when it listens.
 
 A report interval runs from the start of one regular uplink to the start of the next. Data rate adaptation is
 ideal: each uplink uses the lowest spreading factor that leaves `link_margin_db` on the mean RX1 downlink of
@@ -12,22 +12,27 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from cuesta.checker.events import UplinkFlag
 from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_airtime_s
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import RX2_OFFSET_S, Channel, Region
 from cuesta.lorawan.sensitivity import get_device_sensitivity_dbm
-from cuesta.protocol.fragment import POWER_REDUCTION_DB
+from cuesta.protocol.bursts import MIN_REPORT_GAP_MS
+from cuesta.protocol.fragment import PORT, POWER_REDUCTION_DB
 from cuesta.protocol.report import MAX_PROTOCOL_1_REPORT_BYTES, MAX_REPORT_BYTES
 from cuesta.protocol.slots import find_slot_start_ms
 from cuesta.simulator.world.air import UplinkSignal
 from cuesta.simulator.world.collar_application import CollarApplication
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.gateway import Gateway
+from cuesta.simulator.world.group_member import GroupMember, TimedBurst
 from cuesta.simulator.world.layout import CollarLayout
 from cuesta.simulator.world.mac import DeviceMac, MacUplink
 from cuesta.simulator.world.messages import ReportedState
 from cuesta.simulator.world.propagation import Links
+from cuesta.simulator.world.radio_log import RadioLogger
 from cuesta.simulator.world.randomness import draw_event
+from cuesta.simulator.world.receiver import ListeningWindow, Receiver
 from cuesta.simulator.world.results import LinkResult
 
 MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
@@ -109,14 +114,36 @@ class EndDevice:
         self._application = CollarApplication(context, layout, stream)
         self._frequencies_hz = context.region.uplink_frequencies_hz[: radio.channel_count]
         self._budget = TransmitBudget(context.region, radio.duty_cycle_model)
-        self._interval_start_s = 0.0
+        self._use = context.radio_use
+        self.receiver = Receiver(context.radio_use)
+        self._member: GroupMember | None = None
+        self.logger: RadioLogger | None = None
+        if (firmware := self._application.firmware).capabilities.groups:
+            self._member = GroupMember(context, firmware)
+            self.logger = RadioLogger(layout.dev_eui, firmware.capabilities.max_downlink_bytes)
+        self._charged_until_s = max(
+            self._events.time_s, layout.first_uplink_s - self._settings.idle_interval_s
+        )
+        self._interval_start_s = 0.0  # Without the error of the clock in a burst.
         self._jitter_factor = 1.0
         self._windows_end_s = 0.0
         self._stop_time_s = layout.silent_from_s
         self._uplink_event_id: int | None = None
         self._uplink_start_s = 0.0
         self._slot_spreading_factor = self.initial_spreading_factor
-        self._schedule_uplink(layout.first_uplink_s, is_regular=True)
+        if not self._schedule_burst(self._charged_until_s):
+            self._schedule_uplink(layout.first_uplink_s, is_regular=True)
+
+    @property
+    def group_address(self) -> int | None:
+        membership = self._application.firmware.flash.membership
+        return membership.group.address if membership else None
+
+    def charge_service_time(self) -> None:
+        """Add the time in service that has passed since the previous call."""
+        until_s = max(self._charged_until_s, min(self._events.time_s, self._stop_time_s))
+        self._use.collar_s += until_s - self._charged_until_s
+        self._charged_until_s = until_s
 
     def record_links(self) -> LinkResult:
         """Widen the recorded reach by the present one, and return it."""
@@ -129,6 +156,8 @@ class EndDevice:
         return self._recorded_links
 
     def stop_transmitting(self) -> None:
+        self.charge_service_time()
+        self.receiver.plan_windows([])
         self._stop_time_s = -inf
         self._cancel_uplink()
         self._application.cancel_activation_timer()
@@ -136,47 +165,105 @@ class EndDevice:
     def receive_frame(self, frame: Any) -> None:
         if self._layout.is_deaf or self._events.time_s >= self._stop_time_s:
             return
-        if payload := self._mac.receive_downlink(frame):
+        payload = self._mac.receive_downlink(frame)
+        self.receiver.cancel_windows(self._events.time_s, includes_group_windows=False)
+        if payload:
             self._application.receive_payload(payload)
+        if payload and payload.port == PORT:
+            self._use.unicast_fragment_count += 1
+            self._record_fragment(payload.data, is_multicast=False)
         self._cancel_uplink()
         self._schedule_next_uplink()
 
+    def receive_group_frame(self, window: ListeningWindow, phy_payload: bytes) -> None:
+        if self._layout.is_deaf or self._events.time_s >= self._stop_time_s or self._member is None:
+            return
+        payload = self._member.decode_frame(window, phy_payload)
+        if payload is not None and self._application.receive_group_payload(payload):
+            self._use.group_fragment_count += 1
+            self._record_fragment(payload, is_multicast=True)
+            self._cancel_uplink()
+            self._schedule_next_uplink()
+
+    def _record_fragment(self, payload: bytes, *, is_multicast: bool) -> None:
+        self.receiver.cancel_windows(self._events.time_s, includes_group_windows=True)
+        if self.logger:
+            self.logger.record_fragment(payload, is_multicast=is_multicast)
+
     def _transmit_uplink(self, is_regular: bool, data_rate: DataRate | None) -> None:
-        self._uplink_event_id = None
-        time_s, application = self._events.time_s, self._application
-        if application.prepare_uplink():
-            self._mac.reset_session()
+        self._prepare_uplink()
+        time_s = self._events.time_s
         data_rate = data_rate or self._select_data_rate()
-        if application.firmware.uses_slots and data_rate.spreading_factor != self._slot_spreading_factor:
+        if (
+            self._application.firmware.uses_slots
+            and data_rate.spreading_factor != self._slot_spreading_factor
+        ):
             self._slot_spreading_factor = data_rate.spreading_factor
             self._schedule_uplink(time_s, is_regular, data_rate)
             return
-        max_report_bytes = (
-            MAX_REPORT_BYTES if application.firmware.is_protocol_2 else MAX_PROTOCOL_1_REPORT_BYTES
-        )
-        max_payload_bytes = self._region.uplink_payload_limits[data_rate]
-        # The payload is built only once a channel is free, so this assumes the longest report.
-        start_s, frequency_hz = self._select_channel(
-            compute_uplink_airtime_s(min(max_report_bytes, max_payload_bytes), data_rate)
-        )
+        start_s, frequency_hz = self._select_channel(self._compute_max_airtime(data_rate))
         if start_s > time_s:
             self._schedule_uplink(start_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular)
-            return
-        uplink = self._mac.build_uplink(max_payload_bytes, application.build_payload)
+        else:
+            self._send_frame(Channel(frequency_hz, data_rate), is_regular, burst=None)
+
+    def _transmit_in_burst(self, burst: TimedBurst) -> None:
+        self._prepare_uplink()
+        time_s = self._events.time_s
+        data_rate = self._select_data_rate()
+        if self._budget.can_transmit(time_s, self._compute_max_airtime(data_rate), burst.frequency_hz):
+            self._send_frame(Channel(burst.frequency_hz, data_rate), is_regular=True, burst=burst)
+        elif not self._schedule_burst(time_s - burst.clock_error_s + 1):
+            self._schedule_uplink(time_s, is_regular=True)
+
+    def _prepare_uplink(self) -> None:
+        self._uplink_event_id = None
+        if self._application.prepare_uplink():
+            self._mac.reset_session()
+
+    def _compute_max_airtime(self, data_rate: DataRate) -> float:
+        """The payload is built only once a channel is free, so this assumes the longest report."""
+        is_protocol_2 = self._application.firmware.is_protocol_2
+        max_report_bytes = MAX_REPORT_BYTES if is_protocol_2 else MAX_PROTOCOL_1_REPORT_BYTES
+        max_payload_bytes = self._region.uplink_payload_limits[data_rate]
+        return compute_uplink_airtime_s(min(max_report_bytes, max_payload_bytes), data_rate)
+
+    def _send_frame(self, channel: Channel, is_regular: bool, burst: TimedBurst | None) -> None:
+        time_s, application = self._events.time_s, self._application
+        frequency_hz, data_rate = channel
+        uplink = self._mac.build_uplink(
+            self._region.uplink_payload_limits[data_rate], application.build_payload
+        )
         airtime_s = compute_airtime_s(uplink.phy_payload_bytes, data_rate)
+        self._use.transmit_s += airtime_s
         if self._settings.enforce_duty_cycle:
             self._budget.record_transmission(time_s, airtime_s, frequency_hz)
         eirp_dbm = self._region.device_eirp_dbm - POWER_REDUCTION_DB * application.firmware.is_low_power
         signal = UplinkSignal(time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, eirp_dbm)
-        self._start_transmission(
-            Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
-        )
-        self._windows_end_s = signal.end_s + uplink.rx1_delay_s + RX2_OFFSET_S + MAX_DOWNLINK_AIRTIME_S
+        transmission = Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
+        self._start_transmission(transmission)
+        last_window_s = self._plan_windows(transmission, burst)
+        self._windows_end_s = last_window_s + MAX_DOWNLINK_AIRTIME_S
         self._uplink_start_s = time_s
+        intended_start_s = time_s - burst.clock_error_s if burst else time_s
+        if self.logger:
+            flags = application.pop_report_flags()
+            flags |= UplinkFlag.IN_BURST if burst else 0
+            flags |= 0 if is_regular else UplinkFlag.MAC_REQUESTED
+            self.logger.record_uplink(intended_start_s, last_window_s - signal.end_s, flags)
         if is_regular:
-            self._interval_start_s = time_s
+            self._interval_start_s = intended_start_s
             self._jitter_factor = 1 + self._settings.interval_jitter * self._stream.uniform(-1, 1)
         self._schedule_next_uplink()
+
+    def _plan_windows(self, transmission: Transmission, burst: TimedBurst | None) -> float:
+        """Return the time of the last window."""
+        rx1, rx2 = transmission.get_receive_windows(self._region)
+        windows = [ListeningWindow(rx1.start_s, rx1.channel), ListeningWindow(rx2.start_s, rx2.channel)]
+        if burst and self._member:
+            windows += self._member.list_windows(burst, transmission.signal.end_s, rx2.start_s)
+        self.receiver.plan_windows(windows)
+        return windows[-1].start_s
 
     def _select_data_rate(self) -> DataRate:
         self.links.set_position(self._application.animal.position)
@@ -208,8 +295,15 @@ class EndDevice:
             report_s = self._uplink_start_s + interval_s
         if self._mac.needs_uplink:
             self._schedule_uplink(earliest_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular=False)
-        else:
+        elif not self._schedule_burst(max(earliest_s, self._interval_start_s + MIN_REPORT_GAP_MS / 1000)):
             self._schedule_uplink(max(earliest_s, report_s), is_regular=True)
+
+    def _schedule_burst(self, earliest_s: float) -> bool:
+        """Return False if the collar does not report in bursts."""
+        burst = self._member.plan_burst(earliest_s) if self._member else None
+        if burst and burst.start_s < self._stop_time_s:
+            self._uplink_event_id = self._events.schedule(burst.start_s, self._transmit_in_burst, burst)
+        return burst is not None
 
     def _schedule_uplink(self, time_s: float, is_regular: bool, data_rate: DataRate | None = None) -> None:
         if self._application.firmware.uses_slots:

@@ -12,13 +12,13 @@ Arguments = TypeVarTuple("Arguments")
 
 
 class EventQueue:
-    def __init__(self) -> None:
-        self.time_s = 0.0
+    def __init__(self, start_s: float = 0.0) -> None:
+        self.time_s = start_s
         self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._event_ids = count()
         self._cancelled_ids: set[int] = set()
         self._outputs: list[Output] = []
-        self._until_s = 0.0
+        self._until_s = start_s
 
     def schedule(self, time_s: float, callback: Callable[[*Arguments], None], *arguments: *Arguments) -> int:
         """Schedule a call at `time_s`, which must not be in the past, and return the event's id."""

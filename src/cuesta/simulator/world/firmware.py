@@ -5,7 +5,7 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.layout import CollarLayout
-from cuesta.simulator.world.randomness import create_stream
+from cuesta.simulator.world.randomness import create_stream, draw_event
 
 
 def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) -> Collar:
@@ -14,6 +14,9 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
     if stream.random() < settings.protocol_1_fraction:
         collar = Collar(layout.dev_eui, key)
     else:
+        has_groups = settings.group_fraction > 0 and draw_event(
+            create_stream(scenario.seed, "groups", layout.dev_eui), settings.group_fraction
+        )
         capabilities = Capabilities(
             library_size=settings.library_size,
             plan_size=settings.plan_size,
@@ -22,6 +25,8 @@ def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) 
             slotted_uplinks=settings.slotted_uplinks,
             short_reports=settings.short_reports,
             timed_hints=settings.timed_hints,
+            corrections=has_groups,
+            groups=has_groups,
         )
         collar = Collar(layout.dev_eui, key, capabilities)
     if stream.random() < settings.invalid_clock_fraction and collar.is_protocol_2:

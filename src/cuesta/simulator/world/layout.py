@@ -73,6 +73,7 @@ class GatewayLayout(Struct, frozen=True):
     eui: str
     ranch_id: str
     position: Position
+    has_gps: bool = True
 
 
 class Replacement(Struct, frozen=True):
@@ -197,11 +198,14 @@ class _RanchBuilder:
         self.side_m = 1000 * sqrt(gateway_count * scenario.fleet.area_per_gateway_km2)
         self._fleet = scenario.fleet
         self._idle_interval_s = scenario.collar.idle_interval_s
+        self._warmup_s = scenario.warmup_s
         self._number = number
         self._ranch_id = ranch_id
         self._gateway_count = gateway_count
         self._defects = defects
         self._stream = create_stream(scenario.seed, "ranch", ranch_id)
+        self._gps_stream = create_stream(scenario.seed, "gateway_gps", ranch_id)
+        self._gps_fraction = scenario.network_server.gateway_gps_fraction
         self._replacements: list[Replacement] = []
 
     def build_ranch(self, area_name: str, west_m: float, projection: Projection) -> RanchLayout:
@@ -218,7 +222,7 @@ class _RanchBuilder:
                 self._format_eui(_UNREGISTERED_PREFIX, serial),
                 animal_id="",
                 position=self._draw_ranch_position(west_m),
-                first_uplink_s=self._stream.uniform(0, self._idle_interval_s),
+                first_uplink_s=self._stream.uniform(0, self._idle_interval_s) - self._warmup_s,
             )
             for serial in range(self._fleet.unregistered_devices_per_ranch)
         ]
@@ -233,14 +237,14 @@ class _RanchBuilder:
             self._format_eui(_COLLAR_PREFIX, serial),
             animal_id=f"{self._number}-{serial + 1:04}",
             position=draw_disc_position(center, self._fleet.herd_radius_m, stream),
-            first_uplink_s=stream.uniform(0, self._idle_interval_s),
+            first_uplink_s=stream.uniform(0, self._idle_interval_s) - self._warmup_s,
             silent_from_s=fault_time_s if defect in ("silent", "replaced") else inf,
             is_deaf=defect == "deaf",
             storage_loss_at_s=fault_time_s if defect == "storage_loss" else inf,
         )
         if defect == "replaced":
             new_eui = self._format_eui(_REPLACEMENT_PREFIX, serial)
-            first_uplink_s = fault_time_s + collar.first_uplink_s
+            first_uplink_s = fault_time_s + collar.first_uplink_s + self._warmup_s
             new_collar = CollarLayout(new_eui, collar.animal_id, collar.position, first_uplink_s)
             self._replacements.append(
                 Replacement(fault_time_s, self._ranch_id, herd_id, collar.dev_eui, new_collar)
@@ -268,6 +272,7 @@ class _RanchBuilder:
                 self._format_eui(_GATEWAY_PREFIX, number),
                 self._ranch_id,
                 position,
+                has_gps=self._gps_stream.random() < self._gps_fraction,
             )
             for number, position in enumerate(positions, start=1)
         ]

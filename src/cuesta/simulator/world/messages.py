@@ -6,9 +6,14 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from cuesta.lorawan.duty_cycle import Priority
+from cuesta.lorawan.frame_security import FrameNonce
+from cuesta.lorawan.regions import Channel
 from cuesta.protocol.fence import Fence
 
 EventType = Literal["uplink", "join", "downlink_sent", "downlink_failed", "unknown"]
+GatewayStatus = Literal[
+    "OK", "TOO_LATE", "COLLISION_PACKET", "GPS_UNLOCKED", "DUTY_CYCLE_OVERFLOW", "INTERNAL_ERROR"
+]
 
 
 class ReportedState(NamedTuple):
@@ -94,12 +99,25 @@ class QueueRequest(Struct, frozen=True):
         return "push" if self.items else "list"
 
 
-class QueueResponse(Struct, frozen=True, gc=False):
-    """The outcome of a QueueRequest, which the caller receives after `delay_s`."""
+class MulticastRequest(Struct, frozen=True):
+    """Asks each of `gateway_ids` to transmit a frame at the Unix time `transmit_at`."""
 
-    status: Literal[200, 404, 409, 429, 503]  # 409: an item with that id is queued.
+    phy_payload: bytes
+    channel: Channel
+    transmit_at: float
+    gateway_ids: tuple[str, ...]  # As the network server names them.
+    # Only The Things Stack is told the remaining fields.
+    application_id: str = ""
+    nonce: FrameNonce | None = None
+
+
+class QueueResponse(Struct, frozen=True, gc=False):
+    """The outcome of a QueueRequest or a MulticastRequest, which the caller receives after `delay_s`."""
+
+    status: Literal[200, 400, 404, 409, 429, 503]  # 409: an item with that id is queued.
     delay_s: float = 0.0
     item_id: str = ""  # Of the last item.
     queue: tuple[QueueItem, ...] = ()  # As it was before the request.
     retry_after_s: float = 0.0
     downlink_counter: int = 0
+    gateway_statuses: tuple[GatewayStatus, ...] = ()  # The answers to a command through ChirpStack's broker.

@@ -1,10 +1,13 @@
 """The collars, gateways and air of one cell, without a network server."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
 from cuesta.checker.events import Frame
 from cuesta.lorawan.airtime import compute_airtime_s
+from cuesta.lorawan.frame_security import DATA_HEADER
+from cuesta.lorawan.regions import Channel
 from cuesta.protocol.fragment import PORT
 from cuesta.simulator.world.air import Air, DownlinkSignal, GatewayReception
 from cuesta.simulator.world.context import CellContext
@@ -14,6 +17,8 @@ from cuesta.simulator.world.gateway import Gateway
 from cuesta.simulator.world.interference import CollisionModel
 from cuesta.simulator.world.mac import DeviceMac
 from cuesta.simulator.world.propagation import Links
+from cuesta.simulator.world.radio_log import RadioLogger
+from cuesta.simulator.world.receiver import ListeningWindow
 from cuesta.simulator.world.results import CellResult
 
 WINDOW_TOLERANCE_S = 0.005  # A device detects a preamble that starts within a few symbols of its window.
@@ -38,6 +43,8 @@ class RadioNetwork:
         ]
         self.gateways = {gateway.layout.gateway_id: gateway for gateway in gateways}
         self._air = Air(gateways, CollisionModel())
+        # By group address and DevEUI. A collar stays listed under a group that it has left.
+        self._members: defaultdict[int, dict[str, EndDevice]] = defaultdict(dict)
         self._devices = self._create_devices(gateways, create_mac)
         for edit in context.rollout.list_measured_edits():
             self._events.schedule(edit.at_s, self._record_links, edit)
@@ -55,23 +62,28 @@ class RadioNetwork:
 
         The caller checks that `window` is in the future, and that it suits the gateway's schedule and budget.
         """
-        frequency_hz, data_rate = window.channel
-        region = self._context.region
-        airtime_s = compute_airtime_s(phy_payload_bytes, data_rate, crc_enabled=False)
-        log_entry = Frame(window.start_s, frequency_hz, *data_rate, phy_payload_bytes, port == PORT)
-        gateway.reserve_transmission(self._events.time_s, log_entry, airtime_s)
+        signal = self._schedule_signal(
+            gateway, window.start_s, window.channel, phy_payload_bytes, port == PORT
+        )
         self._context.rollout.record_downlink(transmission.dev_eui)
         is_listening = any(
             own.channel == window.channel and abs(own.start_s - window.start_s) <= WINDOW_TOLERANCE_S
-            for own in transmission.get_receive_windows(region)
-        )
-        eirp_dbm = region.get_sub_band(frequency_hz).gateway_eirp_dbm
-        signal = DownlinkSignal(
-            window.start_s, window.start_s + airtime_s, frequency_hz, data_rate, gateway, eirp_dbm
+            for own in transmission.get_receive_windows(self._context.region)
         )
         device = self._devices[transmission.dev_eui]
-        self._events.schedule(signal.start_s, self._air.start_downlink, signal)
+        device.receiver.detect_class_a_frame(signal)
         self._events.schedule(signal.end_s, self._finish_downlink, signal, device, frame, is_listening)
+
+    def transmit_group_frame(
+        self, gateway: Gateway, start_s: float, channel: Channel, phy_payload: bytes
+    ) -> None:
+        """Schedule a multicast frame. The caller makes the same checks as for `transmit_downlink`."""
+        signal = self._schedule_signal(gateway, start_s, channel, len(phy_payload), is_from_backend=True)
+        self._context.radio_use.group_frame_count += 1
+        self._events.schedule(start_s, self._start_group_frame, signal, phy_payload)
+
+    def list_loggers(self) -> list[RadioLogger]:
+        return [device.logger for device in self._devices.values() if device.logger]
 
     def set_gateway_online(self, gateway_id: str, is_online: bool) -> None:
         gateway = self.gateways[gateway_id]
@@ -84,6 +96,8 @@ class RadioNetwork:
             device.stop_transmitting()
 
     def get_result(self) -> CellResult:
+        for device in self._devices.values():
+            device.charge_service_time()
         spreading_factors = {
             dev_eui: device.initial_spreading_factor for dev_eui, device in self._devices.items()
         }
@@ -94,6 +108,7 @@ class RadioNetwork:
             traffic=self._context.rollout.traffic,
             unfenced_animal_s=self._context.rollout.sum_unfenced_time_s(),
             handovers=self._context.rollout.handovers,
+            radio_use=self._context.radio_use,
             links={
                 dev_eui: self._devices[dev_eui].record_links()
                 for edit in self._context.rollout.list_measured_edits()
@@ -128,6 +143,9 @@ class RadioNetwork:
         return devices
 
     def _start_uplink(self, transmission: Transmission) -> None:
+        device = self._devices[transmission.dev_eui]
+        if (address := device.group_address) is not None:
+            self._members[address][transmission.dev_eui] = device
         self._air.start_uplink(transmission.signal)
         self._events.schedule(transmission.signal.end_s, self._finish_uplink, transmission)
 
@@ -140,5 +158,52 @@ class RadioNetwork:
     def _finish_downlink(
         self, signal: DownlinkSignal, device: EndDevice, frame: Any, is_listening: bool
     ) -> None:
-        if self._air.finish_downlink(signal, device.links) and is_listening:
+        if self._air.draw_downlink_reception(signal, device.links) and is_listening:
             device.receive_frame(frame)
+
+    def _schedule_signal(
+        self,
+        gateway: Gateway,
+        start_s: float,
+        channel: Channel,
+        phy_payload_bytes: int,
+        is_from_backend: bool,
+    ) -> DownlinkSignal:
+        frequency_hz, data_rate = channel
+        airtime_s = compute_airtime_s(phy_payload_bytes, data_rate, crc_enabled=False)
+        log_entry = Frame(
+            start_s,
+            frequency_hz,
+            data_rate.spreading_factor,
+            data_rate.bandwidth_hz,
+            phy_payload_bytes,
+            is_from_backend,
+        )
+        gateway.reserve_transmission(self._events.time_s, log_entry, airtime_s)
+        eirp_dbm = self._context.region.get_sub_band(frequency_hz).gateway_eirp_dbm
+        signal = DownlinkSignal(start_s, start_s + airtime_s, frequency_hz, data_rate, gateway, eirp_dbm)
+        self._events.schedule(signal.start_s, self._air.start_downlink, signal)
+        self._events.schedule(signal.end_s, self._air.finish_downlink, signal)
+        return signal
+
+    def _start_group_frame(self, signal: DownlinkSignal, phy_payload: bytes) -> None:
+        _, address, _, _ = DATA_HEADER.unpack_from(phy_payload)
+        members = {
+            dev_eui: device
+            for dev_eui, device in self._members[address].items()
+            if device.group_address == address
+        }
+        self._context.rollout.record_group_frame(list(members))
+        for device in members.values():
+            if window := device.receiver.detect_group_frame(signal):
+                self._events.schedule(
+                    signal.end_s, self._finish_group_frame, signal, device, window, phy_payload
+                )
+
+    def _finish_group_frame(
+        self, signal: DownlinkSignal, device: EndDevice, window: ListeningWindow, phy_payload: bytes
+    ) -> None:
+        """Several gateways can transmit in one window, and the collar decodes at most one of their frames."""
+        if not window.has_decoded_frame and self._air.draw_downlink_reception(signal, device.links):
+            window.has_decoded_frame = True
+            device.receive_group_frame(window, phy_payload)

@@ -69,6 +69,17 @@ class TrafficCounts(Struct):
     uplink_outcomes: dict[tuple[int, LossCause | None], int] = field(default_factory=dict)
 
 
+class RadioUse(Struct):
+    """Sums over all collars and the whole run, warm-up included."""
+
+    collar_s: float = 0.0  # For which the collars were in service.
+    transmit_s: float = 0.0
+    receive_s: float = 0.0
+    group_frame_count: int = 0  # One for each gateway that transmits a frame.
+    group_fragment_count: int = 0  # One for each member that a received frame names.
+    unicast_fragment_count: int = 0  # Received ones, group set-ups included.
+
+
 class HandoverCounts(Struct):
     closing_delays_s: list[float] = field(default_factory=list)  # From the animal's passing the margin.
     premature_closing_count: int = 0  # The animal was not inside the new fence.
@@ -90,4 +101,5 @@ class CellResult(Struct, frozen=True):
     traffic: TrafficCounts
     unfenced_animal_s: float = 0.0
     handovers: HandoverCounts = field(default_factory=HandoverCounts)
+    radio_use: RadioUse = field(default_factory=RadioUse)
     links: dict[str, LinkResult] = field(default_factory=dict)  # By DevEUI, for measured edits.

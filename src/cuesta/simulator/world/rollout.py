@@ -182,6 +182,12 @@ class RolloutTracker:
             self.traffic.measured_downlink_count += collar.has_measured_edit
             self.traffic.unreachable_downlink_count += not collar.layout.is_reachable
 
+    def record_group_frame(self, member_dev_euis: list[str]) -> None:
+        """A group frame counts once, whether or not any member receives it."""
+        self.traffic.measured_downlink_count += any(
+            self._collars[dev_eui].has_measured_edit for dev_eui in member_dev_euis
+        )
+
     def get_edit_results(self, spreading_factors: dict[str, int]) -> list[EditResult]:
         """`spreading_factors` maps each DevEUI to its spreading factor at the start of the run."""
         return [

@@ -12,6 +12,7 @@ from chirpstack_api import integration
 from google.protobuf.json_format import ParseDict
 
 from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.gps_time import convert_unix_to_gps_s
 from cuesta.lorawan.regions import Channel
 from cuesta.simulator.world.air import GatewayReception, UplinkSignal
 from cuesta.simulator.world.context import CellContext
@@ -50,6 +51,7 @@ def parse_enqueue_request(request: Any) -> QueueRequest:
 class ChirpStackEncoder:
     def __init__(self, context: CellContext) -> None:
         self._events = context.events
+        self._epoch = context.epoch
         self._get_server_time = context.get_server_time
         self._region = context.region
         self._is_protobuf = context.scenario.network_server.webhook_format == "protobuf"
@@ -64,6 +66,7 @@ class ChirpStackEncoder:
         # Only the server's own gateway backend sets nsTime, so a roaming partner's receptions lack it.
         is_roaming = draw_event(self._stream, self._missing_ns_time_probability)
         received_at = "" if is_roaming else self._format_time(signal.end_s)
+        gps_time = f"{convert_unix_to_gps_s(self._epoch + signal.end_s):.3f}s"
         fields = {
             "deduplicationId": draw_uuid(self._stream),
             "devAddr": session.device_address.lower(),
@@ -73,7 +76,7 @@ class ChirpStackEncoder:
             "fPort": frame.payload.port if frame.payload else 0,
             "confirmed": False,
             "data": frame.payload.data if frame.payload else b"",
-            "rxInfo": [self._build_rx_info(reception, received_at) for reception in receptions],
+            "rxInfo": [self._build_rx_info(reception, received_at, gps_time) for reception in receptions],
             "txInfo": {"frequency": signal.frequency_hz, "modulation": build_modulation(signal.data_rate)},
             "regionConfigId": self._region.name.lower(),
         }
@@ -111,11 +114,12 @@ class ChirpStackEncoder:
     def encode_unknown_event(self, session: Session) -> EncodedEvent:
         return self._encode_event(self._stream.choice(("status", "location", "future")), session, {})
 
-    def _build_rx_info(self, reception: GatewayReception, received_at: str) -> dict[str, Any]:
+    def _build_rx_info(self, reception: GatewayReception, received_at: str, gps_time: str) -> dict[str, Any]:
         fields = {
             "gatewayId": reception.gateway.layout.eui.lower(),
             "uplinkId": self._stream.getrandbits(16),
             "nsTime": received_at,
+            "timeSinceGpsEpoch": gps_time if reception.gateway.layout.has_gps else "",
             "rssi": reception.rssi_dbm,
             "snr": reception.snr_db,
             "context": self._stream.randbytes(4),

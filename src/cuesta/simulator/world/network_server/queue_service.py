@@ -36,24 +36,21 @@ class QueueService:
         self._theoretical_arrival_times_s: dict[tuple[str, str], float] = {}
 
     def handle_request(self, request: QueueRequest) -> QueueResponse:
-        settings, time_s = self._settings, self._events.time_s
-        outage_start_s, outage_end_s = settings.queue_api_outage_s
-        if not self.is_online or outage_start_s <= time_s < outage_end_s:
+        if not self._is_available():
             return QueueResponse(503)
         if request.on_push:
             self._subscribers[request.dev_eui] = request.on_push
             return QueueResponse(200)
         if request.reads_counter and request.dev_eui in self._sessions:
             return QueueResponse(200, downlink_counter=self._sessions[request.dev_eui].downlink_counter)
-        if draw_event(self._stream, settings.queue_api_rate_limit_probability):
-            return QueueResponse(429)
-        delay_s = settings.queue_api_delay_s
-        if draw_event(self._stream, settings.queue_api_error_probability):
-            return QueueResponse(503, delay_s)
+        if failure := self._draw_failure():
+            return failure
+        delay_s = self._settings.queue_api_delay_s
         session = self._sessions.get(request.dev_eui)
         if session is None:
             return QueueResponse(404, delay_s)
-        if retry_after_s := self._apply_rate_limit(session, request):
+        limited_id = session.dev_eui if request.method == "list" else session.ranch_id
+        if retry_after_s := self._apply_rate_limit(request.method, limited_id):
             return QueueResponse(429, retry_after_s=retry_after_s)
         if request.deleted_item_id and all(item.item_id != request.deleted_item_id for item in session.queue):
             return QueueResponse(404, delay_s)
@@ -62,8 +59,20 @@ class QueueService:
         items = [
             item if item.item_id else replace(item, item_id=draw_uuid(self._stream)) for item in request.items
         ]
-        self._events.schedule(time_s + delay_s, self._apply_request, session, replace(request, items=items))
+        self._events.schedule(
+            self._events.time_s + delay_s, self._apply_request, session, replace(request, items=items)
+        )
         return QueueResponse(200, delay_s, items[-1].item_id if items else "", tuple(session.queue))
+
+    def admit_push(self, application_id: str) -> QueueResponse:
+        """Apply the API's outages and limits to a push for a multicast device, which has no session here."""
+        if not self._is_available():
+            return QueueResponse(503)
+        if failure := self._draw_failure():
+            return failure
+        if retry_after_s := self._apply_rate_limit("push", application_id):
+            return QueueResponse(429, retry_after_s=retry_after_s)
+        return QueueResponse(200, self._settings.queue_api_delay_s)
 
     def get_queue(self, dev_eui: str) -> list[QueueItem]:
         return self._sessions[dev_eui].queue
@@ -74,6 +83,17 @@ class QueueService:
             item = QueueItem(OTHER_SERVICE_PORT, payload, "NORMAL", draw_uuid(self._stream))
             time_s = self._events.time_s + self._stream.uniform(0, _MAX_OTHER_SERVICE_DELAY_S)
             self._events.schedule(time_s, self._push_other_item, session, item)
+
+    def _is_available(self) -> bool:
+        outage_start_s, outage_end_s = self._settings.queue_api_outage_s
+        return self.is_online and not outage_start_s <= self._events.time_s < outage_end_s
+
+    def _draw_failure(self) -> QueueResponse | None:
+        if draw_event(self._stream, self._settings.queue_api_rate_limit_probability):
+            return QueueResponse(429)
+        if draw_event(self._stream, self._settings.queue_api_error_probability):
+            return QueueResponse(503, self._settings.queue_api_delay_s)
+        return None
 
     def _push_other_item(self, session: Session, item: QueueItem) -> None:
         self._apply_request(session, QueueRequest(session.dev_eui, [item], False))
@@ -88,7 +108,7 @@ class QueueService:
         if request.items:
             self._on_enqueue(session)
 
-    def _apply_rate_limit(self, session: Session, request: QueueRequest) -> float:
+    def _apply_rate_limit(self, method: str, limited_id: str) -> float:
         """Return the time until the request would be admitted, or 0 if it is.
 
         As in The Things Stack (pkg/ratelimit): GCRA with a burst of one minute's requests, for each method.
@@ -96,7 +116,7 @@ class QueueService:
         """
         if not self._settings.queue_api_requests_per_minute:
             return 0.0
-        key = request.method, session.dev_eui if request.method == "list" else session.ranch_id
+        key = method, limited_id
         time_s = self._events.time_s
         arrival_time_s = max(time_s, self._theoretical_arrival_times_s.get(key, time_s))
         arrival_time_s += MINUTE_S / self._settings.queue_api_requests_per_minute

@@ -4,6 +4,7 @@ As on the real server, a field with a zero value is omitted.
 """
 
 from collections.abc import Callable
+from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 import msgspec
@@ -79,6 +80,7 @@ def encode_stream_events(item: QueueItem | None) -> bytes:
 class TtsEncoder:
     def __init__(self, context: CellContext) -> None:
         self._events = context.events
+        self._epoch = context.epoch
         self._get_server_time = context.get_server_time
         self._stream = context.create_stream("identifiers")
         self._locations = [
@@ -88,13 +90,14 @@ class TtsEncoder:
     def encode_uplink(
         self, session: Session, frame: DataFrame, signal: UplinkSignal, receptions: list[GatewayReception]
     ) -> EncodedEvent:
+        gps_time = datetime.fromtimestamp(round(self._epoch + signal.end_s, 3), UTC)
         [body] = encode_uplinks(
             _identify_device(session),
             frame,
             Channel(signal.frequency_hz, signal.data_rate),
             self._get_server_time(signal.end_s),
             signal.end_s - signal.start_s,
-            [[_build_rx_metadata(reception, self._locations) for reception in receptions]],
+            [[_build_rx_metadata(reception, self._locations, gps_time) for reception in receptions]],
         )
         return EncodedEvent("uplink", body)
 
@@ -134,7 +137,9 @@ def _identify_device(session: Session) -> Device:
     return Device(session.ranch_id, session.dev_eui, session.device_address)
 
 
-def _build_rx_metadata(reception: GatewayReception, locations: list[msgspec.Raw]) -> RxMetadata:
+def _build_rx_metadata(
+    reception: GatewayReception, locations: list[msgspec.Raw], gps_time: datetime
+) -> RxMetadata:
     gateway, role = reception.gateway.layout, reception.gateway.role
     metadata = RxMetadata(
         gateway_ids={"gateway_id": gateway.gateway_id, "eui": gateway.eui},
@@ -142,6 +147,7 @@ def _build_rx_metadata(reception: GatewayReception, locations: list[msgspec.Raw]
         channel_rssi=reception.rssi_dbm,
         snr=reception.snr_db or None,
         location=locations[reception.gateway.index],
+        gps_time=gps_time if gateway.has_gps and role != "relay" else None,
         downlink_path_constraint=_PATH_CONSTRAINTS.get(role, ""),
     )
     if role == "packet_broker":

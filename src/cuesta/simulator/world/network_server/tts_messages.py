@@ -38,6 +38,7 @@ class RxMetadata(Struct, omit_defaults=True, gc=False):
     downlink_path_constraint: str = ""
     packet_broker: dict[str, str] | None = None
     relay: dict[str, str] | None = None
+    gps_time: datetime | None = None
     # `encode_uplinks` sets the remaining fields.
     time: datetime | None = None
     received_at: datetime | None = None

@@ -60,5 +60,5 @@ class WebhookSender:
             self._emit_webhook(replace(webhook, time_s=self._events.time_s))
 
     def _emit_webhook(self, webhook: Webhook) -> None:
-        if webhook.time_s >= self._disabled_until_s.get(webhook.ranch_id, 0.0):
+        if webhook.time_s >= self._disabled_until_s.get(webhook.ranch_id, -inf):
             self._events.emit(webhook)

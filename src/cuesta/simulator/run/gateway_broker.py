@@ -1,0 +1,119 @@
+"""Serves the gateways' side of ChirpStack's MQTT broker: downlink commands in, acknowledgements out.
+
+It speaks the part of MQTT 3.1.1 that a client needs to publish and subscribe at QoS 0. It routes nothing
+between clients: an acknowledgement goes to the client that published the command.
+"""
+
+import asyncio
+import contextlib
+import hmac
+import io
+from collections.abc import AsyncIterator
+from urllib.parse import quote
+
+from chirpstack_api import gw
+from google.protobuf.message import DecodeError
+from paho.mqtt.enums import ConnackCode, MessageType
+from paho.mqtt.properties import VariableByteIntegers
+
+from cuesta.cluster.network.ports import LOOPBACK_HOST
+from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.gps_time import convert_gps_to_unix_s
+from cuesta.lorawan.regions import Channel
+from cuesta.simulator.run.queue_api import MulticastHandler
+from cuesta.simulator.world.messages import MulticastRequest
+
+_CONNECT_OPTION_BYTES = 4  # The protocol level, the flags and the keep-alive interval.
+_PACKET_ID_BYTES = 2
+
+
+@contextlib.asynccontextmanager
+async def serve_gateway_broker(
+    password: str, handle_request: MulticastHandler, port: int = 0
+) -> AsyncIterator[str]:
+    """Serve holders of `password`, and yield a broker URL that contains it. Port 0 selects a free port."""
+    writers: set[asyncio.StreamWriter] = set()
+
+    async def serve_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writers.add(writer)
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError, EOFError, DecodeError):
+            if await _authenticate_client(reader, writer, password):
+                await _answer_packets(reader, writer, handle_request)
+        writers.remove(writer)
+
+    server = await asyncio.start_server(serve_client, LOOPBACK_HOST, port)
+    try:
+        port = server.sockets[0].getsockname()[1]
+        yield f"mqtt://cuesta:{quote(password, safe='')}@{LOOPBACK_HOST}:{port}/simulated"
+    finally:
+        server.close()
+        for writer in writers:
+            writer.close()
+
+
+async def _authenticate_client(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, password: str
+) -> bool:
+    packet_type, body = await _read_packet(reader)
+    _read_field(body)  # The protocol name.
+    body.read(_CONNECT_OPTION_BYTES)
+    _client_id, _username, supplied_password = _read_field(body), _read_field(body), _read_field(body)
+    is_valid = packet_type == MessageType.CONNECT and hmac.compare_digest(
+        supplied_password, password.encode()
+    )
+    code = ConnackCode.CONNACK_ACCEPTED if is_valid else ConnackCode.CONNACK_REFUSED_NOT_AUTHORIZED
+    _write_packet(writer, MessageType.CONNACK, bytes([0, code]))
+    return is_valid
+
+
+async def _answer_packets(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, handle_request: MulticastHandler
+) -> None:
+    while True:
+        packet_type, body = await _read_packet(reader)
+        if packet_type == MessageType.PUBLISH:
+            topic = _read_field(body).removesuffix(b"command/down") + b"event/ack"
+            if acknowledgement := _execute_command(body.read(), handle_request):
+                _write_packet(writer, MessageType.PUBLISH, len(topic).to_bytes(2) + topic + acknowledgement)
+        elif packet_type == MessageType.SUBSCRIBE:
+            _write_packet(writer, MessageType.SUBACK, body.read(_PACKET_ID_BYTES) + b"\0")
+        elif packet_type == MessageType.PINGREQ:
+            _write_packet(writer, MessageType.PINGRESP, b"")
+        else:
+            return
+
+
+def _execute_command(payload: bytes, handle_request: MulticastHandler) -> bytes | None:
+    """Return the gateway's acknowledgement, or None if it does not answer."""
+    command = gw.DownlinkFrame.FromString(payload)
+    item = command.items[0]
+    lora = item.tx_info.modulation.lora
+    gps_time_s = item.tx_info.timing.gps_epoch.time_since_gps_epoch.ToMilliseconds() / 1000
+    request = MulticastRequest(
+        phy_payload=item.phy_payload,
+        channel=Channel(item.tx_info.frequency, DataRate(lora.spreading_factor, lora.bandwidth)),
+        transmit_at=convert_gps_to_unix_s(gps_time_s),
+        gateway_ids=(command.gateway_id,),
+    )
+    items = [{"status": status} for status in handle_request(request).gateway_statuses]
+    acknowledgement = gw.DownlinkTxAck(
+        gateway_id=command.gateway_id, downlink_id=command.downlink_id, items=items
+    )
+    return acknowledgement.SerializeToString() if items else None
+
+
+async def _read_packet(reader: asyncio.StreamReader) -> tuple[int, io.BytesIO]:
+    header = await reader.readexactly(2)
+    while header[-1] & 0x80:  # The length continues.
+        header += await reader.readexactly(1)
+    body_bytes, _ = VariableByteIntegers.decode(header[1:])  # type: ignore[no-untyped-call]
+    return header[0] & 0xF0, io.BytesIO(await reader.readexactly(body_bytes))
+
+
+def _read_field(body: io.BytesIO) -> bytes:
+    return body.read(int.from_bytes(body.read(2)))
+
+
+def _write_packet(writer: asyncio.StreamWriter, packet_type: MessageType, body: bytes) -> None:
+    length = VariableByteIntegers.encode(len(body))  # type: ignore[no-untyped-call]
+    writer.write(bytes([packet_type]) + length + body)
