@@ -33,6 +33,7 @@ def check_stored_handovers(world, model, name):
         if len(first.fence) > 1 or len(second.fence) > 1:
             continue  # The outline of a transit fence is not specified.
         has_handover = second.allows_handover and set(first.fence + second.fence) in _JOINED_SHAPES
-        expected = previous.fence.fingerprint if has_handover else None
         owner = f"the move of {name} from {first.fence} to {second.fence} at {time_s} s"
-        require_equal("stored handover", owner, stored.previous_fingerprint, expected)
+        require_equal("stored handover", owner, stored.has_predecessor(previous.fence), has_handover)
+        if not second.allows_handover:
+            require_equal("stored handover", owner, stored.predecessors, ())

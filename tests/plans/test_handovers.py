@@ -96,7 +96,7 @@ async def test_reissued_fence_keeps_its_handover_for_collars_that_missed_it(farm
     await farmer.cancel(await farmer.move("C", day=1))
     [assignment] = (await load_records(farmer))[0].assignments
     assert assignment.version > edit["version"]
-    assert assignment.previous_fingerprint == parse_fence(PADDOCKS["A"]).fingerprint
+    assert assignment.predecessors == (parse_fence(PADDOCKS["A"]).fingerprint,)
 
 
 async def test_proof_of_a_mixed_herd_shows_which_receipts_cover_the_previous_fence(farmer, collars):

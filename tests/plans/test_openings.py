@@ -1,7 +1,7 @@
 import pytest
 
 from cuesta.conformance.script import create_rectangle
-from cuesta.domain.handovers import has_walkable_opening
+from cuesta.domain.openings import has_walkable_opening
 from cuesta.protocol.fence import HALF_TURN, Fence
 
 

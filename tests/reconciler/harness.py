@@ -25,6 +25,8 @@ class Ranch:
         self.is_overloaded = False
         self.max_report_bytes = 51
         self.storage_loss = None  # Of the latest `request_payload`.
+        self.claims = []  # Of every `request_payload`.
+        self.positions = {}  # By DevEUI, for collars that are not at CENTER.
         self.records = {}
         self.frame_counters = {}
 
@@ -49,7 +51,9 @@ class Ranch:
             received_at=self.now,
             frame_counter=self.frame_counters[collar.dev_eui],
             port=PORT,
-            payload=collar.build_report(CENTER, 90, self.max_report_bytes),
+            payload=collar.build_report(
+                self.positions.get(collar.dev_eui, CENTER), 90, self.max_report_bytes
+            ),
             frequency_hz=868_100_000,
             spreading_factor=spreading_factor,
             bandwidth_hz=125_000,
@@ -63,6 +67,7 @@ class Ranch:
         """Send an uplink, and return the payload that it enqueues."""
         commands = self.handle_event(uplink or self.build_uplink(collar, **options))
         self.storage_loss = commands.storage_loss
+        self.claims += commands.claims
         for claim in commands.claims:
             self.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
         return commands.queue_update and commands.queue_update.payload

@@ -1,58 +1,157 @@
-"""Decides which versions keep the previous fence open until the animal has entered the new one."""
+"""Chooses each new version's predecessors: the fences from which its collars can hand over into it.
+
+A version names every fence that one of its collars can hold when it arrives, and that joins its own. The set
+is saved with the version and never changes, so any node can give any collar its handover.
+"""
 
 import math
-from collections.abc import Mapping
-from functools import lru_cache
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
-import shapely
-
 from cuesta.domain.errors import InvalidInputError
+from cuesta.domain.holdings import Holding, is_corrected, is_handover_requested
+from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Route
+from cuesta.domain.openings import MIN_OPENING_WIDTH_M, has_walkable_opening
 from cuesta.domain.state import PlanState
-from cuesta.protocol.fence import Fence, Point, convert_to_degrees, subtract_points
+from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, Fence
 
-MIN_OPENING_WIDTH_M = 20.0  # With 5 m of GPS error, an animal in the middle has 2 sigma on each side.
-MAX_GAP_M = 2.0  # Collars bridge this much between two drawings of one boundary.
-ENTRY_DEPTH_M = 20.0  # Just beyond a collar's farthest probe.
 
-_METRES_PER_UNIT = 1.112
+class Handover(NamedTuple):
+    predecessors: tuple[Fence, ...] = ()
+    # The predecessor from which the animals are expected to come. None if their fence does not join, in which
+    # case `predecessors` serves only collars that have missed a move.
+    previous_fence: Fence | None = None
+    is_correction: bool = False
+
+    @property
+    def needs_set(self) -> bool:
+        """Whether the single form of the protocol cannot express this handover."""
+        return self.is_correction or len(self.predecessors) > 1
 
 
 class VersionFence(NamedTuple):
     fence: Fence
-    previous_fence: Fence | None
-    handover: bool | None  # As the farmer requested it.
+    handover: Handover
+    requested_handover: bool | None  # The field of the edit.
     urgent: bool
     is_reissue: bool
     paddock_name: str | None
 
 
-def choose_previous_fences(
-    versions: Mapping[int, VersionFence], preceding_versions: Mapping[int, int]
-) -> dict[int, Fence]:
-    """Return the fence that stays open, for those keys of `preceding_versions` that have a handover."""
-    previous_fences: dict[int, Fence] = {}
-    for version, preceding_version in sorted(preceding_versions.items()):
-        new, preceding = versions[version], versions.get(preceding_version)
-        is_requested = not new.urgent if new.handover is None else new.handover
-        if not (is_requested and preceding and preceding.fence.rings and new.fence.rings):
-            continue
-        if preceding.fence == new.fence:
-            # A collar can have missed the preceding version, and then needs its handover.
-            if inherited := previous_fences.get(preceding_version, preceding.previous_fence):
-                previous_fences[version] = inherited
-        elif has_walkable_opening(preceding.fence, new.fence):
-            previous_fences[version] = preceding.fence
-        elif new.handover and not new.is_reissue:
-            raise InvalidInputError(
-                f"handover requires an opening of {MIN_OPENING_WIDTH_M:g} m from the previous fence into "
-                f"{new.paddock_name or 'the new one'}; use a transit move, or omit handover",
-                "fences_do_not_join",
-                paddock_name=new.paddock_name,
-                width_m=MIN_OPENING_WIDTH_M,
-            )
-    return previous_fences
+@dataclass
+class _Origins:
+    """The fences that the collars of one version can have before it."""
+
+    is_due: bool = False
+    enforced: Counter[Fence] = field(default_factory=Counter)  # Animals by present fence, if `is_due`.
+    preceding_versions: list[int] = field(default_factory=list)  # In the plan of each cohort.
+    replaced: list[Fence] = field(default_factory=list)  # Of the due or stored moves that it supersedes.
+    held: list[Fence] = field(default_factory=list)  # Active or open now, or so before the version ends.
+    earlier: list[Fence] = field(default_factory=list)  # Of earlier steps of the plan, the latest first.
+
+
+def choose_handovers(
+    versions: Mapping[int, VersionFence],
+    usual_predecessors: Mapping[int, int],
+    routes: Sequence[Route],
+    holdings: Mapping[str, Holding],
+) -> dict[int, Handover]:
+    """Return the handover of those keys of `usual_predecessors` that have one.
+
+    `usual_predecessors` maps a version to the one that precedes it in the plans of most collars, or to 0.
+    """
+    origins: defaultdict[int, _Origins] = defaultdict(_Origins)
+    for route in routes:
+        holding_counts = Counter(filter(None, map(holdings.get, sorted(route.dev_euis))))
+        for index, version in enumerate(route.versions):
+            if version in usual_predecessors:
+                _add_origins(origins[version], route, index, holding_counts, versions)
+    versions, handovers = dict(versions), {}
+    for version in sorted(origins):
+        new, preceding = versions[version], versions.get(usual_predecessors[version])
+        _check_requested_handover(new, preceding)
+        preceding_versions = usual_predecessors[version], *origins[version].preceding_versions
+        planned = [versions[each] for each in dict.fromkeys(preceding_versions) if each in versions]
+        if (handover := _choose_handover(new, planned, origins[version])).predecessors:
+            handovers[version], versions[version] = handover, new._replace(handover=handover)
+    return handovers
+
+
+def covers_holding(version: VersionFence, holding: Holding) -> bool:
+    """Return whether the existing `version` gives a collar every handover that a new version would."""
+    if not (holding.supports_handover and is_handover_requested(version.requested_handover, version.urgent)):
+        return True
+    joining = _select_joining(holding.list_possible_fences(math.inf), version.fence)
+    return set(joining) <= set(version.handover.predecessors)
+
+
+def _add_origins(
+    origins: _Origins,
+    route: Route,
+    index: int,
+    holding_counts: Counter[Holding],
+    versions: Mapping[int, VersionFence],
+) -> None:
+    """Add what the collars of `route` can have before its step at `index`."""
+    starts_at = route.start_times[index]
+    ends_at = route.start_times[index + 1] if index + 1 < len(route.start_times) else math.inf
+    earlier_versions = [route.origin_version, *route.versions[:index]][: -MISSED_MOVE_LIMIT - 2 : -1]
+    origins.preceding_versions.append(earlier_versions[0])
+    origins.earlier += (versions[each].fence for each in earlier_versions if each in versions)
+    origins.is_due |= index == 0
+    if index == 0 and route.origin_version in versions:
+        origins.replaced.append(versions[route.origin_version].fence)
+    for holding, collar_count in holding_counts.most_common():
+        origins.held += holding.list_possible_fences(ends_at)
+        origins.replaced += (fence for time, fence in holding.scheduled if starts_at <= time < ends_at)
+        if index == 0 and holding.enforced:
+            origins.enforced[holding.enforced[-1]] += collar_count
+
+
+def _choose_handover(new: VersionFence, planned: Sequence[VersionFence], origins: _Origins) -> Handover:
+    """`planned` holds the versions that precede `new` in its collars' plans, the most common first."""
+    # A collar can have missed a preceding version of the same fence, and then needs that one's handover.
+    inherited = next((each.handover for each in planned if each.fence == new.fence), Handover())
+    if not is_handover_requested(new.requested_handover, new.urgent):
+        # A collar ignores a move to its active fence, so a handover that is in progress continues.
+        is_in_progress = origins.is_due and not set(inherited.predecessors).isdisjoint(origins.enforced)
+        return inherited if is_in_progress else Handover()
+    enforced = [fence for fence, _ in origins.enforced.most_common()]
+    expected = _select_joining([*enforced, *(each.fence for each in planned)], new.fence)
+    previous_fence = next(iter(expected), inherited.previous_fence)
+    # The fences that collars hold now include all inherited ones that a due version can still need.
+    unheld = (
+        inherited.predecessors[: bool(inherited.previous_fence)] if origins.is_due else inherited.predecessors
+    )
+    candidates = *expected, *unheld, *origins.held, *origins.earlier
+    predecessors = tuple(_select_joining(candidates, new.fence)[:MAX_PREDECESSOR_COUNT])
+    is_correction = inherited.is_correction or any(
+        predecessors != (replaced,) and is_corrected(replaced, new.fence)
+        for replaced in set(origins.replaced)
+    )
+    return Handover(predecessors, previous_fence, is_correction)
+
+
+def _select_joining(candidates: Iterable[Fence], fence: Fence) -> list[Fence]:
+    return [candidate for candidate in dict.fromkeys(candidates) if has_walkable_opening(candidate, fence)]
+
+
+def _check_requested_handover(new: VersionFence, preceding: VersionFence | None) -> None:
+    if not (new.requested_handover and preceding and preceding.fence.rings and new.fence.rings):
+        return
+    if not (
+        new.is_reissue or preceding.fence == new.fence or has_walkable_opening(preceding.fence, new.fence)
+    ):
+        raise InvalidInputError(
+            f"handover requires an opening of {MIN_OPENING_WIDTH_M:g} m from the previous fence into "
+            f"{new.paddock_name or 'the new one'}; use a transit move, or omit handover",
+            "fences_do_not_join",
+            paddock_name=new.paddock_name,
+            width_m=MIN_OPENING_WIDTH_M,
+        )
 
 
 def find_preceding_digests(before: PlanState, after: PlanState, edit_id: str) -> dict[str, str]:
@@ -64,34 +163,3 @@ def find_preceding_digests(before: PlanState, after: PlanState, edit_id: str) ->
             if move.edit_id == edit_id and preceding.fence_digest not in ("", move.fence_digest):
                 digests |= dict.fromkeys(cohort.dev_euis, preceding.fence_digest)
     return digests
-
-
-@lru_cache(1024)
-def has_walkable_opening(previous: Fence, following: Fence) -> bool:
-    """Return whether a wide passage leads from `previous` far enough into `following` for it to close."""
-    if not previous.rings or not following.rings or previous == following:
-        return False
-    first, second = (_project_fence(fence, previous.rings[0][0]) for fence in (previous, following))
-    if not first.dwithin(second, MAX_GAP_M):
-        return False
-    center = second.centroid
-    if (
-        first.contains(center)
-        and second.contains(center)
-        and second.boundary.distance(center) > ENTRY_DEPTH_M
-    ):
-        return True  # This point meets the conditions below, as in most redrawn fences.
-    entry_area = second - (first - second).buffer(ENTRY_DEPTH_M)
-    passable_area = (first | second).buffer(MAX_GAP_M / 2).buffer(-(MAX_GAP_M + MIN_OPENING_WIDTH_M) / 2)
-    return any(
-        part.intersects(first) and part.intersects(entry_area) for part in shapely.get_parts(passable_area)
-    )
-
-
-def _project_fence(fence: Fence, origin: Point) -> shapely.Polygon | shapely.MultiPolygon:
-    """Return the fence in metres from `origin`."""
-    east_scale = _METRES_PER_UNIT * math.cos(math.radians(convert_to_degrees(origin)[1]))
-    offsets = ([subtract_points(corner, origin) for corner in ring] for ring in fence.rings)
-    shell, *holes = ([(x * east_scale, y * _METRES_PER_UNIT) for x, y in ring] for ring in offsets)
-    # Scaling can push a corner across an edge that it touches.
-    return shapely.Polygon(shell, holes).buffer(0)

@@ -6,7 +6,7 @@ new ones from there on. The version that is due is always the highest one whose 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple
@@ -14,6 +14,9 @@ from typing import NamedTuple
 from cuesta.domain.schedules import OVERTAKEN_MOVE_KEY, Schedule
 from cuesta.domain.state import Cohort, EditDraft, Herd, NewEdit, PlanState
 from cuesta.domain.timelines import Step, Timeline, list_live_keys
+
+# A pending move has a handover also for a collar that has missed up to this many moves before it.
+MISSED_MOVE_LIMIT = 16
 
 
 class NewVersion(NamedTuple):
@@ -25,12 +28,21 @@ class NewVersion(NamedTuple):
 
 
 class Predecessor(NamedTuple):
-    """The step that most collars have before a new version. It determines the handover."""
+    """The step that most collars have before a new version."""
 
     version: int
     move_key: int
     # The pending version that the new one reissues, whose handover still holds if it followed the same move.
     reissued_version: int | None
+
+
+class Route(NamedTuple):
+    """The versions through which some collars go after an operation."""
+
+    dev_euis: frozenset[str]
+    origin_version: int  # The one that was due before it; 0 for collars that are entering service.
+    versions: Sequence[int]  # The due one first.
+    start_times: Sequence[float]
 
 
 @dataclass(frozen=True)
@@ -55,6 +67,8 @@ class Issue:
     herds: Sequence[Herd]
     cohorts: Sequence[IssuedCohort]
     predecessors: Mapping[int, Predecessor]  # By new version.
+    routes: Sequence[Route]  # Those with a new version that has a fence.
+    adopted_routes: Sequence[Route]  # Those whose due version was issued for other collars.
 
 
 @dataclass
@@ -76,11 +90,18 @@ class _Part:
         return [(self.steps[index].starts_at, self.edit_ids[index]) for index in indexes]
 
 
-def issue_versions(before: PlanState, after: PlanState, version_floor: int) -> Issue:
-    """`version_floor` is the highest version that can have been issued before a restore."""
+def issue_versions(
+    before: PlanState, after: PlanState, version_floor: int, unserved_dev_euis: Set[str] = frozenset()
+) -> Issue:
+    """`version_floor` is the highest version that can have been issued before a restore.
+
+    The collars of `unserved_dev_euis` need a handover that their new herd's versions lack, and adopt none.
+    """
     removal_id = after.derive_id("removal")
     parts = [_start_part(after, each, version_floor, removal_id) for each in after.cohorts if each.herd_key]
-    _adopt_versions(parts, version_floor)
+    _adopt_versions(
+        [part for part in parts if part.cohort.dev_euis.isdisjoint(unserved_dev_euis)], version_floor
+    )
     unissued = {step for part in parts for step in part.list_unissued_steps()}
     edits = list(after.new_edits)
     if removal_times := [time for time, edit_id in unissued if edit_id == removal_id]:
@@ -99,7 +120,32 @@ def issue_versions(before: PlanState, after: PlanState, version_floor: int) -> I
     last_version = max([spare_version - 1, *(herd.version for herd in herds)])
     activation_times = {edit_versions[edit.edit_id]: edit.draft.activate_at for edit in edits}
     cohorts = _merge_parts(before, parts, activation_times)
-    return Issue(last_version, edits, edit_versions, herds, cohorts, _find_predecessors(before, parts))
+    adopted_routes = [_build_route(before, part) for part in parts if part.has_adopted_versions]
+    return Issue(
+        last_version=last_version,
+        edits=edits,
+        edit_versions=edit_versions,
+        herds=herds,
+        cohorts=cohorts,
+        predecessors=_find_predecessors(before, parts),
+        routes=[_build_route(before, part) for part in parts if _has_new_fence(before, part)],
+        adopted_routes=[route for route in adopted_routes if route.versions[0] != route.origin_version],
+    )
+
+
+def _has_new_fence(before: PlanState, part: _Part) -> bool:
+    pairs = zip(part.versions, part.steps, strict=True)
+    return any(version > before.last_version and step.move.fence_digest for version, step in pairs)
+
+
+def _build_route(before: PlanState, part: _Part) -> Route:
+    start_times = [step.starts_at for step in part.steps]
+    return Route(part.cohort.dev_euis, _get_origin_version(before, part), part.versions, start_times)
+
+
+def _get_origin_version(before: PlanState, part: _Part) -> int:
+    # The versions of a collar that is entering service may be another ranch's.
+    return before.get_origin(part.cohort).schedule.versions[0] if part.cohort.cohort_id else 0
 
 
 def _find_predecessors(before: PlanState, parts: Sequence[_Part]) -> dict[int, Predecessor]:
@@ -109,16 +155,17 @@ def _find_predecessors(before: PlanState, parts: Sequence[_Part]) -> dict[int, P
     collar_counts: Counter[tuple[int, Predecessor]] = Counter()
     for part in parts:
         schedule = before.get_origin(part.cohort).schedule
-        # The versions of a collar that is entering service may be another ranch's.
-        predecessors = [
-            Predecessor(schedule.versions[0] if part.cohort.cohort_id else 0, schedule.move_keys[0], None)
-        ]
+        predecessors = [Predecessor(_get_origin_version(before, part), schedule.move_keys[0], None)]
         for version, ((_, move, _), (_, following, _)) in zip(
             part.versions, pairwise(part.steps), strict=False
         ):
-            is_inherited = move.fence_digest == following.fence_digest
+            # Only a move far ahead keeps its handover. A nearer one must name what collars hold now.
+            is_near = len(predecessors) <= MISSED_MOVE_LIMIT
+            is_chosen_anew = is_near or move.fence_digest == following.fence_digest
             predecessors.append(
-                Predecessor(version, move.key, None if is_inherited else pending_versions.get(following.key))
+                Predecessor(
+                    version, move.key, None if is_chosen_anew else pending_versions.get(following.key)
+                )
             )
         for version, predecessor in zip(part.versions, predecessors, strict=True):
             if predecessor.version and version > before.last_version:

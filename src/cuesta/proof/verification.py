@@ -5,7 +5,9 @@ against a key that the caller trusts, never the one in the document.
 """
 
 import json
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 from cryptography.exceptions import InvalidSignature
@@ -15,7 +17,7 @@ from pydantic import ValidationError
 from cuesta.proof.signing import encode_canonical
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.tags import ReceiptKind, verify_receipt_tag
-from cuesta.schema.proof import Proof, ProofAssignment, Statement
+from cuesta.schema.proof import Proof, ProofAssignment, ProofReceipt, Statement
 
 
 class InvalidProofError(Exception):
@@ -46,27 +48,23 @@ def verify_receipts(statement: Statement, collar_keys: Mapping[str, Sequence[byt
     receipt_count = 0
     for edit in statement.edits:
         fence = Fence(tuple(tuple(ring) for ring in edit.rings))
-        fingerprints = {
-            each.version: Fence(tuple(map(tuple, each.rings))).fingerprint for each in edit.handovers
-        }
+        fingerprints = defaultdict(list)
+        for each in edit.handovers:
+            fingerprints[each.version].append(Fence(tuple(map(tuple, each.rings))).fingerprint)
         for assignment in edit.assignments:
-            _verify_assignment(
-                assignment,
-                fence,
-                fingerprints.get(assignment.version),
-                collar_keys.get(assignment.dev_eui, ()),
-            )
+            keys = collar_keys.get(assignment.dev_eui, ())
+            _verify_assignment(assignment, fence, fingerprints[assignment.version], keys)
             receipt_count += len(assignment.receipts)
     return receipt_count
 
 
 def _verify_assignment(
-    entry: ProofAssignment, fence: Fence, previous_fingerprint: int | None, keys: Sequence[bytes]
+    entry: ProofAssignment, fence: Fence, stated_fingerprints: Sequence[int], keys: Sequence[bytes]
 ) -> None:
     activate_at = None if entry.activate_at is None else int(entry.activate_at.timestamp())
-    move = Assignment(entry.version, fence, activate_at, previous_fingerprint=previous_fingerprint)
+    move = Assignment(entry.version, fence, activate_at)
     for receipt in entry.receipts:
-        assignment = move if receipt.has_handover else move.remove_handover()
+        assignment = _add_handover(move, receipt, stated_fingerprints)
         if not keys:
             raise InvalidProofError(f"no key was given for collar {entry.dev_eui}")
         kind, tag = ReceiptKind(receipt.kind), bytes.fromhex(receipt.tag)
@@ -75,6 +73,23 @@ def _verify_assignment(
                 f"the {receipt.kind} tag of collar {entry.dev_eui} for version {entry.version} "
                 "does not match its key and fence"
             )
+
+
+def _add_handover(move: Assignment, receipt: ProofReceipt, stated_fingerprints: Sequence[int]) -> Assignment:
+    """Return `move` in the form that `receipt` covers."""
+    if not receipt.has_handover:
+        return move
+    # A proof without `predecessors` states exactly one previous fence for a version.
+    fingerprints = receipt.predecessors or stated_fingerprints
+    if not fingerprints or not set(fingerprints) <= set(stated_fingerprints):
+        raise InvalidProofError(
+            f"a receipt of version {move.version} covers a previous fence that is not stated"
+        )
+    if receipt.handover_form == "single":
+        return move.name_predecessor(fingerprints[0])
+    return replace(
+        move, predecessor_set=tuple(fingerprints), is_correction=receipt.handover_form == "correction"
+    )
 
 
 def _parse_document(content: bytes) -> dict[str, Any]:

@@ -35,6 +35,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     may_be_ahead_of_backup: bool = False  # It has acknowledged no version from after the latest restore.
     confirmed_fence: Fence | None = None  # None if it is unknown.
     reported_version: int = 0  # The active version in its latest contact.
+    # Above `confirmed_version` and no longer in the plan, in ascending order. The collar can hold these.
+    superseded: tuple[Assignment, ...] = ()
 
     @property
     def last_version(self) -> int:

@@ -15,10 +15,16 @@ class ProofReceipt(ResponseModel):
     received_at: dt.datetime
     gateway_ids: list[str]
     has_handover: bool = Field(default=False, description="Whether the tag covers the version's handover.")
+    predecessors: list[int] = Field(
+        default=[], description="The fingerprints of those of the version's `handovers` that the tag covers."
+    )
+    handover_form: Literal["single", "set", "correction"] = Field(
+        default="single", description="How the collar received `predecessors`."
+    )
 
 
 class ProofHandover(ResponseModel):
-    """The previous fence that a version keeps open until the animal has entered the new one."""
+    """A previous fence that a version keeps open until the animal has entered the new one."""
 
     version: int
     rings: list[list[tuple[int, int]]]

@@ -9,7 +9,7 @@ from math import inf
 
 from msgspec import structs
 
-from cuesta.domain.handovers import has_walkable_opening
+from cuesta.domain.openings import has_walkable_opening
 from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.tts import webhook as tts_webhook

@@ -82,7 +82,10 @@ class CollarState(Struct, gc=False):
 
     @property
     def holds_withdrawn_move(self) -> bool:
-        return self.newest_version > self.active_version and self.find_fence(self.newest_version) is None
+        version = self.newest_version
+        return version > self.active_version and all(
+            item.version != version for item in self.record.assignments
+        )
 
     def list_stored_moves(self) -> list[Assignment]:
         """Moves are delivered in order, so the newest stored one implies all before it."""
@@ -92,7 +95,8 @@ class CollarState(Struct, gc=False):
     def find_fence(self, version: int) -> Fence | None:
         if version == self.record.confirmed_version:
             return self.record.confirmed_fence
-        return next((item.fence for item in self.record.assignments if item.version == version), None)
+        assignments = self.record.assignments + self.record.superseded
+        return next((item.fence for item in assignments if item.version == version), None)
 
     def update_record(self, record: CollarRecord) -> None:
         """Replace the record. It may have been read before the latest receipt was committed."""

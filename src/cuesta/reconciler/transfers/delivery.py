@@ -129,9 +129,7 @@ class Delivery(Struct, gc=False):
             self.retry_at = max(self.retry_at, now + 1)
         if progress.state >= TransferState.DELTA_FAILED and self.encoding == EncodingName.DELTA:
             self.encoding = EncodingName.COMPACT
-        # Once the collar holds a part of the body, the body must not change.
-        if not (progress.bitmap and self._plan and self._plan.transfer == progress.transfer):
-            self._plan = None
+        self._renew_plan()
         if has_changed:
             self._expected_arrival_count = self.retry_at = 0.0
             self._checksum_failure_count += progress.state is TransferState.CHECKSUM_FAILED
@@ -148,6 +146,19 @@ class Delivery(Struct, gc=False):
                 self._back_off(Condition.NOT_RECEIVING, now)
         elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT and self.condition is None:
             self.condition, self._condition_since = Condition.NOT_RECEIVING, now
+
+    def _renew_plan(self) -> None:
+        """Once the collar holds a part of the body, only the checksum that it still lacks may change.
+
+        From then on the collar ignores older fragments, so its report has settled the implied predecessor.
+        """
+        plan, progress = self._plan, self._progress
+        if not (progress.bitmap and plan and plan.transfer == progress.transfer):
+            self._plan = None
+        elif progress.bitmap.bit_length() * plan.data_bytes <= len(plan.encoded):
+            renewed = plan_delivery(self.collar, self.assignment, self.encoding, self._payload_limit)
+            if (renewed.transfer, renewed.encoded) == (plan.transfer, plan.encoded):
+                self._plan = renewed
 
     def _shows_key_mismatch(self) -> bool:
         """A collar repeats a failure until a fragment arrives, so an unchanged report is no new failure."""

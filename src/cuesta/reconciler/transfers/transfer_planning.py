@@ -1,11 +1,14 @@
 """Chooses the body that carries a target, from the collar's capabilities and what it is believed to hold."""
 
+from itertools import pairwise
+
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import TransferPlan, plan_due_notice, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList, list_kept_moves
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.storage_probe import StorageProbe
 from cuesta.reconciler.settings import EncodingName
+from cuesta.reconciler.transfers.handover_forms import choose_due_form, choose_stored_form
 from cuesta.reconciler.transfers.target_selection import DueNotice
 
 
@@ -23,10 +26,7 @@ def plan_delivery(
     moves = [target]
     if collar.has_reliable_clock and (free_count := capabilities.plan_size - len(kept_moves) - 1) > 0:
         moves += [item for item in collar.record.assignments if item.version > target.version][:free_count]
-    if not capabilities.handover:
-        moves = [move.remove_handover() for move in moves]
-    elif target.previous_fingerprint is not None and _lacks_fence(collar, target.previous_fingerprint):
-        moves[0] = target.remove_handover()  # Naming the fence would only risk a further fragment.
+    moves = _choose_forms(collar, moves, kept_moves)
     is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
     is_marked_due &= (target.activate_at or 0) <= collar.last_seen_at
     library, preceding_fence = collar.record.held_fences, collar.find_fence(collar.active_version)
@@ -40,7 +40,7 @@ def plan_delivery(
     transfer = collar.progress.transfer
     has_started = transfer and transfer.version == target.version  # Only a full encoding is ever partial.
     library = () if has_started else library[: capabilities.known_fence_count]
-    is_plain = len(moves) == 1 and moves[0].previous_fingerprint is None and not is_marked_due
+    is_plain = len(moves) == 1 and not moves[0].predecessors and not is_marked_due
     if not kept_moves and (is_plain or (target.activate_at and _may_hold_lost_move(collar))):
         return plan_transfer(target, is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes)
     return plan_move_list(
@@ -52,12 +52,21 @@ def plan_delivery(
     )
 
 
-def _lacks_fence(collar: CollarState, fingerprint: int) -> bool:
-    """Return whether the collar certainly will not be enforcing that fence, as after a redraw."""
-    if not collar.status or collar.status.handover or collar.newest_version > collar.active_version:
-        return False
-    fence = collar.find_fence(collar.active_version)
-    return not collar.active_version or (fence is not None and fence.fingerprint != fingerprint)
+def _choose_forms(
+    collar: CollarState, moves: list[Assignment], kept_moves: list[Assignment]
+) -> list[Assignment]:
+    """Return `moves`, each with the handover that suits the fence which the collar has before it."""
+    first = moves[0]
+    if kept_moves:
+        first = choose_stored_form(collar, first, kept_moves[-1].fence)
+    elif (first.activate_at or 0) > collar.last_seen_at:
+        first = choose_stored_form(collar, first, collar.find_fence(collar.active_version))
+    else:
+        first = choose_due_form(collar, first)
+    return [
+        first,
+        *(choose_stored_form(collar, move, preceding.fence) for preceding, move in pairwise(moves)),
+    ]
 
 
 def _may_hold_lost_move(collar: CollarState) -> bool:

@@ -3,8 +3,10 @@
 from collections import defaultdict
 from typing import Any
 
+from cuesta.domain.handovers import Handover
+from cuesta.protocol.fence import Fence
 from cuesta.schema.proof import ProofSubject, Statement
-from cuesta.storage.edits.proofs import AssignmentEvidence, Evidence
+from cuesta.storage.edits.proofs import AssignmentEvidence, Evidence, ReceiptEvidence
 from cuesta.storage.ranches.ranch_records import RanchRecord
 
 
@@ -12,10 +14,10 @@ def build_statement(
     ranch: RanchRecord, subject: ProofSubject, evidence: Evidence, start: float | None, end: float, now: float
 ) -> Statement:
     assignments = defaultdict(list)
-    previous_rings: defaultdict[str, dict[int, object]] = defaultdict(dict)
+    previous_fences: defaultdict[str, list[tuple[int, Fence]]] = defaultdict(list)
     for each in evidence.assignments:
-        if each.previous_fence:
-            previous_rings[each.interval.edit_id][each.interval.version] = each.previous_fence.rings
+        fences = _list_stated_predecessors(each)
+        previous_fences[each.interval.edit_id] += ((each.interval.version, fence) for fence in fences)
         assignments[each.interval.edit_id].append(_describe_assignment(each, now))
     periods = [
         period._asdict() | {"started_at": period.started_at, "ended_at": _omit_future(period.ended_at, now)}
@@ -26,7 +28,8 @@ def build_statement(
         | {"id": edit.edit_id, "created_at": edit.saved_at, "rings": edit.fence.rings}
         | {
             "handovers": [
-                {"version": key, "rings": rings} for key, rings in previous_rings[edit.edit_id].items()
+                {"version": version, "rings": fence.rings}
+                for version, fence in dict.fromkeys(previous_fences[edit.edit_id])
             ]
         }
         | {"assignments": assignments[edit.edit_id]}
@@ -49,7 +52,7 @@ def build_statement(
 
 
 def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str, Any]:
-    period, interval, receipts, replaced_at, _ = assignment
+    period, interval, receipts, replaced_at, handover = assignment
     was_due = interval.was_due(0, now)
     has_left = not was_due and period.end_reason in ("retired", "replaced", "transferred")
     withdrawn_at = min(interval.withdrawn_at, period.ended_at) if has_left else interval.withdrawn_at
@@ -60,8 +63,31 @@ def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str
         "due_until": _omit_future(interval.due_until, now) if was_due else None,
         "withdrawn_at": _omit_future(withdrawn_at, now),
         "replaced_at": replaced_at,
-        "receipts": [receipt._asdict() for receipt in receipts],
+        "receipts": [_describe_receipt(receipt, handover) for receipt in receipts],
     }
+
+
+def _list_stated_predecessors(assignment: AssignmentEvidence) -> list[Fence]:
+    """Return the version's previous fence, and any other predecessor that one of the receipts covers."""
+    handover = assignment.handover
+    fences = [fence for receipt in assignment.receipts for fence in _list_covered_fences(receipt, handover)]
+    return [handover.previous_fence, *fences] if handover.previous_fence else fences
+
+
+def _list_covered_fences(receipt: ReceiptEvidence, handover: Handover) -> list[Fence]:
+    if not receipt.has_handover:
+        return []
+    return [
+        each for each in handover.predecessors if receipt.previous_fingerprint in (None, each.fingerprint)
+    ]
+
+
+def _describe_receipt(receipt: ReceiptEvidence, handover: Handover) -> dict[str, Any]:
+    values = receipt._asdict()
+    values["predecessors"] = [fence.fingerprint for fence in _list_covered_fences(receipt, handover)]
+    if values.pop("previous_fingerprint") is None and receipt.has_handover and handover.needs_set:
+        values["handover_form"] = "correction" if handover.is_correction else "set"
+    return values
 
 
 def _omit_future(time: float, now: float) -> float | None:

@@ -22,6 +22,7 @@ from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.plans.holdings import fetch_possible_versions
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
@@ -47,6 +48,7 @@ class _Page(NamedTuple):
     rows: list[Record]
     selected: list[tuple[Record, _Versions, _Versions]]
     assignments: dict[int, Assignment]
+    superseded: dict[str, _Versions]  # By DevEUI.
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,8 +89,8 @@ async def load_ranch(
 
     collars, removed = [], set(ranch["departed"])
     while pages:
-        rows, selected, assignments = pages.pop(0)
-        records = await _build_records(selected, assignments, fleet_key)
+        rows, selected, assignments, superseded = pages.pop(0)
+        records = await _build_records(selected, assignments, superseded, fleet_key)
         removed.update(row["dev_eui"] for row in rows if row["retired_at"] is not None)
         removed.difference_update(each.dev_eui for each in records)
         collars += records
@@ -102,10 +104,30 @@ async def _fetch_page(connection: Connection, ranch_id: str, since_revision: int
         (row, *_select_versions(row, plans[row["cohort_id"]])) for row in rows if row["retired_at"] is None
     ]
     version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
+    superseded = await _fetch_superseded(
+        connection, ranch_id, [row for row, pending, _ in selected if pending], plans
+    )
+    version_lists.update(superseded.values())
     keys = {(ranch_id, version) for versions in version_lists for version in versions}
     keys.update((ranch_id, version) for version in {row["confirmed_version"] for row in rows})
     assignments = await fetch_assignments(connection, keys)
-    return _Page(rows, selected, {each.version: each for each in assignments.values()})
+    return _Page(rows, selected, {each.version: each for each in assignments.values()}, superseded)
+
+
+async def _fetch_superseded(
+    connection: Connection, ranch_id: str, rows: list[Record], plans: Mapping[str | None, CollarPlan]
+) -> dict[str, _Versions]:
+    """Return, by DevEUI, the unconfirmed versions that a collar can hold although its plan lacks them."""
+    since_versions = {row["dev_eui"]: row["confirmed_version"] + 1 for row in rows}
+    possible = await fetch_possible_versions(connection, ranch_id, since_versions)
+    remove_planned = cache(
+        lambda versions, cohort_id: tuple(
+            sorted({each.version for each in versions}.difference(plans[cohort_id].versions))
+        )
+    )
+    return {
+        row["dev_eui"]: remove_planned(possible.get(row["dev_eui"], ()), row["cohort_id"]) for row in rows
+    }
 
 
 def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Versions]:
@@ -119,6 +141,7 @@ def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Version
 async def _build_records(
     selected: list[tuple[Record, _Versions, _Versions]],
     assignments: Mapping[int, Assignment],
+    superseded: Mapping[str, _Versions],
     fleet_key: bytes,
 ) -> list[CollarRecord]:
     """Build records in which the collars of a herd share their tuples."""
@@ -146,6 +169,7 @@ async def _build_records(
             stored_version=row["stored_version"],
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
+            superseded=get_assignments(superseded.get(row["dev_eui"], ())),
             held_fences=get_held_fences(held),
             capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],

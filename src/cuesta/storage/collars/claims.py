@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import cache
 
 from msgspec import structs
 
@@ -22,11 +23,15 @@ _INSERT_RECEIPTS = f"""
     WITH claims AS (
         SELECT * FROM json_to_recordset($1) AS claims (
             dev_eui text, version integer, kind text, tag text, received_at float8, gateway_ids text[],
-            has_handover boolean, fingerprint integer
+            has_handover boolean, previous_fingerprint bigint, fingerprint integer
         )
     ), inserted AS (
-        INSERT INTO receipts
-        SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids, has_handover
+        INSERT INTO receipts (
+            dev_eui, version, kind, ranch_id, tag, received_at, gateway_ids, has_handover,
+            previous_fingerprint
+        )
+        SELECT dev_eui, version, kind, ranch_id, decode(tag, 'base64'), received_at, gateway_ids,
+            has_handover, previous_fingerprint
         FROM claims, LATERAL (SELECT ranch_id FROM find_assignment(dev_eui, claims.version)) AS assigned
         ORDER BY received_at
         ON CONFLICT DO NOTHING RETURNING *
@@ -65,6 +70,7 @@ _INSERT_RECEIPTS = f"""
 
 class _ValidClaim(ReceiptClaim, frozen=True):
     has_handover: bool
+    previous_fingerprint: int | None  # If the tag covers only this one of the version's set of predecessors.
     fingerprint: int  # The fence's, reduced to fit an SQL integer.
 
 
@@ -102,6 +108,7 @@ async def _verify_claims(
     )
     assigned = {(row["dev_eui"], row["version"]): row for row in rows}
     assignments = await fetch_assignments(connection, {(row["ranch_id"], row["version"]) for row in rows})
+    list_forms = cache(lambda ranch_id, version: assignments[ranch_id, version].list_forms())
     valid, early_claims = [], defaultdict(list)
 
     def verify_claim(claim: ReceiptClaim) -> ClaimResult:
@@ -109,13 +116,18 @@ async def _verify_claims(
             return ClaimResult.UNKNOWN_VERSION
         key = resolve_key(row["key"], fleet_key, claim.dev_eui)
         assignment = assignments[row["ranch_id"], claim.version]
-        if not verify_receipt_tag(claim.kind, key, claim.dev_eui, assignment, claim.tag):
-            assignment = assignment.remove_handover()
-            if not verify_receipt_tag(claim.kind, key, claim.dev_eui, assignment, claim.tag):
-                return ClaimResult.INVALID_TAG
-        has_handover, fingerprint = assignment.previous_fingerprint is not None, assignment.fence.fingerprint
+        for form in list_forms(row["ranch_id"], claim.version):
+            if verify_receipt_tag(claim.kind, key, claim.dev_eui, form, claim.tag):
+                break
+        else:
+            return ClaimResult.INVALID_TAG
         valid.append(
-            _ValidClaim(**structs.asdict(claim), has_handover=has_handover, fingerprint=fingerprint >> 1)
+            _ValidClaim(
+                **structs.asdict(claim),
+                has_handover=bool(form.predecessors),
+                previous_fingerprint=form.previous_fingerprint if assignment.predecessor_set else None,
+                fingerprint=assignment.fence.fingerprint >> 1,
+            )
         )
         is_new = claim.kind is ReceiptKind.CONFIRMED and claim.version > row["confirmed_version"]
         now = max(claim.received_at, row["plan_time"] or 0)

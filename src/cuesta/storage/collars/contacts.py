@@ -38,11 +38,12 @@ _UPSERT_CONTACTS = f"""
         )
     ), written AS (
         INSERT INTO contacts AS stored (
-            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at
+            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
             nullif(containment, {Containment.ESCAPED}),
-            CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END
+            CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
+            CASE WHEN handover = {HandoverState.NONE} THEN reported_version END
         FROM admitted
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
@@ -78,6 +79,7 @@ _UPSERT_CONTACTS = f"""
             handover = coalesce(
                 excluded.handover, CASE WHEN excluded.capabilities IS NOT NULL THEN stored.handover END
             ),
+            settled_version = coalesce(excluded.settled_version, stored.settled_version),
             straggling_at = CASE
                 WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at
                 ELSE excluded.straggling_at

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
 
+from cuesta.domain.handovers import Handover
 from cuesta.domain.history import (
     CohortVersion,
     Interval,
@@ -14,13 +15,12 @@ from cuesta.domain.history import (
     list_enforced_versions,
     list_intervals,
 )
-from cuesta.protocol.fence import Fence
 from cuesta.storage.collars.history import fetch_periods
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
 from cuesta.storage.errors import InvalidInputError
-from cuesta.storage.plans.handovers import fetch_version_fences
+from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 MAX_ASSIGNMENT_COUNT = 50_000
@@ -39,7 +39,8 @@ _SELECT_HELD_VERSIONS = """
 
 _SELECT_RECEIPTS = """
     SELECT ARRAY(
-        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids, has_handover) FROM receipts
+        SELECT (kind, encode(tag, 'hex'), received_at, gateway_ids, has_handover, previous_fingerprint)
+        FROM receipts
         WHERE dev_eui = a.dev_eui AND version = a.version ORDER BY received_at, kind DESC
     ), (
         SELECT CASE WHEN ranch_id = $1 THEN received_at END FROM receipts
@@ -54,6 +55,7 @@ class ReceiptEvidence(NamedTuple):
     received_at: float
     gateway_ids: list[str]
     has_handover: bool
+    previous_fingerprint: int | None  # If the tag covers only this one of the version's set of predecessors.
 
 
 class AssignmentEvidence(NamedTuple):
@@ -61,7 +63,7 @@ class AssignmentEvidence(NamedTuple):
     interval: Interval
     receipts: list[ReceiptEvidence]
     replaced_at: float | None
-    previous_fence: Fence | None
+    handover: Handover
 
 
 @dataclass(frozen=True, slots=True)
@@ -183,7 +185,7 @@ async def _add_receipts(
             interval,
             [ReceiptEvidence(*each) for each in receipts],
             replaced_at,
-            fences[interval.version].previous_fence,
+            fences[interval.version].handover,
         )
         for (period, interval), (receipts, replaced_at) in zip(selected, rows, strict=True)
     ]

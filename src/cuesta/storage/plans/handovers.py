@@ -1,41 +1,69 @@
-"""Saves and reads the fence that each version keeps open. Tags cover it, so it never changes."""
+"""Issues versions whose handovers follow what collars hold. Tags cover a handover, so it never changes."""
 
 from collections.abc import Collection, Mapping
 
-from cuesta.domain.handovers import VersionFence, choose_previous_fences
+from cuesta.domain.handovers import Handover, choose_handovers, covers_holding
+from cuesta.domain.holdings import Holding
+from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Issue, issue_versions
+from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.edits.edit_records import decode_fence
-from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
+from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.plans.versions import fetch_version_fences
+from cuesta.storage.ranches.transactions import LockedRanch
 
 
-async def write_handovers(ranch: LockedRanch, preceding_versions: Mapping[int, int]) -> dict[int, Fence]:
-    """Complete the versions that this transaction has inserted, and return their previous fences."""
-    if not preceding_versions:
+async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
+    """Issue versions. A collar shares those of a herd that it joins only if they give it its handover."""
+    issue = issue_versions(before, after, ranch.version_floor)
+    adopted = {dev_eui: route.versions[0] for route in issue.adopted_routes for dev_eui in route.dev_euis}
+    versions = await fetch_version_fences(ranch, set(adopted.values()))
+    unserved_dev_euis = {
+        dev_eui
+        for dev_eui, (holding, _) in (await fetch_holdings(ranch, list(adopted))).items()
+        if adopted[dev_eui] in versions and not covers_holding(versions[adopted[dev_eui]], holding)
+    }
+    return (
+        issue_versions(before, after, ranch.version_floor, unserved_dev_euis) if unserved_dev_euis else issue
+    )
+
+
+async def fetch_route_holdings(ranch: LockedRanch, issue: Issue) -> dict[str, Holding]:
+    """Return the holdings that `write_handovers` needs. Call this before writing the versions of `issue`."""
+    holdings = await fetch_holdings(ranch, [dev_eui for route in issue.routes for dev_eui in route.dev_euis])
+    return {dev_eui: each.holding for dev_eui, each in holdings.items()}
+
+
+async def write_handovers(
+    ranch: LockedRanch, issue: Issue, new_versions: Collection[int], holdings: Mapping[str, Holding]
+) -> dict[int, Fence]:
+    """Complete `new_versions`, which this transaction has inserted, and return their previous fences."""
+    usual_predecessors: dict[int, int] = {}
+    needed_versions: set[int] = set()
+    for route in issue.routes:
+        for index, version in enumerate(route.versions):
+            if version in new_versions:
+                predecessor = issue.predecessors.get(version)
+                usual_predecessors[version] = predecessor.version if predecessor else 0
+                needed_versions.update(route.versions[max(index - MISSED_MOVE_LIMIT - 1, 0) : index + 1])
+                needed_versions.add(route.origin_version)
+    if not usual_predecessors:
         return {}
-    versions = await fetch_version_fences(ranch, {*preceding_versions, *preceding_versions.values()})
-    fences = await compute_in_transaction(
-        ranch.connection, choose_previous_fences, versions, preceding_versions
+    versions = await fetch_version_fences(ranch, needed_versions)
+    handovers = await compute_in_transaction(
+        ranch.connection, choose_handovers, versions, usual_predecessors, issue.routes, holdings
     )
     await ranch.connection.executemany(
-        "UPDATE versions SET previous_fence = $3 WHERE ranch_id = $1 AND version = $2",
-        [(ranch.ranch_id, version, fence.to_bytes()) for version, fence in fences.items()],
-    )
-    return fences
-
-
-async def fetch_version_fences(ranch: RanchSnapshot, versions: Collection[int]) -> dict[int, VersionFence]:
-    rows = await ranch.connection.fetch(
         """
-        SELECT keys.version, fence, previous_fence, handover, urgent, e.version <> keys.version, paddock_name
-        FROM unnest($2::integer[]) AS keys (version), LATERAL (
-            SELECT edit_id, previous_fence FROM versions
-            WHERE ranch_id = $1 AND version = keys.version LIMIT 1
-        ) v JOIN edits e USING (edit_id)
+        UPDATE versions SET (previous_fence, predecessors, is_correction) = ($3, $4, $5)
+        WHERE ranch_id = $1 AND version = $2
         """,
-        *(ranch.ranch_id, versions),
+        [(ranch.ranch_id, version, *_encode_handover(handover)) for version, handover in handovers.items()],
     )
-    return {
-        version: VersionFence(decode_fence(fence), previous_fence and decode_fence(previous_fence), *values)
-        for version, fence, previous_fence, *values in rows
-    }
+    return {version: each.previous_fence for version, each in handovers.items() if each.previous_fence}
+
+
+def _encode_handover(handover: Handover) -> tuple[bytes | None, list[bytes] | None, bool]:
+    previous_fence = handover.previous_fence.to_bytes() if handover.previous_fence else None
+    predecessors = [fence.to_bytes() for fence in handover.predecessors]
+    return previous_fence, None if predecessors == [previous_fence] else predecessors, handover.is_correction

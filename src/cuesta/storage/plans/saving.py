@@ -8,7 +8,7 @@ from typing import get_args
 from msgspec import structs
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet, UndoableKind, compare_states
-from cuesta.domain.issuing import Issue, issue_versions
+from cuesta.domain.issuing import Issue
 from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
@@ -24,6 +24,7 @@ from cuesta.storage.plans.change_records import (
     insert_change,
 )
 from cuesta.storage.plans.edit_warnings import find_handover_warning, list_loss_warnings
+from cuesta.storage.plans.handovers import prepare_issue
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.restored_fences import RestoredFenceError, list_reverted_collars
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
@@ -48,7 +49,7 @@ async def save_change(
         message = "the result is no longer that of expected_changes"
         raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
     await copy_edits(ranch, after)
-    issue = issue_versions(before, after, ranch.version_floor)
+    issue = await prepare_issue(ranch, before, after)
     reverted_dev_euis = await list_reverted_collars(ranch, before, issue, change_set)
     is_edit = kind in ("edit", "transit")
     if reverted_dev_euis and not (is_edit and change_set.fences):
@@ -89,7 +90,7 @@ async def save_change(
 
 async def save_reissue(ranch: LockedRanch, before: PlanState, after: PlanState) -> None:
     """Save a state that differs from `before` only in the versions that collars need."""
-    issue = issue_versions(before, after, ranch.version_floor)
+    issue = await prepare_issue(ranch, before, after)
     await _write_issue(ranch, before, issue, _build_edits(after, issue, SYSTEM_AUTHOR, {}), set())
 
 

@@ -6,12 +6,18 @@ does not go backwards. Only after a restore is a counter near the ceiling. It ma
 `VERSION_BURST`, so that farmers can restore their plans at once (journal/versions-after-restore.md).
 """
 
+from collections.abc import Collection
+from dataclasses import replace
+
+from asyncpg import Record
+
+from cuesta.domain.handovers import Handover, VersionFence
 from cuesta.domain.schedules import VERSION_BURST
 from cuesta.protocol.fence import MAX_VERSION, Assignment
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.edits.edit_records import decode_fence
 from cuesta.storage.errors import ConflictError, VersionRateError
-from cuesta.storage.ranches.transactions import LockedRanch
+from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
 
 # A later release may raise the ceiling, but must never lower it.
 INITIAL_VERSION_CEILING = 500_000
@@ -47,21 +53,56 @@ async def fetch_assignments(
         return {}
     rows = await connection.fetch(
         """
-        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence
+        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence, predecessors, is_correction
         FROM unnest($1::text[], $2::integer[]) AS keys (ranch_id, version), LATERAL (
             SELECT * FROM versions WHERE ranch_id = keys.ranch_id AND version = keys.version LIMIT 1
         ) v JOIN edits USING (edit_id)
         """,
         *zip(*keys, strict=True),
     )
+    return {(row["ranch_id"], row["version"]): _decode_assignment(row) for row in rows}
+
+
+async def fetch_version_fences(ranch: RanchSnapshot, versions: Collection[int]) -> dict[int, VersionFence]:
+    """Return the fence and the handover of those of `versions` that exist."""
+    if not versions:
+        return {}
+    rows = await ranch.connection.fetch(
+        """
+        SELECT keys.version, fence, previous_fence, predecessors, is_correction, handover, urgent,
+            e.version <> keys.version AS is_reissue, paddock_name
+        FROM unnest($2::integer[]) AS keys (version), LATERAL (
+            SELECT * FROM versions WHERE ranch_id = $1 AND version = keys.version LIMIT 1
+        ) v JOIN edits e USING (edit_id)
+        """,
+        ranch.ranch_id,
+        versions,
+    )
     return {
-        (ranch_id, version): Assignment(
-            version,
-            decode_fence(fence),
-            activate_at,
-            urgent,
-            assigned_at,
-            previous and decode_fence(previous).fingerprint,
+        row["version"]: VersionFence(
+            fence=decode_fence(row["fence"]),
+            handover=_decode_handover(row),
+            requested_handover=row["handover"],
+            urgent=row["urgent"],
+            is_reissue=row["is_reissue"],
+            paddock_name=row["paddock_name"],
         )
-        for ranch_id, version, fence, activate_at, urgent, assigned_at, previous in rows
+        for row in rows
     }
+
+
+def _decode_handover(row: Record) -> Handover:
+    previous_fence = row["previous_fence"] and decode_fence(row["previous_fence"])
+    predecessors = map(decode_fence, row["predecessors"] or filter(None, [row["previous_fence"]]))
+    return Handover(tuple(predecessors), previous_fence, row["is_correction"])
+
+
+def _decode_assignment(row: Record) -> Assignment:
+    move = Assignment(
+        row["version"], decode_fence(row["fence"]), row["activate_at"], row["urgent"], row["assigned_at"]
+    )
+    handover = _decode_handover(row)
+    fingerprints = tuple(fence.fingerprint for fence in handover.predecessors)
+    if handover.needs_set:
+        return replace(move, predecessor_set=fingerprints, is_correction=handover.is_correction)
+    return move.name_predecessor(next(iter(fingerprints), None))

@@ -8,7 +8,7 @@ from cuesta.domain.timelines import list_pending_moves
 from cuesta.protocol.fence import Fence
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.collars.rows import lock_collars
-from cuesta.storage.plans.handovers import write_handovers
+from cuesta.storage.plans.handovers import fetch_route_holdings, write_handovers
 from cuesta.storage.ranches.transactions import LockedRanch
 
 _UPSERT_HERD = """
@@ -30,7 +30,8 @@ _UPSERT_COHORT = """
         SELECT new.version, coalesce(nullif(new.edit_id, ''), old.edit_id) AS edit_id,
             CASE WHEN old.version = new.version THEN old.activate_at ELSE new.activate_at END AS activate_at,
             CASE WHEN old.version = new.version THEN assigned_at ELSE $8 END AS assigned_at,
-            coalesce(new.preceding_key, old.preceding_key) AS preceding_key, previous_fence,
+            coalesce(new.preceding_key, old.preceding_key) AS preceding_key,
+            previous_fence, predecessors, is_correction,
             old.version = new.version OR old.preceding_key = new.preceding_key AS is_repeated
         FROM json_to_recordset($10) AS new (
             version integer, edit_id text, activate_at bigint, preceding_key integer, old_version integer
@@ -39,10 +40,12 @@ _UPSERT_COHORT = """
         ) AS old ON true
     ), inserted AS (
         INSERT INTO versions (
-            ranch_id, cohort_id, version, edit_id, activate_at, assigned_at, preceding_key, previous_fence
+            ranch_id, cohort_id, version, edit_id, activate_at, assigned_at, preceding_key,
+            previous_fence, predecessors, is_correction
         )
         SELECT $1, $2, version, edit_id, activate_at, assigned_at, preceding_key,
-            CASE WHEN is_repeated THEN previous_fence END
+            CASE WHEN is_repeated THEN previous_fence END, CASE WHEN is_repeated THEN predecessors END,
+            (is_repeated AND is_correction) IS TRUE
         FROM assigned
     )
     SELECT version FROM assigned WHERE is_repeated IS NOT TRUE
@@ -64,10 +67,9 @@ _UPDATE_COLLARS = """
 async def write_plans(ranch: LockedRanch, before: PlanState, issue: Issue) -> dict[int, Fence]:
     """Return the handovers that were chosen anew, as the previous fence of each version."""
     await _write_herds(ranch, before, issue)
-    versions = await _write_cohorts(ranch, before, issue) & issue.predecessors.keys()
-    fences = await write_handovers(
-        ranch, {version: issue.predecessors[version].version for version in versions}
-    )
+    holdings = await fetch_route_holdings(ranch, issue)
+    versions = await _write_cohorts(ranch, before, issue)
+    fences = await write_handovers(ranch, issue, versions, holdings)
     if cohorts := [cohort for cohort in issue.cohorts if cohort.changed_dev_euis]:
         await _write_collars(ranch, before, issue, cohorts)
     return fences

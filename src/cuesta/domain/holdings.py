@@ -1,0 +1,84 @@
+"""What a collar holds, and whether it gets a handover into another fence."""
+
+from typing import NamedTuple
+
+from cuesta.domain.openings import has_walkable_opening, is_redrawing
+from cuesta.protocol.capabilities import Capabilities
+from cuesta.protocol.fence import NO_FENCE, Fence, Point
+from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
+
+
+class ScheduledFence(NamedTuple):
+    """A move with a future time that the collar can have stored."""
+
+    activate_at: int
+    fence: Fence
+
+
+class Holding(NamedTuple):
+    """A collar's fences as the backend knows them. Most collars of a herd have equal holdings."""
+
+    active: Fence = NO_FENCE  # Of the highest version that it has confirmed or reported as active.
+    open_fences: tuple[Fence, ...] = ()  # Newest first. A report gives only their number.
+    unconfirmed: tuple[Fence, ...] = ()  # Of higher versions that it can have activated since, newest first.
+    scheduled: tuple[ScheduledFence, ...] = ()  # By time, including dropped moves that it may still store.
+    capabilities: Capabilities | None = None  # NO_CAPABILITIES for protocol 1; None if it was never heard.
+    has_entered: bool = True  # False if it reports that the animal has not entered `active`.
+
+    @property
+    def enforced(self) -> tuple[Fence, ...]:
+        """The fences that hold the animal."""
+        return (self.active, *self.open_fences) if self.has_entered and self.active.rings else ()
+
+    @property
+    def supports_handover(self) -> bool:
+        return self.capabilities is None or self.capabilities.handover
+
+    def list_possible_fences(self, until: float) -> list[Fence]:
+        """Return each fence that the collar can have active or open at some time before `until`."""
+        scheduled = (fence for activate_at, fence in self.scheduled if activate_at < until)
+        return [self.active, *self.open_fences, *self.unconfirmed, *scheduled]
+
+
+def is_handover_requested(handover: bool | None, urgent: bool) -> bool:
+    """`handover` is the field of an edit, in which None selects the default."""
+    return not urgent if handover is None else handover
+
+
+def is_corrected(replaced: Fence, fence: Fence) -> bool:
+    """Return whether a move to `fence` takes `replaced` back, instead of leading on from it."""
+    if not replaced.rings or replaced == fence:
+        return False
+    return not has_walkable_opening(replaced, fence) or is_redrawing(replaced, fence)
+
+
+def list_open_fences_after(
+    holding: Holding, fence: Fence, position: Point | None = None, is_requested: bool = True
+) -> tuple[Fence, ...]:
+    """Return the fences that can stay open once a move to `fence`, which is due now, reaches the collar.
+
+    The result is empty if the collar gets no handover. Otherwise it includes the unconfirmed fences, because
+    a fragment in flight can still complete one.
+    """
+    if fence == holding.active:
+        return holding.open_fences  # The collar changes nothing, whatever the move requests.
+    origins = [each for each in holding.enforced if has_walkable_opening(each, fence)]
+    open_fences = [each for each in holding.enforced if each != fence]
+    if (
+        not (is_requested and holding.supports_handover and origins)
+        or len(open_fences) > MAX_OPEN_FENCE_COUNT
+    ):
+        return ()
+    latest = (*holding.unconfirmed, holding.active)[0]
+    if position and holding.capabilities and holding.capabilities.corrections and is_corrected(latest, fence):
+        for origin in reversed(origins):
+            if origin.contains(position):
+                return (origin,)
+    unconfirmed = (each for each in holding.unconfirmed if each.rings and each != fence)
+    return tuple(dict.fromkeys((*unconfirmed, *open_fences)))
+
+
+def may_lose_handover(holding: Holding, fence: Fence) -> bool:
+    """Return whether the animal can enter a fence that does not join `fence` before the move arrives."""
+    reachable = (each for each in (*holding.unconfirmed, holding.active) if each.rings and each != fence)
+    return not all(has_walkable_opening(each, fence) for each in reachable)

@@ -1,0 +1,56 @@
+"""Chooses the form in which a collar receives a move: with its set of predecessors, with one, or with none.
+
+Every form follows from the saved version, so any node can verify the receipt of a form that another one sent.
+"""
+
+from cuesta.protocol.fence import Assignment, Fence
+from cuesta.reconciler.collars.state import CollarState
+
+
+def choose_due_form(collar: CollarState, move: Assignment) -> Assignment:
+    """Return the form of a `move` that the collar activates as soon as it arrives."""
+    if not (move.predecessors and collar.capabilities.handover):
+        return move.remove_handover()
+    if collar.capabilities.corrections:
+        return move
+    return move.name_predecessor(_choose_predecessor(collar, move))
+
+
+def choose_stored_form(collar: CollarState, move: Assignment, preceding_fence: Fence | None) -> Assignment:
+    """Return the form of a `move` that the collar stores, and activates after `preceding_fence`."""
+    if not (move.predecessors and collar.capabilities.handover):
+        return move.remove_handover()
+    if preceding_fence and preceding_fence.fingerprint in move.predecessors:
+        return move.name_predecessor(preceding_fence.fingerprint)
+    # Any other predecessor can still be open for a straggler.
+    return move if collar.capabilities.corrections else move.name_predecessor(move.predecessors[0])
+
+
+def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
+    """Return the fingerprint that gives a collar without the `corrections` capability its handover.
+
+    The active fence is the best choice, because it stays listed wherever the animal walks. A move list
+    implies it without naming it. If an earlier fragment has changed it meanwhile, the checksum fails, and the
+    collar keeps its fences until the transfer is repeated.
+    """
+    record, active_version = collar.record, collar.active_version
+    active_fence = collar.find_fence(active_version)
+    if active_fence and active_fence.fingerprint in move.predecessors:
+        return active_fence.fingerprint
+    unconfirmed = sorted((*record.superseded, *record.assignments), key=lambda each: each.version)
+    if is_open := bool(collar.status and collar.status.handover):
+        passed = (each.fence for each in unconfirmed if each.version < active_version)
+        fences = [each for each in (*record.held_fences, *passed) if each.fingerprint in move.predecessors]
+        if fences:
+            position = collar.observation.position
+            return next(
+                (each for each in fences if position and each.contains(position)), fences[0]
+            ).fingerprint
+    # A stored move or a fragment in flight can still change the active fence before `move` is complete.
+    for each in unconfirmed:
+        if active_version < each.version < move.version and each.fence.fingerprint in move.predecessors:
+            return each.fence.fingerprint
+    is_unknown = not collar.status or (active_version and active_fence is None)
+    is_uncertain = is_unknown or is_open or collar.newest_version > active_version
+    # Naming a fence that the collar lacks would only risk a further fragment.
+    return move.predecessors[0] if is_uncertain else None

@@ -1,0 +1,138 @@
+"""A handover starts from the fence that holds the animal, whichever versions its collar has missed."""
+
+import pytest
+from msgspec import structs
+
+from cuesta.geometry.geojson import parse_fence
+from cuesta.proof.verification import verify_receipts
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.tags import derive_collar_key
+from cuesta.schema.proof import Statement
+from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.ranches.transactions import read_ranch
+from tests.support.api import FLEET_KEY
+from tests.support.live_herd import FENCES, create_live_herd
+
+
+@pytest.fixture(params=[False, True], ids=["released", "corrections"])
+def has_corrections(request):
+    return request.param
+
+
+@pytest.fixture
+async def herd(server, has_corrections):
+    async with create_live_herd(
+        server, structs.replace(REFERENCE_CAPABILITIES, corrections=has_corrections)
+    ) as herd:
+        yield herd
+
+
+async def fetch_proven_edit(herd, edit):
+    statement = Statement.model_validate((await herd.farmer.get("/proof", edit_id=edit["id"]))["statement"])
+    keys = {dev_eui: [derive_collar_key(FLEET_KEY, dev_eui)] for dev_eui in herd.ranch.dev_euis}
+    assert verify_receipts(statement, keys) == len(keys)
+    return statement.edits[0]
+
+
+async def test_redraw_in_mid_rollout_holds_every_animal(herd, has_corrections):
+    _, waiting, entered = herd.collars
+    await herd.farmer.move("B")
+    await herd.deliver([waiting, entered])
+    herd.move_animals("B", [entered])
+    await herd.deliver([entered])
+    edit = await herd.farmer.move("Redrawn")
+    await herd.deliver()
+    expected = "Redrawn+A" if has_corrections else "Redrawn+B+A"
+    assert herd.list_enforced() == ["Redrawn+A", expected, "Redrawn+B"]
+    assert len((await fetch_proven_edit(herd, edit)).handovers) == 2
+    assert len({collar.flash.active for collar in herd.collars}) == (1 if has_corrections else 2)
+    async with read_ranch(herd.ranch.database, herd.ranch.id, herd.ranch.now) as ranch:
+        holdings = await fetch_holdings(ranch, herd.ranch.dev_euis)
+    for collar in herd.collars:
+        assert holdings[collar.dev_eui].holding.enforced == tuple(
+            each.fence for each in collar.flash.enforced_fences
+        )
+
+
+@pytest.mark.parametrize("is_owner_replaced", [False, True])
+async def test_handover_follows_a_superseded_fragment_that_arrives_late(herd, is_owner_replaced):
+    collar = herd.collars[0]
+    await herd.farmer.move("B")
+    superseded_payload = await herd.send_uplink(collar)
+    await herd.farmer.move("Redrawn")
+    payload = await herd.send_uplink(collar)
+    collar.receive_downlink(superseded_payload, herd.ranch.now)
+    herd.move_animals("B", [collar])
+    herd.take_fixes(collar)
+    collar.receive_downlink(payload, herd.ranch.now)
+    assert herd.list_enforced()[0] is not None
+    if is_owner_replaced:
+        herd.replace_owner()
+    await herd.deliver([collar])
+    assert herd.list_enforced()[0] == "Redrawn+B"
+    assert (await herd.farmer.get(f"/collars/{collar.dev_eui}"))["flags"] == []
+
+
+async def test_cancelled_move_that_activated_offline_hands_over_back(herd):
+    move = await herd.farmer.move("B", day=1)
+    await herd.deliver()
+    await herd.farmer.cancel(move)
+    await herd.deliver(herd.collars[1:])
+    herd.farmer.set_day(1)
+    herd.move_animals("B", herd.collars[:1])
+    herd.take_fixes(herd.collars[0])
+    assert herd.list_enforced() == ["B", "A", "A"]
+    await herd.deliver()
+    assert herd.list_enforced() == ["A+B", "A", "A"]
+
+
+async def test_move_to_the_other_side_hands_over_from_the_open_fence(herd, has_corrections):
+    await herd.farmer.move("B")
+    await herd.deliver(herd.collars[1:])
+    edit = await herd.farmer.move("West")
+    assert parse_fence(edit["previous_geometry"]) == FENCES["A"]
+    await herd.deliver()
+    assert herd.list_enforced() == ["West+A", *["West+A" if has_corrections else "West+B+A"] * 2]
+
+
+async def test_collar_that_missed_scheduled_moves_hands_over_from_its_own_fence(herd):
+    for day, paddock in enumerate(["Far", "C", "B"], 1):
+        await herd.farmer.move(paddock, day=day)
+    herd.farmer.set_day(3)
+    await herd.ranch.check_rollouts()
+    await herd.deliver()
+    assert herd.list_enforced() == ["B+A"] * 3
+
+
+async def test_collars_of_one_edit_each_hand_over_from_their_own_fence(herd):
+    await herd.farmer.move("C", herd.ranch.dev_euis[:1])
+    herd.move_animals("C", herd.collars[:1])
+    await herd.deliver()
+    await herd.farmer.move("B", individual_fences="replace")
+    await herd.deliver()
+    assert herd.list_enforced() == ["B+C", "B+A", "B+A"]
+
+
+async def test_collar_that_rejoins_from_an_adjoining_pen_gets_a_handover(herd):
+    dev_euis = herd.ranch.dev_euis[:1]
+    await herd.farmer.move("C", dev_euis)
+    herd.move_animals("C", herd.collars[:1])
+    await herd.deliver()
+    await herd.farmer.move("B")
+    await herd.farmer.post("/rejoin", {"dev_euis": dev_euis})
+    await herd.deliver()
+    assert herd.list_enforced() == ["B+C", "B+A", "B+A"]
+
+
+async def test_same_fence_without_a_handover_says_that_the_previous_fence_is_still_open(herd):
+    await herd.farmer.move("B")
+    await herd.deliver()
+    edit = await herd.farmer.move("B", urgent=True, handover=False)
+    await herd.deliver()
+    assert herd.list_enforced() == ["B+A"] * 3
+    assert parse_fence(edit["previous_geometry"]) == FENCES["A"]
+    proven = await fetch_proven_edit(herd, edit)
+    assert all(receipt.has_handover for each in proven.assignments for receipt in each.receipts)
+    herd.move_animals("B")
+    await herd.deliver()
+    assert (await herd.farmer.move("B", urgent=True, handover=False))["previous_geometry"] is None
