@@ -104,6 +104,26 @@ async def test_collar_that_missed_scheduled_moves_hands_over_from_its_own_fence(
     assert herd.list_enforced() == ["B+A"] * 3
 
 
+@pytest.mark.parametrize("day", [None, 1])
+async def test_collar_gets_the_missed_step_that_leads_to_a_scheduled_move(herd, day):
+    await herd.farmer.move("B", day=day)
+    await herd.farmer.move("C", day=2)
+    herd.farmer.set_day(2)
+    await herd.ranch.check_rollouts()
+    await herd.deliver()
+    assert herd.list_enforced() == ["C+B+A"] * 3
+    assert (await herd.farmer.get_herd())["readiness"] == "ready"
+
+
+async def test_cancelled_move_is_never_delivered_as_a_missed_step(herd):
+    cancelled = await herd.farmer.move("B", day=1)
+    await herd.farmer.move("C", day=2)
+    await herd.farmer.cancel(cancelled)
+    herd.farmer.set_day(2)
+    await herd.deliver()
+    assert not any(FENCES["B"] in collar.flash.library for collar in herd.collars)
+
+
 async def test_collars_of_one_edit_each_hand_over_from_their_own_fence(herd):
     await herd.farmer.move("C", herd.ranch.dev_euis[:1])
     herd.move_animals("C", herd.collars[:1])

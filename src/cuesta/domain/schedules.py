@@ -1,6 +1,5 @@
 """A schedule: the versions under which a collar was assigned its due fence and its pending moves."""
 
-from bisect import bisect_right
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -9,6 +8,14 @@ VERSION_BURST = 20_000
 
 _UNKNOWN_MOVE_KEY = -1
 OVERTAKEN_MOVE_KEY = -2  # The collar holds a higher version of another database, so it can share no version.
+
+
+def is_due(starts_at: float | None, plan_time: float) -> bool:
+    """Return whether a move's time has come. None is the time of a move that applies at once.
+
+    `plan_time` is the highest reading of the backend's clock so far, never a network server's timestamp.
+    """
+    return starts_at is None or starts_at <= plan_time
 
 
 class Schedule(NamedTuple):
@@ -20,7 +27,7 @@ class Schedule(NamedTuple):
 
     def advance(self, now: float) -> "Schedule":
         """Return the schedule whose first step is the one that is due at `now`."""
-        index = max(bisect_right(self.start_times, now) - 1, 0)
+        index = sum(is_due(starts_at, now) for starts_at in self.start_times[1:])
         return Schedule(self.versions[index:], self.start_times[index:], self.move_keys[index:])
 
 

@@ -97,7 +97,7 @@ class RanchReconciler:
         collar.update_record(record)
         if is_new and collar.order.queue_address:  # An edit may have superseded an earlier owner's item.
             removal = QueueUpdate(collar.order.queue_address, PORT, None)
-        return self._dispatcher.update_target(collar, collar.last_seen_at) or removal
+        return self._dispatcher.update_target(collar) or removal
 
     def remove_collar(self, dev_eui: str) -> QueueUpdate | None:
         self._collars.pop(dev_eui, None)
@@ -187,6 +187,7 @@ class RanchReconciler:
     def _handle_uplink(self, collar: CollarState, uplink: Uplink, now: float) -> Commands | None:
         report = _read_report(uplink)
         received_at = convert_timestamp(uplink.received_at, now)
+        collar.plan_time = max(collar.plan_time, now)
         queue_update = transfer = storage_loss = None
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)

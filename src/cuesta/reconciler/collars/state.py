@@ -35,6 +35,7 @@ _get_preference = attrgetter("rank", "signal_dbm")
 class CollarState(Struct, gc=False):
     record: CollarRecord
     last_seen_at: float = 0.0  # It never falls.
+    plan_time: float = 0.0  # The highest reading of the backend's clock, which decides what is due.
     order: UplinkOrder = field(default_factory=UplinkOrder)
     uplink_at: float = 0.0  # The time of the latest uplink that this node accepted.
     uplink_timestamp: float = 0.0  # The same on the network server's clock.
@@ -109,6 +110,7 @@ class CollarState(Struct, gc=False):
                 confirmed_fence=known.confirmed_fence,
             )
         self.record = record
+        self.plan_time = max(self.plan_time, record.plan_time)
         if record.last_seen_at > self.last_seen_at:
             self.last_seen_at = record.last_seen_at
             self.observation = Observation(unsaved_reports=self.observation.unsaved_reports)

@@ -56,10 +56,10 @@ class Dispatcher:
             gateway = self.gateways.table[reception.gateway_id]
             self.loss_model.record_uplink(collar.link, gateway.frame_gap, reception.signal_dbm, frame_gap)
 
-    def update_target(self, collar: CollarState, now: float) -> QueueUpdate | None:
+    def update_target(self, collar: CollarState) -> QueueUpdate | None:
         """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
         dev_eui = collar.record.dev_eui
-        target = select_target(collar, now)
+        target = select_target(collar)
         delivery = self.backlog.by_collar.get(dev_eui)
         if target and delivery and target == delivery.assignment:
             return None
@@ -85,7 +85,7 @@ class Dispatcher:
     ) -> QueueUpdate | None:
         """Answer a new uplink, which `collar` already reflects."""
         now = uplink.received_at
-        removal = self.update_target(collar, now)
+        removal = self.update_target(collar)
         delivery = self.backlog.by_collar.get(uplink.dev_eui)
         if delivery is None:
             return removal

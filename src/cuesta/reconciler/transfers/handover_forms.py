@@ -4,6 +4,7 @@ Every form follows from the saved version, so any node can verify the receipt of
 """
 
 from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.reconciler.collars.state import CollarState
 
 
@@ -26,6 +27,37 @@ def choose_stored_form(collar: CollarState, move: Assignment, preceding_fence: F
     return move if collar.capabilities.corrections else move.name_predecessor(move.predecessors[0])
 
 
+def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
+    """Return the earlier step of its plan that the collar needs first, to get a handover into `due`.
+
+    A scheduled move can become due before the steps that lead to it have arrived. Delivering those gives the
+    animal the open route that any straggler has. An edit that applies at once warns of such collars instead.
+    """
+    if not (due.activate_at and due.predecessors and collar.capabilities.handover):
+        return None
+    fence, position = collar.find_fence(collar.newest_version), collar.observation.position
+    if not fence or fence == due.fence or fence.fingerprint in due.predecessors:
+        return None
+    if position and due.fence.contains(position):
+        return None
+    missed = [
+        each for each in _list_unconfirmed(collar) if collar.newest_version < each.version < due.version
+    ]
+    following = due
+    for step in reversed(missed[1 - MAX_OPEN_FENCE_COUNT :]):
+        was_due = (step.activate_at or 0) < (following.activate_at or 0)  # Otherwise `following` replaced it.
+        if not was_due or step.fence.fingerprint not in following.predecessors:
+            return None
+        if fence.fingerprint in step.predecessors:
+            return step
+        following = step
+    return None
+
+
+def _list_unconfirmed(collar: CollarState) -> list[Assignment]:
+    return sorted((*collar.record.superseded, *collar.record.assignments), key=lambda each: each.version)
+
+
 def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     """Return the fingerprint that gives a collar without the `corrections` capability its handover.
 
@@ -37,7 +69,7 @@ def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     active_fence = collar.find_fence(active_version)
     if active_fence and active_fence.fingerprint in move.predecessors:
         return active_fence.fingerprint
-    unconfirmed = sorted((*record.superseded, *record.assignments), key=lambda each: each.version)
+    unconfirmed = _list_unconfirmed(collar)
     if is_open := bool(collar.status and collar.status.handover):
         passed = (each.fence for each in unconfirmed if each.version < active_version)
         fences = [each for each in (*record.held_fences, *passed) if each.fingerprint in move.predecessors]

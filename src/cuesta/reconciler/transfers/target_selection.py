@@ -1,5 +1,6 @@
 """Chooses what a collar should receive next."""
 
+from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
@@ -8,6 +9,7 @@ from cuesta.reconciler.collars.storage_probe import (
     build_challenge_transfer,
     build_probe_transfer,
 )
+from cuesta.reconciler.transfers.handover_forms import find_missed_step
 
 _ACTIVATION_TOLERANCE_S = 60.0
 # A long plan is topped up only once this fraction of the collar's plan is free, several moves per downlink.
@@ -18,31 +20,31 @@ class DueNotice(Assignment):
     """Makes a protocol 2 collar activate a version that it holds, and send the receipt."""
 
 
-def select_target(collar: CollarState, now: float) -> Assignment | None:
+def select_target(collar: CollarState) -> Assignment | None:
     """Return the newest assignment that is due, else the next one that the collar has room for."""
     record, active_version, newest_version = collar.record, collar.active_version, collar.newest_version
     upcoming: list[Assignment] = []
     due, may_store = None, collar.has_reliable_clock
     for assignment in record.assignments:
-        if (assignment.activate_at or 0) <= now:
+        if is_due(assignment.activate_at, collar.plan_time):
             due, upcoming = assignment, []
         elif assignment.version <= active_version:
             may_store = False
         else:
             upcoming.append(assignment)
     if due and due.version > newest_version:
-        return due
+        return find_missed_step(collar, due) or due
     if collar.may_have_lost_storage():
         answers = build_probe_transfer(record.confirmed_version), build_challenge_transfer(record)
         if collar.reported_transfer in answers:
             return None  # While the collar acknowledges downlinks, a small report has no active section.
         return StorageProbe(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
-    if due and _needs_due_notice(collar, due, now):
+    if due and _needs_due_notice(collar, due):
         return DueNotice(due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at)
     return _select_upcoming(collar, upcoming) if may_store else None
 
 
-def _needs_due_notice(collar: CollarState, due: Assignment, now: float) -> bool:
+def _needs_due_notice(collar: CollarState, due: Assignment) -> bool:
     if not (collar.status and collar.active) or due.version <= collar.record.confirmed_version:
         return False
     receipt = collar.active.receipt
@@ -54,7 +56,8 @@ def _needs_due_notice(collar: CollarState, due: Assignment, now: float) -> bool:
         return receipt.version == due.version and not (receipt.tag or is_receiving)
     if due.version > collar.record.stored_version:
         return False  # A notice names only a version, which another database can have given to another move.
-    return not collar.has_reliable_clock or now > (due.activate_at or 0) + _ACTIVATION_TOLERANCE_S
+    is_late = collar.last_seen_at > (due.activate_at or 0) + _ACTIVATION_TOLERANCE_S
+    return is_late or not collar.has_reliable_clock
 
 
 def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignment | None:

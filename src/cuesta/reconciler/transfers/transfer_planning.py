@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import TransferPlan, plan_due_notice, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList, list_kept_moves
@@ -24,11 +25,16 @@ def plan_delivery(
     stored_moves = collar.list_stored_moves() if collar.announced_capabilities else []
     kept_moves = list_kept_moves(stored_moves, target.activate_at)
     moves = [target]
-    if collar.has_reliable_clock and (free_count := capabilities.plan_size - len(kept_moves) - 1) > 0:
+    is_planned = target not in collar.record.superseded  # Otherwise further missed steps can follow it.
+    if (
+        is_planned
+        and collar.has_reliable_clock
+        and (free_count := capabilities.plan_size - len(kept_moves) - 1) > 0
+    ):
         moves += [item for item in collar.record.assignments if item.version > target.version][:free_count]
     moves = _choose_forms(collar, moves, kept_moves)
     is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
-    is_marked_due &= (target.activate_at or 0) <= collar.last_seen_at
+    is_marked_due &= is_due(target.activate_at, collar.plan_time)
     library, preceding_fence = collar.record.held_fences, collar.find_fence(collar.active_version)
     if encoding != EncodingName.DELTA:
         library, preceding_fence = (), None
@@ -59,7 +65,7 @@ def _choose_forms(
     first = moves[0]
     if kept_moves:
         first = choose_stored_form(collar, first, kept_moves[-1].fence)
-    elif (first.activate_at or 0) > collar.last_seen_at:
+    elif not is_due(first.activate_at, collar.plan_time):
         first = choose_stored_form(collar, first, collar.find_fence(collar.active_version))
     else:
         first = choose_due_form(collar, first)

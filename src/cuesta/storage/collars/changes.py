@@ -72,7 +72,7 @@ async def load_ranch(
     async with database.read() as connection:
         ranch = await connection.fetchrow(
             """
-            SELECT revision, $2 <= counter_floor AS is_complete, ARRAY(
+            SELECT revision, plan_time, $2 <= counter_floor AS is_complete, ARRAY(
                 SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
             ) AS departed
             FROM ranches, installation WHERE ranch_id = $1
@@ -90,7 +90,7 @@ async def load_ranch(
     collars, removed = [], set(ranch["departed"])
     while pages:
         rows, selected, assignments, superseded = pages.pop(0)
-        records = await _build_records(selected, assignments, superseded, fleet_key)
+        records = await _build_records(selected, assignments, superseded, fleet_key, ranch["plan_time"])
         removed.update(row["dev_eui"] for row in rows if row["retired_at"] is not None)
         removed.difference_update(each.dev_eui for each in records)
         collars += records
@@ -143,6 +143,7 @@ async def _build_records(
     assignments: Mapping[int, Assignment],
     superseded: Mapping[str, _Versions],
     fleet_key: bytes,
+    plan_time: float,
 ) -> list[CollarRecord]:
     """Build records in which the collars of a herd share their tuples."""
 
@@ -170,6 +171,7 @@ async def _build_records(
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
             superseded=get_assignments(superseded.get(row["dev_eui"], ())),
+            plan_time=plan_time,
             held_fences=get_held_fences(held),
             capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],

@@ -24,23 +24,18 @@ _SET_NEXT_DUE_TIME = """
 
 async def activate_due_moves(connection: Connection, ranch_id: str, plan_time: float, revision: int) -> None:
     """Call this with the ranch's lock, before locking any collar."""
-    rows = await connection.fetch(
-        """
-        SELECT cohort_id, herd_key, versions, start_times, move_keys FROM cohorts
-        WHERE ranch_id = $1 AND start_times[2] <= $2
-        """,
-        *(ranch_id, plan_time),
-    )
-    if rows:
+    query = "SELECT cohort_id, herd_key, versions, start_times, move_keys FROM cohorts WHERE ranch_id = $1"
+    updates, due_versions = [], []
+    for cohort_id, herd_key, versions, start_times, move_keys in await connection.fetch(query, ranch_id):
+        schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
+        if schedule.versions[0] != versions[0]:
+            updates.append((cohort_id, herd_key, revision, *schedule))
+            due_versions += [version for version in versions[1:] if version <= schedule.versions[0]]
+    if updates:
         # All of them, because the transaction may go on to lock others, which must not be out of order.
         await connection.execute(
             "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO KEY UPDATE", ranch_id
         )
-        updates, due_versions = [], []
-        for cohort_id, herd_key, versions, start_times, move_keys in rows:
-            schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
-            updates.append((cohort_id, herd_key, revision, *schedule))
-            due_versions += [version for version in versions[1:] if version <= schedule.versions[0]]
         await connection.executemany(_ADVANCE_COHORT, updates)
         edit_ids = await connection.fetchval(
             "SELECT array_agg(DISTINCT edit_id) FROM versions WHERE ranch_id = $1 AND version = ANY ($2)",
