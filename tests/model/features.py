@@ -5,7 +5,7 @@ from cuesta.checker.model.comparison import check_change_set, require_equal
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.protocol.fence import convert_to_degrees
-from cuesta.simulator.operations.shapes import get_shape_center
+from cuesta.simulator.operations.shapes import get_center
 from tests.model.world import SHAPES
 from tests.support.fences import CENTER
 
@@ -65,7 +65,7 @@ async def save_hazard(world, step):
     """A hazard at a shape's centre meets every due and pending fence that has this shape."""
     ranch = world.ranches[0]
     model = ranch.model
-    point = {"type": "Point", "coordinates": convert_to_degrees(get_shape_center(CENTER, step.shape))}
+    point = {"type": "Point", "coordinates": convert_to_degrees(get_center(CENTER, step.shape))}
     saved = await world.require_success(ranch, "PUT", "/hazards/well", {"name": "Well", "geometry": point})
     world.counts["operations"] += 1
     listed = {

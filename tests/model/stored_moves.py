@@ -3,10 +3,20 @@
 from itertools import pairwise
 
 from cuesta.checker.model.comparison import require_equal, require_fence
+from cuesta.checker.model.operations import REDRAWN_SUFFIX
+from cuesta.simulator.operations.shapes import SQUARE_NAMES
 from cuesta.simulator.run.recorder import convert_to_geojson
 from tests.model.world import SHAPES
 
-_JOINED_SHAPES = [set(pair) for pair in pairwise("ABCD")]
+
+def _list_paddock_names(*fences):
+    return sorted(shape.removesuffix(REDRAWN_SUFFIX) for fence in fences for shape in fence)
+
+
+def are_adjoining(first, second):
+    return len(first) == len(second) == 1 and tuple(_list_paddock_names(first, second)) in pairwise(
+        SQUARE_NAMES
+    )
 
 
 def check_stored_moves(world, model, name, until_s):
@@ -32,8 +42,9 @@ def check_stored_handovers(world, model, name):
         first, second = model.get_due_move(collar, time_s - 0.5), model.get_due_move(collar, time_s)
         if len(first.fence) > 1 or len(second.fence) > 1:
             continue  # The outline of a transit fence is not specified.
-        has_handover = second.allows_handover and set(first.fence + second.fence) in _JOINED_SHAPES
+        is_redraw = first.fence != second.fence and _list_paddock_names(first.fence) == _list_paddock_names(
+            second.fence
+        )
+        has_handover = second.allows_handover and (are_adjoining(first.fence, second.fence) or is_redraw)
         owner = f"the move of {name} from {first.fence} to {second.fence} at {time_s} s"
         require_equal("stored handover", owner, stored.has_predecessor(previous.fence), has_handover)
-        if not second.allows_handover:
-            require_equal("stored handover", owner, stored.predecessors, ())

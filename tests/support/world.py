@@ -115,7 +115,7 @@ class CellDriver:
 
     def _answer_uplink(self, webhook, uplink):
         dev_eui, plan = uplink.dev_eui, self._plans[uplink.dev_eui]
-        if webhook.report and plan.transfer.version in webhook.report:
+        if webhook.report and plan.transfer.version in webhook.report[:2]:
             del self._plans[dev_eui]
             self.cell.update_queue(QueueRequest(dev_eui, [], replace=True))
             return

@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-from cuesta.checker.model.answers import ChangeSet, HerdAnswer
+from cuesta.checker.containment.observations import Containment, Position
+from cuesta.checker.model.answers import ChangeSet, HerdAnswer, RiskWarning
 from cuesta.checker.model.answers import Geometry as Geometry
 from cuesta.checker.model.operations import Operation
 
@@ -51,6 +52,8 @@ class RegistrationResponse(_RanchEvent, frozen=True):
     """The API confirmed a replacement collar, which is in the ranch's queue if it inherited a fence."""
 
     dev_eui: str
+    simulated_s: float = 0.0
+    warnings: tuple[RiskWarning, ...] = ()
 
 
 class Exclusion(_RanchEvent, frozen=True):
@@ -93,6 +96,7 @@ class EditResponse(_RanchEvent, frozen=True):
     retry_after_s: float | None = None
     edit: SavedEdit | None = None
     saved_s: float | None = None  # The edit's `created_at`.
+    warnings: tuple[RiskWarning, ...] = ()
 
 
 class EditListing(_RanchEvent, frozen=True):
@@ -117,6 +121,16 @@ class OperationResponse(_RanchEvent, frozen=True):
     refusal: str | None = None
     change_id: str | None = None
     changes: ChangeSet | None = None
+    warnings: tuple[RiskWarning, ...] = ()
+
+
+class HazardResponse(_RanchEvent, frozen=True):
+    """The API has saved a hazard or, if `geometry` is None, deleted it."""
+
+    name: str
+    geometry: Geometry
+    simulated_s: float
+    warnings: tuple[RiskWarning, ...] = ()
 
 
 class HerdRead(_RanchEvent, frozen=True):
@@ -142,6 +156,35 @@ class Enforcement(_RanchEvent, frozen=True):
     geometry: Geometry
     open_geometries: tuple[Geometry, ...] = ()  # The earlier fences that a handover keeps open.
     simulated_s: float = 0.0
+
+
+class AnimalState(_RanchEvent, frozen=True):
+    """An animal's true position, and its collar's state under the latest `Enforcement`."""
+
+    dev_eui: str
+    simulated_s: float
+    position: Position
+    containment: Containment
+    is_handover_open: bool = False
+    supports_handover: bool = True
+
+
+class ContainmentReport(_RanchEvent, frozen=True):
+    """The first attempt to deliver any of a run of reports with equal containment, or its first success."""
+
+    dev_eui: str
+    run_number: int
+    containment: Containment
+    is_accepted: bool = False
+
+
+class AnimalListing(_RanchEvent, frozen=True):
+    """What the API says of the animals at the end of the run. The two counts are sums over all herds."""
+
+    simulated_s: float
+    unfenced_count: int
+    escaped_count: int
+    escape_event_counts: dict[str, int]  # By DevEUI.
 
 
 class StorageLoss(_RanchEvent, frozen=True):
@@ -242,9 +285,13 @@ Event = (
     | EditListing
     | OperationsStart
     | OperationResponse
+    | HazardResponse
     | HerdRead
     | ChangeListing
     | Enforcement
+    | AnimalState
+    | ContainmentReport
+    | AnimalListing
     | StorageLoss
     | WrongClock
     | Acknowledgement

@@ -12,6 +12,7 @@ from math import inf
 from msgspec.structs import replace
 
 from cuesta.checker import events
+from cuesta.checker.containment.reports import ReportLog
 from cuesta.checker.events import Event, Geometry, HistoryError
 from cuesta.checker.polygons import compute_fingerprint
 
@@ -49,6 +50,18 @@ class CollarHistory:
     acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
     ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)  # By confirmed version.
     reads: list[events.StatusRead] = field(default_factory=list)
+    # Each with the enforcement that was in force; None before the first one and after a storage loss.
+    animal_states: list[tuple[events.Enforcement | None, events.AnimalState]] = field(default_factory=list)
+    reports: ReportLog = field(default_factory=ReportLog)
+
+    def add_animal_event(self, event: events.AnimalState | events.ContainmentReport) -> None:
+        if isinstance(event, events.AnimalState):
+            latest = self.fence_changes[-1] if self.fence_changes else None
+            self.animal_states.append((latest if isinstance(latest, events.Enforcement) else None, event))
+        elif event.is_accepted:
+            self.reports.record_acceptance(event.run_number, event.containment)
+        else:
+            self.reports.record_attempt(event.run_number, event.containment)
 
     def list_enforcements(self) -> list[events.Enforcement]:
         return [change for change in self.fence_changes if isinstance(change, events.Enforcement)]
@@ -71,7 +84,9 @@ class RanchHistory:
         self.radio_logs: list[events.RadioLog] = []
         self.gateway_logs: list[events.GatewayLog] = []
         self.operations_start: events.OperationsStart | None = None
-        self.operation_log: list[events.OperationResponse | events.HerdRead] = []
+        self.operation_log: list[events.OperationResponse | events.HazardResponse | events.HerdRead] = []
+        self.registration_responses: list[events.RegistrationResponse] = []
+        self.animal_listing: events.AnimalListing | None = None
         self.saved_operations: dict[str, events.OperationResponse] = {}  # By change id.
         self.listed_change_ids: list[str] = []
         self._listing: events.EditListing | None = None
@@ -117,6 +132,8 @@ class RanchHistory:
             case (
                 events.OperationsStart()
                 | events.OperationResponse()
+                | events.HazardResponse()
+                | events.AnimalListing()
                 | events.HerdRead()
                 | events.ChangeListing()
             ):
@@ -134,7 +151,9 @@ class RanchHistory:
                 self.operations_start = event
             case events.ChangeListing():
                 self.listed_change_ids = event.change_ids
-            case events.OperationResponse() | events.HerdRead():
+            case events.AnimalListing():
+                self.animal_listing = event
+            case events.OperationResponse() | events.HazardResponse() | events.HerdRead():
                 self.operation_log.append(event)
         if isinstance(event, events.OperationResponse) and event.change_id:
             self.saved_operations[event.change_id] = event
@@ -145,6 +164,8 @@ class RanchHistory:
         match event:
             case events.StatusRead():
                 collar.reads.append(event)
+            case events.AnimalState() | events.ContainmentReport():
+                collar.add_animal_event(event)
             case events.Acknowledgement():
                 collar.acknowledgements.append(event)
             case events.Enforcement():
@@ -162,6 +183,7 @@ class RanchHistory:
                 collar.is_excluded = True
             case events.RegistrationResponse():
                 collar.registration_confirmed_at = event.time
+                self.registration_responses.append(event)
             case events.Retirement():
                 collar.retired_at = event.time
             case events.RadioLog():

@@ -3,7 +3,16 @@
 from collections.abc import Iterable, Iterator, Mapping
 from math import ceil, inf
 
-from cuesta.checker.events import Enforcement, Event, HerdRead, HistoryError, OperationResponse, Violation
+from cuesta.checker.events import (
+    EditRequest,
+    EditResponse,
+    Enforcement,
+    Event,
+    HerdRead,
+    HistoryError,
+    OperationResponse,
+    Violation,
+)
 from cuesta.checker.index import CollarHistory, EditHistory, RanchHistory
 from cuesta.checker.model import comparison, operations
 from cuesta.checker.model.assignments import AssignmentLog
@@ -12,32 +21,52 @@ from cuesta.checker.model.state import RanchModel, RefusalError, UnspecifiedErro
 from cuesta.checker.model.transitions import apply_operation
 
 
-def replay_edits(herd_ids: Mapping[str, str], edits: Iterable[EditHistory]) -> Iterator[RanchModel]:
-    """Yield the model of the collars in `herd_ids`, and the model after each saved herd edit."""
-    entries = tuple(operations.CollarEntry(*item) for item in herd_ids.items())
-    yield (model := apply_operation(RanchModel(), operations.RegisterCollars("registration", entries)))
+def register_collars(herd_ids: Mapping[str, str]) -> RanchModel:
+    """Return the model of a new ranch. `herd_ids` has the herd of each DevEUI."""
+    entries = tuple(operations.CollarEntry(dev_eui, herd_id) for dev_eui, herd_id in herd_ids.items())
+    return apply_operation(RanchModel(), operations.RegisterCollars("registration", entries))
+
+
+def list_saved_edits(edits: Iterable[EditHistory]) -> list[tuple[EditRequest, EditResponse]]:
+    """Return them in order of version."""
     saved = {
         edit.saved.version: (edit.request, edit.success) for edit in edits if edit.saved and edit.success
     }
-    for request, response in map(saved.__getitem__, sorted(saved)):
-        saved_s = response.simulated_s if response.saved_s is None else response.saved_s
-        model, key = model.advance_time(saved_s), request.idempotency_key
-        edit = operations.SaveEdit(
-            key,
-            request.herd_id,
-            shape=key if request.geometry else None,
-            activate_at_s=max(model.now_s, ceil(request.activate_at_s or 0)),
-            scheduled_moves="keep",
-            is_unnamed=True,
-        )
-        if request.herd_id is None:
-            yield (model := apply_operation(model, operations.ReleaseRanch(key)))
-        elif request.herd_id in model.herd_keys:
-            yield (model := apply_operation(model, edit))
+    return [saved[version] for version in sorted(saved)]
+
+
+def apply_edit(model: RanchModel, request: EditRequest, response: EditResponse) -> RanchModel:
+    """Return the ranch just after a herd edit or a release was saved."""
+    saved_s = response.simulated_s if response.saved_s is None else response.saved_s
+    model, key = model.advance_time(saved_s), request.idempotency_key
+    if request.herd_id is None:
+        return apply_operation(model, operations.ReleaseRanch(key))
+    edit = operations.SaveEdit(
+        key,
+        request.herd_id,
+        shape=key if request.geometry else None,
+        activate_at_s=max(model.now_s, ceil(request.activate_at_s or 0)),
+        scheduled_moves="keep",
+        urgent=request.urgent,
+        is_unnamed=True,
+    )
+    return apply_operation(model, edit) if request.herd_id in model.herd_keys else model
+
+
+def replay_edits(herd_ids: Mapping[str, str], edits: Iterable[EditHistory]) -> Iterator[RanchModel]:
+    """Yield the model of the collars in `herd_ids`, and the model after each saved herd edit."""
+    yield (model := register_collars(herd_ids))
+    for request, response in list_saved_edits(edits):
+        yield (model := apply_edit(model, request, response))
 
 
 def collect_shapes(edits: Iterable[EditHistory]) -> Shapes:
     return {edit.request.idempotency_key: edit.saved.geometry for edit in edits if edit.saved}
+
+
+def collect_all_shapes(ranch: RanchHistory) -> Shapes:
+    start = ranch.operations_start
+    return {**collect_shapes(ranch.edits.values()), **(start.shapes if start else {})}
 
 
 def check_intent(ranch: RanchHistory) -> Iterator[Violation]:
@@ -57,8 +86,7 @@ class _Replay:
         self._ranch = ranch
         self._collars = {dev_eui: each for dev_eui, each in ranch.collars.items() if each.retired_at == inf}
         self._assignments = AssignmentLog()
-        start = ranch.operations_start
-        self._shapes = {**collect_shapes(ranch.edits.values()), **(start.shapes if start else {})}
+        self._shapes = collect_all_shapes(ranch)
 
     def check_history(self) -> None:
         ranch = self._ranch
@@ -70,11 +98,11 @@ class _Replay:
             self.evidence = [event]
             if isinstance(event, OperationResponse):
                 model = self._check_operation(model.advance_time(event.simulated_s), event)
-                continue
-            try:
-                self._check_read(model.advance_time(event.start_s), event)
-            except MismatchError:  # A move may have become due during the read.
-                self._check_read(model.advance_time(event.end_s), event)
+            elif isinstance(event, HerdRead):
+                try:
+                    self._check_read(model.advance_time(event.start_s), event)
+                except MismatchError:  # A move may have become due during the read.
+                    self._check_read(model.advance_time(event.end_s), event)
         for collar in self._collars.values():
             if ranch.operations_start:
                 self._check_enforcements(collar)

@@ -1,9 +1,11 @@
 """Runs the checks of all promises."""
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from cuesta.checker.airtime import check_airtime
 from cuesta.checker.backpressure import check_backpressure
+from cuesta.checker.containment.replay import check_containment
 from cuesta.checker.convergence import check_convergence
 from cuesta.checker.durability import check_durability
 from cuesta.checker.events import Event, Violation
@@ -25,7 +27,18 @@ _CHECKS = (
 )
 
 
-def find_violations(history: Iterable[Event]) -> list[Violation]:
-    """Return the violations in order of promise. Raise `HistoryError` if `history` is incomplete."""
+class Verdict(NamedTuple):
+    violations: list[Violation]  # In order of promise.
+    unannounced_unfenced_animal_s: float
+
+
+def check_history(history: Iterable[Event]) -> Verdict:
+    """Raise `HistoryError` if `history` is incomplete."""
     ranches = index_events(history)
-    return [violation for check in _CHECKS for ranch in ranches for violation in check(ranch)]
+    violations = [violation for check in _CHECKS for ranch in ranches for violation in check(ranch)]
+    results = [check_containment(ranch) for ranch in ranches]
+    return Verdict(violations, sum(result.unannounced_unfenced_s for result in results))
+
+
+def find_violations(history: Iterable[Event]) -> list[Violation]:
+    return check_history(history).violations

@@ -189,7 +189,7 @@ def test_only_genuine_acknowledgements_are_marked_on_webhooks():
         if isinstance(event, Uplink):
             kind = classify_report(event, assignment)
             kinds.add(kind)
-            assert (webhook.report is not None) == (kind == "genuine")
+            assert bool(webhook.report and webhook.report.confirmed_version) == (kind == "genuine")
     assert kinds == {"malformed", "no receipt", "forged", "genuine"}
 
 

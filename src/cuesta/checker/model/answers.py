@@ -32,3 +32,11 @@ class HerdAnswer(Struct, frozen=True):
     is_released: bool
     geometry: Geometry
     moves: list[ListedMove]
+
+
+class RiskWarning(Struct, frozen=True, omit_defaults=True):
+    code: str
+    herd_id: str | None = None
+    dev_euis: tuple[str, ...] = ()  # Empty for all collars of the herd.
+    move_times_s: tuple[float | None, ...] = ()  # None for the fence that is due.
+    hazard_names: tuple[str, ...] = ()

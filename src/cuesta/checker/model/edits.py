@@ -13,7 +13,8 @@ _DEFAULT_TRANSIT_S = 3600
 def save_edit(ranch: RanchModel, edit: operations.SaveEdit) -> None:
     move = ranch.create_move(edit.label, edit.shape, _resolve_time(ranch, edit.activate_at_s))
     move = move._replace(
-        paddock_name=None if edit.is_unnamed else edit.shape, allows_handover=not edit.urgent
+        paddock_name=None if edit.is_unnamed else edit.shape,
+        allows_handover=not edit.urgent and edit.handover is not False,
     )
     if edit.paddock_id:
         if edit.paddock_id not in ranch.paddock_shapes:
@@ -82,11 +83,15 @@ def save_transit(ranch: RanchModel, transit: operations.SaveTransit) -> None:
     origin = ranch.get_latest_move(key, start_s).fence
     if not origin:
         raise RefusalError("no_current_fence")
-    if transit.shape in origin:
+    if _get_paddock_name(transit.shape) in map(_get_paddock_name, origin):
         raise UnspecifiedError(f"the transit fence may equal the preceding fence {origin}")
     corridor = ranch.create_move(f"{transit.label}.0", None, start_s)
     corridor = corridor._replace(fence=(*origin, transit.shape), destination_s=end_s)
     ranch.add_moves(key, [corridor, ranch.create_move(f"{transit.label}.1", transit.shape, end_s)])
+
+
+def _get_paddock_name(shape: str) -> str:
+    return shape.removesuffix(operations.REDRAWN_SUFFIX)
 
 
 def drop_unused_transits(ranch: RanchModel, keys: Iterable[str]) -> None:
@@ -122,7 +127,7 @@ def replace_plan(ranch: RanchModel, plan: operations.ReplacePlan) -> None:
 
 
 def _get_plan_fields(move: Move) -> tuple[object, ...]:
-    """In this model, `allows_handover` is false exactly for an urgent move."""
+    """In this model, `allows_handover` is true exactly if `urgent` and `handover` have their defaults."""
     return move.time_s, move.fence, move.allows_handover, move.paddock_name
 
 

@@ -7,6 +7,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+REDRAWN_SUFFIX = "-redrawn"  # A shape whose name has this suffix lies inside the one without it.
+
 Policy = Literal["keep", "cancel"] | None
 
 
@@ -26,6 +28,7 @@ class SaveEdit(_Operation, frozen=True):
     scheduled_moves: Policy = None
     individual_fences: Literal["keep", "replace"] = "keep"
     urgent: bool = False
+    handover: bool | None = None
     is_unnamed: bool = False  # Otherwise `shape` is also the `paddock_name`.
 
 

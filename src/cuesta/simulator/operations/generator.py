@@ -6,9 +6,9 @@ from random import Random
 from typing import TypeVar
 
 from cuesta.checker.model import operations
-from cuesta.checker.model.operations import Operation, Policy
+from cuesta.checker.model.operations import REDRAWN_SUFFIX, Operation, Policy
 from cuesta.checker.model.state import RanchModel
-from cuesta.simulator.operations.shapes import SHAPE_NAMES
+from cuesta.simulator.operations.shapes import PADDOCK_NAMES, SHAPE_NAMES
 
 HERD_IDS = ("cows", "heifers", "bulls", "calves")
 TIME_STEP_S = 1800
@@ -35,7 +35,8 @@ class OperationGenerator:
             return operations.CreateHerd(label, self.stream.choice(HERD_IDS))
         is_released = any(ranch.get_current_move(key).release_label for key in ranch.herd_keys.values())
         weights: dict[Callable[[], Operation], int] = {
-            self._draw_herd_edit: 18,
+            self._draw_herd_edit: 14,
+            self._draw_nearby_edit: 14,
             self._draw_individual_edit: 14,
             self._draw_transit: 7,
             self._draw_plan: 6,
@@ -86,6 +87,23 @@ class OperationGenerator:
             scheduled_moves=self.stream.choice(_POLICIES),
             individual_fences="replace" if activate_at_s is None and self.draw_flag(0.25) else "keep",
             urgent=self.draw_flag(0.1),
+        )
+
+    def _draw_nearby_edit(self) -> Operation:
+        """Draw a move to a neighbouring paddock, a redraw, or the due fence again."""
+        herd_id = self.draw_herd_id()
+        fence = self.ranch.get_current_move(self.ranch.herd_keys[herd_id]).fence
+        due_shape = fence[-1] if fence and fence[-1] in SHAPE_NAMES else PADDOCK_NAMES[0]
+        index = PADDOCK_NAMES.index(due_shape.removesuffix(REDRAWN_SUFFIX))
+        shapes = [*PADDOCK_NAMES[max(0, index - 1) : index + 2], PADDOCK_NAMES[index] + REDRAWN_SUFFIX]
+        shape = self.stream.choice([shape for shape in shapes if shape in SHAPE_NAMES])
+        return operations.SaveEdit(
+            self.label,
+            herd_id=herd_id,
+            shape=shape,
+            activate_at_s=self.draw_optional(self._draw_time(), 0.25),
+            scheduled_moves="keep",
+            handover=self.draw_optional(False, 0.5 if shape in fence else 0.05),
         )
 
     def _draw_individual_edit(self) -> Operation:

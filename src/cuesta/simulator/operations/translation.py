@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from cuesta.checker.model import operations
-from cuesta.checker.model.answers import ChangeSet, FenceChange, Geometry, HerdAnswer, ListedMove
+from cuesta.checker.model.answers import ChangeSet, FenceChange, Geometry, HerdAnswer, ListedMove, RiskWarning
 from cuesta.checker.model.comparison import Shapes
 from cuesta.checker.model.state import RanchModel, UnspecifiedError
 from cuesta.client.transport import Request
@@ -38,6 +38,23 @@ def get_geometry(edit: Json | None) -> Geometry:
     return edit["geometry"] if edit else None
 
 
+def parse_warnings(response: Json, epoch: float) -> tuple[RiskWarning, ...]:
+    """Return the warnings of an operation's `response`. `epoch` is the Unix time of simulated time 0."""
+    return tuple(
+        RiskWarning(
+            code=warning["code"],
+            herd_id=warning.get("herd_id"),
+            dev_euis=tuple(warning["dev_euis"]),
+            move_times_s=tuple(
+                move["activate_at"] and datetime.fromisoformat(move["activate_at"]).timestamp() - epoch
+                for move in warning.get("moves", ())
+            ),
+            hazard_names=tuple(warning["parameters"].get("names", ())),
+        )
+        for warning in response.get("warnings", ())
+    )
+
+
 class Translator:
     """For one ranch. `epoch` is the Unix time of simulated time 0."""
 
@@ -63,6 +80,14 @@ class Translator:
         query, body = (fields, {}) if isinstance(operation, operations.UndoEdit) else ({}, fields)
         content = msgspec.json.encode(body) if body else None
         return Request(method, path, query, content, idempotency_key=operation.label)
+
+    def build_hazard_request(self, name: str, geometry: Geometry, label: str | None = None) -> Request:
+        """Return the request that saves a hazard or, if `geometry` is None, deletes it."""
+        path = f"{self.ranch_path}/hazards/{name}"
+        if geometry is None:
+            return Request("DELETE", path, idempotency_key=label)
+        content = msgspec.json.encode({"name": name, "geometry": geometry})
+        return Request("PUT", path, {}, content, idempotency_key=label)
 
     def _convert_fields(self, operation: operations.Operation) -> Json:
         fields: Json = msgspec.to_builtins(operation)

@@ -91,6 +91,7 @@ class Report(Struct, frozen=True):
     max_downlink_payload_bytes: int
     refused_edit_count: int
     unfenced_animal_s: float
+    unannounced_unfenced_animal_s: float
     faults: list[FaultResult]
     violations: list[Any]
     wall_time_s: float

@@ -38,6 +38,7 @@ def build_report(
     settings: Mapping[str, Any],
     faults: Sequence[FaultResult] = (),
     violations: Sequence[Any] = (),
+    unannounced_unfenced_animal_s: float = 0.0,
 ) -> Report:
     """`settings` names the options of the run that are not in `scenario`, such as the scheduler."""
     edits = [result for cell in cells for result in cell.edits if result.edit.measured]
@@ -91,6 +92,7 @@ def build_report(
         max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
         refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
         unfenced_animal_s=round(sum(cell.unfenced_animal_s for cell in cells), 3),
+        unannounced_unfenced_animal_s=round(unannounced_unfenced_animal_s, 3),
         faults=list(faults),
         violations=list(violations),
         wall_time_s=round(wall_time_s, 3),

@@ -17,6 +17,7 @@ from cuesta.simulator.world.cell import Cell, RadioCell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, RanchLayout
 from cuesta.simulator.world.messages import (
+    AnimalObserved,
     CollarFault,
     FenceEnforced,
     MulticastRequest,
@@ -162,6 +163,8 @@ class CellRunner(ConnectedCell):
                 self._recorder.write_event(
                     events.WrongClock(time.monotonic(), self.ranch_ids[dev_eui], dev_eui)
                 )
+            case AnimalObserved():
+                self._recorder.record_animal(self.ranch_ids[output.dev_eui], output)
             case FenceEnforced():
                 self._recorder.record_enforcement(self.ranch_ids[output.dev_eui], output)
             case CollarFault(kind="storage_loss", dev_eui=dev_eui):

@@ -17,6 +17,7 @@ from cuesta.client.transport import ApiError, ClientError, UnavailableError
 from cuesta.schema.collars import CollarRegistration, CollarReplacement
 from cuesta.schema.edits import EditRequest, SavedEdit
 from cuesta.schema.ranches import Ranch, RanchRequest
+from cuesta.simulator.operations.translation import parse_warnings
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CollarLayout, RanchLayout, Replacement
@@ -178,6 +179,7 @@ class Farmer:
             HTTPStatus.CREATED,
             edit=events.SavedEdit(saved.id, saved.version, saved.geometry),
             saved_s=saved.created_at.timestamp() - self._epoch,
+            warnings=parse_warnings(saved.model_dump(mode="json"), self._epoch),
         )
         self.saved_edits.append(history)
         return saved
@@ -208,7 +210,13 @@ class Farmer:
             except UnavailableError as error:
                 await wait_for_retry(self._clock, error)
         self._recorder.write_event(
-            events.RegistrationResponse(time.monotonic(), replacement.ranch_id, collar.dev_eui)
+            events.RegistrationResponse(
+                time.monotonic(),
+                replacement.ranch_id,
+                collar.dev_eui,
+                self._clock.synchronize(),
+                parse_warnings(registered.model_dump(mode="json"), self._epoch),
+            )
         )
         self.herd_ids[collar.dev_eui] = self.herd_ids.pop(replacement.old_dev_eui)
         self._rollout.record_replacement(replacement, registered.desired_version)

@@ -16,8 +16,8 @@ from cuesta.client.transport import ApiError, ClientError, Request
 from cuesta.protocol.fence import Point
 from cuesta.schema.base import MAX_PAGE_SIZE
 from cuesta.simulator.operations.generator import OperationGenerator
-from cuesta.simulator.operations.shapes import build_shapes
-from cuesta.simulator.operations.translation import Json, Translator
+from cuesta.simulator.operations.shapes import ROAD_NAMES, build_roads, build_shapes
+from cuesta.simulator.operations.translation import Json, Translator, parse_warnings
 from cuesta.simulator.run.farmer import Clock, Farmer, wait_for_retry
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.scenario import Scenario
@@ -25,6 +25,7 @@ from cuesta.simulator.world.layout import RanchLayout
 from cuesta.simulator.world.randomness import create_stream
 
 _READ_INTERVAL_S = 180
+_MAP_CHANGE_PROBABILITY = 0.15  # Before each operation.
 _FAULT_OFFSETS_S = (-0.05, 0.5)
 _MIN_OPERATION_INTERVAL_S = 1  # Exceeds the difference between the cell's clock and the nodes' reading of it.
 
@@ -41,14 +42,18 @@ class Operator:
         self._scenario = scenario
         self._ranch = ranch
         self._stream = create_stream(scenario.seed, ranch.ranch_id, "operations")
+        self._recorded_road_names: set[str] = set()
 
     async def perform_operations(self, farmer: Farmer, origin: Point, epoch: float) -> None:
         """`origin` is the centre of the first shape, and `epoch` the Unix time of simulated time 0."""
+        self._epoch, self._roads = epoch, build_roads(origin)
         model = await self._start_model(farmer, origin, epoch)
         # If the backend saves what the model refuses, no further result is known. The checker reports it.
         with contextlib.suppress(RefusalError, UnspecifiedError):
             for index in range(self._scenario.operations.count):
                 await self._poll_herds(model, self._draw_interval())
+                if self._stream.random() < _MAP_CHANGE_PROBABILITY:
+                    await self._change_map(f"map-{index}")
                 present = model.advance_time(self._clock.synchronize())
                 response = await self._send_operation(*self._draw_operation(present, f"operation-{index}"))
                 self._recorder.write_event(response)
@@ -102,7 +107,36 @@ class Operator:
             translator.parse_change_set(changes),
         )
         return events.OperationResponse(
-            time.monotonic(), ranch_id, operation, time_s, None, changes["id"], change_set
+            time.monotonic(),
+            ranch_id,
+            operation,
+            time_s,
+            None,
+            changes["id"],
+            change_set,
+            parse_warnings(response, self._epoch),
+        )
+
+    async def _change_map(self, label: str) -> None:
+        """Record a random road, or delete it if it is recorded."""
+        name = self._stream.choice(ROAD_NAMES)
+        self._recorded_road_names ^= {name}
+        geometry = self._roads[name] if name in self._recorded_road_names else None
+        start_s, response = self._clock.synchronize(), {}
+        try:
+            response = await self._send_request(self._translator.build_hazard_request(name, geometry, label))
+        except ApiError as error:  # An earlier attempt can have deleted it.
+            if geometry or error.attempt.status != HTTPStatus.NOT_FOUND:
+                raise
+        self._recorder.write_event(
+            events.HazardResponse(
+                time.monotonic(),
+                self._ranch.ranch_id,
+                name,
+                geometry,
+                self._clock.synchronize() if geometry else start_s,
+                parse_warnings(response, self._epoch),
+            )
         )
 
     async def _poll_herds(self, model: RanchModel, duration_s: float) -> None:
@@ -130,7 +164,7 @@ class Operator:
     async def _send_request(self, request: Request) -> Json:
         while True:
             try:
-                response: Json = json.loads(await self._client.send_request(request))
+                response: Json = json.loads(await self._client.send_request(request) or "{}")
                 return response
             except ClientError as error:
                 if isinstance(error, ApiError) and error.attempt.status != HTTPStatus.TOO_MANY_REQUESTS:

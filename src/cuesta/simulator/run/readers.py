@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import Counter
 from http import HTTPStatus
 
 from cuesta.checker import events
@@ -70,6 +71,27 @@ async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: Ranch
         missing_dev_euis.discard(collar.dev_eui)
     for dev_eui in missing_dev_euis & recorder.registered_dev_euis:
         recorder.record_missing_collar(ranch.ranch_id, dev_eui, started_at, _READ_BACK_SERVER)
+
+
+async def read_back_animals(client: CuestaClient, recorder: Recorder, ranch_id: str, end_s: float) -> None:
+    """Record the escape events of a ranch whose run ended at `end_s`, and the counts of its herds."""
+    ranch_client = client.select_ranch(ranch_id)
+    herds = [herd async for herd in ranch_client.list_herds()]
+    escaped_dev_euis = [
+        event.dev_eui
+        async for event in ranch_client.list_events()
+        if event.type == "animal_outside" and event.dev_eui
+    ]
+    recorder.write_event(
+        events.AnimalListing(
+            time.monotonic(),
+            ranch_id,
+            end_s,
+            unfenced_count=0,
+            escaped_count=sum(herd.escaped_count for herd in herds),
+            escape_event_counts=dict(Counter(escaped_dev_euis)),
+        )
+    )
 
 
 async def _read_status(

@@ -12,7 +12,7 @@ from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.schema.collars import Collar
 from cuesta.simulator.run.webhooks import is_success
 from cuesta.simulator.world.layout import CollarLayout, RanchLayout
-from cuesta.simulator.world.messages import FenceEnforced, ReportedState, Webhook
+from cuesta.simulator.world.messages import AnimalObserved, FenceEnforced, ReportedState, Webhook
 from cuesta.simulator.world.results import GatewayResult
 
 _RECENT_COLLAR_COUNT = 4  # Few enough that several nodes are asked about a collar while its status changes.
@@ -27,7 +27,8 @@ class Recorder(SegmentWriter):
         self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
         self.registered_dev_euis: set[str] = set()
         self.operated_ranch_ids: set[str] = set()
-        self._reported_states: set[tuple[str, ReportedState]] = set()
+        self._reported_versions: set[tuple[str, int, int]] = set()
+        self._reported_runs: set[tuple[str, int, bool]] = set()
 
     def record_ranch(self, ranch: RanchLayout, queue_limit: int) -> None:
         self.write_event(events.RanchCreation(time.monotonic(), ranch.ranch_id, queue_limit))
@@ -63,11 +64,38 @@ class Recorder(SegmentWriter):
             )
         )
 
+    def record_animal(self, ranch_id: str, observed: AnimalObserved) -> None:
+        self.write_event(
+            events.AnimalState(
+                time.monotonic(),
+                ranch_id,
+                observed.dev_eui,
+                observed.time_s,
+                convert_to_degrees(observed.point),
+                observed.containment,
+                observed.is_handover_open,
+                observed.supports_handover,
+            )
+        )
+
+    def _record_containment(
+        self, ranch_id: str, dev_eui: str, report: ReportedState, is_accepted: bool
+    ) -> None:
+        key = dev_eui, report.run_number, is_accepted
+        if report.containment and key not in self._reported_runs and dev_eui in self.registered_dev_euis:
+            self._reported_runs.add(key)
+            self.write_event(
+                events.ContainmentReport(
+                    time.monotonic(), ranch_id, dev_eui, report.run_number, report.containment, is_accepted
+                )
+            )
+
     def record_report(self, ranch_id: str, dev_eui: str, report: ReportedState) -> None:
         """Record the acknowledgements in a report that is about to be sent, unless they are repeated."""
-        if (dev_eui, report) in self._reported_states:
+        self._record_containment(ranch_id, dev_eui, report, is_accepted=False)
+        if (key := (dev_eui, report.confirmed_version, report.stored_version)) in self._reported_versions:
             return
-        self._reported_states.add((dev_eui, report))
+        self._reported_versions.add(key)
         for version, is_stored_only in ((report.confirmed_version, False), (report.stored_version, True)):
             if version:
                 self.write_event(
@@ -78,6 +106,8 @@ class Recorder(SegmentWriter):
     def record_webhook_response(self, webhook: Webhook, status: int | None) -> None:
         if self._retains_webhooks and is_success(status):
             self.retained_webhooks.append(webhook)
+        if webhook.report and is_success(status):
+            self._record_containment(webhook.ranch_id, webhook.dev_eui, webhook.report, is_accepted=True)
         version = webhook.report.confirmed_version if webhook.report else 0
         self.write_event(
             events.WebhookResponse(

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from cuesta.checker.history import read_history, write_history
-from cuesta.checker.promises import find_violations
+from cuesta.checker.promises import check_history
 from cuesta.cluster.local import LocalCluster
 from cuesta.simulator.report.model import FaultResult, Report
 from cuesta.simulator.report.summary import build_report
@@ -56,12 +56,13 @@ async def run_simulation(
         results, faults = await simulation.run_processes(Path(scratch_directory), output_directory / "logs")
         write_history(history_path, scenario.name, scenario.seed, [result.segment for result in results])
     observer.show_message(f"Checking {sum(result.segment.event_count for result in results):,} events")
-    violations = msgspec.to_builtins(find_violations(read_history(history_path)))
+    verdict = check_history(read_history(history_path))
     report = build_report(
         scenario,
         [cell for result in results for cell in result.cells],
         faults=faults,
-        violations=violations,
+        violations=msgspec.to_builtins(verdict.violations),
+        unannounced_unfenced_animal_s=verdict.unannounced_unfenced_animal_s,
         wall_time_s=time.monotonic() - started_at,
         settings={**options.policy, "clock": "accelerated" if options.is_accelerated else "real-time"},
     )

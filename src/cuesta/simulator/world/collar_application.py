@@ -12,7 +12,8 @@ from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT, Transfer, decode_fragment
 from cuesta.protocol.group_fragment import decode_group_fragment
-from cuesta.protocol.report import Report, TransferState, decode_report
+from cuesta.protocol.report import TransferState, decode_report
+from cuesta.simulator.world.animal_monitor import AnimalMonitor, ReportReader
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.faulty_payloads import draw_faulty_payload
 from cuesta.simulator.world.firmware import create_firmware
@@ -45,6 +46,10 @@ class CollarApplication:
         self._has_used_wrong_clock = False
         self._reported_state: ReportedState | None = None
         self._report_flags = UplinkFlag(0)
+        self._report_reader = ReportReader()
+        self._monitor = AnimalMonitor(context, self.firmware)
+        self._next_coverage_gap_s = self._draw_fault_time(self._settings.coverage_gaps_per_day)
+        self._coverage_returns_at_s = -inf
         self.animal = context.create_animal(layout, stream)
         self._gps = GpsReceiver(context, self.firmware, self.animal, stream)
 
@@ -57,6 +62,14 @@ class CollarApplication:
         self._observe_enforcement()
         self.animal.advance_time(time_s, self.firmware.flash.active.fence)
         return must_rejoin
+
+    def is_in_coverage(self) -> bool:
+        """Return whether any frame can pass between the collar and a gateway now."""
+        time_s = self._events.time_s
+        if time_s >= self._next_coverage_gap_s:
+            self._next_coverage_gap_s = self._draw_fault_time(self._settings.coverage_gaps_per_day)
+            self._coverage_returns_at_s = time_s + self._stream.expovariate(1 / self._settings.coverage_gap_s)
+        return time_s >= self._coverage_returns_at_s
 
     def build_payload(self, max_payload_bytes: int) -> ApplicationPayload | None:
         settings, collar = self._settings, self.firmware
@@ -74,8 +87,7 @@ class CollarApplication:
         self._report_flags = UplinkFlag.REPORT
         if report.progress and report.progress.state is TransferState.RECEIVING:
             self._report_flags |= UplinkFlag.HALF_RECEIVED
-        state = self._get_reported_state(report)
-        self._reported_state = state if any(state) else None
+        self._reported_state = self._report_reader.read_report(report)
         return ApplicationPayload(PORT, data)
 
     def pop_reported_state(self) -> ReportedState | None:
@@ -119,12 +131,6 @@ class CollarApplication:
         self._events.cancel(self._activation_event_id)
         self._activation_event_id = None
 
-    def _get_reported_state(self, report: Report) -> ReportedState:
-        return ReportedState(
-            report.active.receipt.version if report.active and report.active.receipt.tag else 0,
-            report.stored.version if report.stored and report.stored.tag else 0,
-        )
-
     def _start_activation_timer(self) -> None:
         self.cancel_activation_timer()
         moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
@@ -149,8 +155,12 @@ class CollarApplication:
         if active.fence != self._enforced.fence and not self.firmware.flash.has_entered:
             self.firmware.observe_position(self._gps.draw_fix())  # The animal may be inside already.
         self._context.rollout.containment.record_state(self._dev_eui, self.firmware.flash)
-        if active is self._enforced:
-            return
+        if active is not self._enforced:
+            self._record_activation()
+        self._monitor.observe_animal(self.animal.point)
+
+    def _record_activation(self) -> None:
+        active = self.firmware.flash.active
         if active.fence != self._enforced.fence:
             self._gps.record_activation(self._events.time_s)
         self._enforced = active

@@ -176,7 +176,12 @@ class EndDevice:
         self._schedule_next_uplink()
 
     def receive_group_frame(self, window: ListeningWindow, phy_payload: bytes) -> None:
-        if self._layout.is_deaf or self._events.time_s >= self._stop_time_s or self._member is None:
+        if (
+            self._layout.is_deaf
+            or self._events.time_s >= self._stop_time_s
+            or self._member is None
+            or not self._application.is_in_coverage()
+        ):
             return
         payload = self._member.decode_frame(window, phy_payload)
         if payload is not None and self._application.receive_group_payload(payload):
@@ -241,7 +246,8 @@ class EndDevice:
         eirp_dbm = self._region.device_eirp_dbm - POWER_REDUCTION_DB * application.firmware.is_low_power
         signal = UplinkSignal(time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, eirp_dbm)
         transmission = Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
-        self._start_transmission(transmission)
+        if application.is_in_coverage():
+            self._start_transmission(transmission)
         last_window_s = self._plan_windows(transmission, burst)
         self._windows_end_s = last_window_s + MAX_DOWNLINK_AIRTIME_S
         self._uplink_start_s = time_s

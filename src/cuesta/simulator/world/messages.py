@@ -5,10 +5,11 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from cuesta.checker.containment.observations import Containment
 from cuesta.lorawan.duty_cycle import Priority
 from cuesta.lorawan.frame_security import FrameNonce
 from cuesta.lorawan.regions import Channel
-from cuesta.protocol.fence import Fence
+from cuesta.protocol.fence import Fence, Point
 
 EventType = Literal["uplink", "join", "downlink_sent", "downlink_failed", "unknown"]
 GatewayStatus = Literal[
@@ -21,6 +22,8 @@ class ReportedState(NamedTuple):
 
     confirmed_version: int
     stored_version: int
+    containment: Containment | None = None  # None if the report has no active section.
+    run_number: int = 0  # Rises with each change of the reported containment.
 
 
 class Webhook(Struct, frozen=True, gc=False):
@@ -48,6 +51,17 @@ class FenceEnforced(Struct, frozen=True):
     open_fences: tuple[Fence, ...] = ()
 
 
+class AnimalObserved(Struct, frozen=True, gc=False):
+    """An animal's true position, with the state of its collar."""
+
+    time_s: float
+    dev_eui: str
+    point: Point
+    containment: Containment
+    is_handover_open: bool
+    supports_handover: bool
+
+
 class CollarFault(Struct, frozen=True, gc=False):
     """After `storage_loss` the collar enforces no fence until its next FenceEnforced."""
 
@@ -67,7 +81,7 @@ class DownlinkTransmitted(Struct, frozen=True, gc=False):
     payload: bytes
 
 
-Output = Webhook | FenceEnforced | CollarFault | DownlinkTransmitted
+Output = Webhook | FenceEnforced | AnimalObserved | CollarFault | DownlinkTransmitted
 
 
 class QueueItem(Struct, frozen=True, gc=False):

@@ -139,7 +139,7 @@ class RolloutTracker:
     def record_ingestion(self, dev_eui: str, report: ReportedState) -> None:
         """Record that the backend accepted a webhook with `report`."""
         collar, time_s = self._collars[dev_eui], self._events.time_s
-        collar.delivered.raise_version(max(report), time_s)
+        collar.delivered.raise_version(max(report.confirmed_version, report.stored_version), time_s)
         if collar.confirmed.raise_version(report.confirmed_version, time_s):
             self._update_pending(collar)
 

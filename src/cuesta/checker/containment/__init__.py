@@ -1,0 +1,1 @@
+"""P8, judged from the true positions of animals and from what their collars enforce."""

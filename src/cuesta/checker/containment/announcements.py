@@ -1,0 +1,98 @@
+"""The changes of fence that one collar may still make, and the risks of each that a warning has announced.
+
+An operation returns only new risks, so a warning stays valid until the collar has passed its move.
+"""
+
+from dataclasses import dataclass, field
+
+from cuesta.checker.containment.observations import Observation
+from cuesta.checker.model.answers import Geometry, RiskWarning
+from cuesta.checker.model.comparison import Shapes, is_fence
+from cuesta.checker.model.state import Fence, Move, RanchModel
+
+UNFENCED_CODES = frozenset({"unfenced_walk", "no_handover", "animals_outside"})
+HAZARD_CODES = frozenset({"hazard_overlap", "hazard_nearby", "hazard_in_open_fence", "hazard_on_route"})
+
+
+@dataclass
+class Transition:
+    """A move that is or was in the collar's plan. A dropped move can still activate."""
+
+    fence: Fence
+    time_s: float
+    held_version: int = 0  # What the collar enforced when the move was last seen in its plan.
+    allows_handover: bool = True
+    # The fences from which an operation could foresee that the collar comes.
+    planned_origins: set[Fence] = field(default_factory=set)
+    held_origins: list[Geometry] = field(default_factory=list)
+    codes: set[str] = field(default_factory=set)
+    hazard_names: set[str] = field(default_factory=set)
+
+
+def list_plan(model: RanchModel, dev_eui: str) -> list[Move]:
+    """Return the due move and then the future ones, or nothing for a collar that is not active."""
+    collar = model.collars.get(dev_eui)
+    return [model.get_due_move(collar, model.now_s), *model.list_future_moves(collar)] if collar else []
+
+
+class Announcements:
+    def __init__(self, shapes: Shapes) -> None:
+        self._shapes = shapes
+        self._transitions: dict[tuple[Fence, float], Transition] = {}
+
+    def record_plan(self, old_plan: list[Move], plan: list[Move], latest: Observation | None) -> None:
+        """Record that an operation has replaced `old_plan` while the collar was in the state `latest`."""
+        origin = old_plan[0].fence if old_plan else ()
+        if latest and (not old_plan or plan[0].fence != origin):
+            self._get_transition(plan[0]).held_origins.append(latest.geometry)
+        for move in plan:
+            transition = self._get_transition(move)
+            transition.held_version = latest.version if latest else 0
+            transition.allows_handover &= move.allows_handover
+            transition.planned_origins.add(origin)
+            origin = move.fence
+
+    def record_warning(self, plan: list[Move], warning: RiskWarning, now_s: float) -> None:
+        for time_s in warning.move_times_s or (None,):
+            if time_s is None or time_s <= now_s:
+                transitions = [self._get_transition(plan[0])]
+                if warning.code in HAZARD_CODES:  # The collar can still be on its way to the due fence.
+                    transitions = [each for each in self._transitions.values() if each.time_s <= now_s]
+            else:
+                transitions = [self._get_transition([move for move in plan if move.time_s <= time_s][-1])]
+            for transition in transitions:
+                transition.codes.add(warning.code)
+                transition.hazard_names.update(warning.hazard_names)
+
+    def forget_hazard(self, name: str) -> None:
+        for transition in self._transitions.values():
+            transition.hazard_names.discard(name)
+
+    def drop_passed_moves(self, due_move: Move, observation: Observation) -> None:
+        """Forget earlier moves once the collar enforces `due_move` and nothing else."""
+        due = self._get_transition(due_move)
+        if (
+            observation.version > due.held_version
+            and observation.is_enforcing
+            and not observation.open_geometries
+            and is_fence(observation.geometry, due.fence, self._shapes)
+        ):
+            self._transitions = {
+                key: each
+                for key, each in self._transitions.items()
+                if each is due or each.time_s > observation.time_s
+            }
+
+    def list_transitions(self, geometry: Geometry) -> list[Transition]:
+        return [each for each in self._transitions.values() if is_fence(geometry, each.fence, self._shapes)]
+
+    def is_foreseeable(self, origin: Geometry, destination: Geometry) -> bool:
+        """Return whether an operation could know that the collar would go from `origin` to `destination`."""
+        return any(
+            origin in transition.held_origins
+            or any(is_fence(origin, fence, self._shapes) for fence in transition.planned_origins)
+            for transition in self.list_transitions(destination)
+        )
+
+    def _get_transition(self, move: Move) -> Transition:
+        return self._transitions.setdefault((move.fence, move.time_s), Transition(move.fence, move.time_s))

@@ -1,0 +1,171 @@
+"""Requires that a contained animal stays contained and off recorded hazards, unless an operation warned."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from cuesta.checker.containment import land
+from cuesta.checker.containment.announcements import UNFENCED_CODES, Announcements, list_plan
+from cuesta.checker.containment.observations import Finding, Observation
+from cuesta.checker.model.answers import Geometry, RiskWarning
+from cuesta.checker.model.comparison import Shapes
+from cuesta.checker.model.state import RanchModel
+
+
+@dataclass
+class _Gap:
+    """A period in which a change of fence leaves an animal with no fence enforced."""
+
+    origin: Geometry
+    destination: Geometry
+    is_announced: bool
+
+
+@dataclass
+class _Animal:
+    announcements: Announcements
+    latest: Observation | None = None
+    gap: _Gap | None = None
+
+
+class ContainmentJudge:
+    """Follows one ranch. Call its methods in the order of simulated time."""
+
+    def __init__(self, shapes: Shapes) -> None:
+        self.hazards: dict[str, Geometry] = {}  # By name.
+        self._animals: defaultdict[str, _Animal] = defaultdict(lambda: _Animal(Announcements(shapes)))
+        self._unannounced_s = 0.0
+
+    def record_operation(
+        self, before: RanchModel, after: RanchModel, warnings: Iterable[RiskWarning]
+    ) -> None:
+        changed_keys = {key for key, moves in after.timelines.items() if moves != before.timelines.get(key)}
+        for dev_eui, collar in after.collars.items():
+            if collar != before.collars.get(dev_eui) or changed_keys & {collar.herd_key, collar.timeline_key}:
+                animal = self._animals[dev_eui]
+                animal.announcements.record_plan(
+                    list_plan(before, dev_eui), list_plan(after, dev_eui), animal.latest
+                )
+        self.record_warnings(after, warnings)
+
+    def record_warnings(self, model: RanchModel, warnings: Iterable[RiskWarning]) -> None:
+        for warning in warnings:
+            dev_euis: Iterable[str] = warning.dev_euis
+            if not dev_euis and warning.herd_id in model.herd_keys:
+                dev_euis = model.list_members(warning.herd_id)
+            for dev_eui in model.collars.keys() & dev_euis:
+                self._animals[dev_eui].announcements.record_warning(
+                    list_plan(model, dev_eui), warning, model.now_s
+                )
+
+    def record_hazard(self, name: str, geometry: Geometry) -> None:
+        """Record that a farmer has saved a hazard or, if `geometry` is None, deleted it."""
+        if geometry != self.hazards.pop(name, None):
+            for animal in self._animals.values():
+                animal.announcements.forget_hazard(name)
+        if geometry:
+            self.hazards[name] = geometry
+
+    def check_observation(self, model: RanchModel, dev_eui: str, observation: Observation) -> list[Finding]:
+        """`model` is the ranch after its latest operation."""
+        animal = self._animals[dev_eui]
+        previous, animal.latest = animal.latest, observation
+        findings = []
+        if previous and animal.gap and not animal.gap.is_announced:
+            self._unannounced_s += observation.time_s - previous.time_s
+        if observation.containment != "not_entered":
+            animal.gap = None
+        if dev_eui not in model.collars or observation.is_off_plan:
+            return []
+        if previous and _has_lost_containment(previous, observation):
+            findings += self._start_gap(animal, previous, observation)
+        findings += self._check_hazards(animal, observation)
+        due_move = model.get_due_move(model.collars[dev_eui], observation.time_s)
+        animal.announcements.drop_passed_moves(due_move, observation)
+        prefix = (
+            f"at {observation.time_s:.0f} s, under version {observation.version}, the animal of {dev_eui}"
+        )
+        return [Finding(subject, f"{prefix} {detail}") for subject, detail in findings]
+
+    def has_unannounced_gap(self, dev_eui: str) -> bool:
+        gap = self._animals[dev_eui].gap
+        return gap is not None and not gap.is_announced
+
+    def sum_unannounced_time_s(self, end_s: float) -> float:
+        """Return the unfenced time that no warning announced. A gap that is still open ends at `end_s`."""
+        return self._unannounced_s + sum(
+            end_s - animal.latest.time_s
+            for dev_eui, animal in self._animals.items()
+            if animal.latest and self.has_unannounced_gap(dev_eui)
+        )
+
+    def _start_gap(self, animal: _Animal, previous: Observation, observation: Observation) -> list[Finding]:
+        """A collar that missed a move cannot comply. That is no finding here, but its herd must say so."""
+        origin, destination = previous.geometry, observation.geometry
+        transitions = animal.announcements.list_transitions(destination)
+        codes = {code for transition in transitions for code in transition.codes}
+        animal.gap = _Gap(origin, destination, is_announced=bool(codes & UNFENCED_CODES))
+        if animal.gap.is_announced:
+            return []
+        if (
+            observation.supports_handover
+            and all(transition.allows_handover for transition in transitions)
+            and any(
+                land.has_wide_opening(geometry, destination)
+                for geometry in previous.held_geometries
+                if not land.compute_distance_m(observation.position, geometry)
+            )
+        ):
+            return [Finding("missing handover", "is unfenced, although its fence joined the new one")]
+        # This warning says that the collar may make a dropped move, from which it then has to return.
+        animal.gap.is_announced = "may_still_switch" in codes
+        if not animal.gap.is_announced and animal.announcements.is_foreseeable(origin, destination):
+            return [Finding("unannounced unfenced walk", "is unfenced, and no operation warned of that")]
+        return []
+
+    def _check_hazards(self, animal: _Animal, observation: Observation) -> Iterator[Finding]:
+        for name, hazard in self.hazards.items():
+            if land.compute_distance_m(observation.position, hazard):
+                continue
+            causes = _list_exposing_fences(animal, observation, hazard)
+            if causes and not any(
+                name in transition.hazard_names
+                for geometry in causes
+                for transition in animal.announcements.list_transitions(geometry)
+            ):
+                detail = f"is {observation.containment} on hazard {name!r}, and no operation warned of that"
+                yield Finding(f"{observation.containment} on an unannounced hazard", detail)
+
+
+def _has_lost_containment(previous: Observation, observation: Observation) -> bool:
+    """An animal inside the new fence is not unfenced: it only waits for its collar's next fix."""
+    return (
+        previous.is_enforcing
+        and observation.containment == "not_entered"
+        and land.compute_distance_m(observation.position, observation.geometry) > 0
+        and any(not land.compute_distance_m(observation.position, each) for each in previous.held_geometries)
+    )
+
+
+def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geometry) -> list[Geometry]:
+    """Return the fences for one of which a warning had to name `hazard`. An escape needs no warning."""
+    if gap := animal.gap:
+        is_on_route = (
+            gap.destination == observation.geometry
+            and animal.announcements.is_foreseeable(gap.origin, gap.destination)
+            and land.is_between(hazard, gap.origin, gap.destination)
+        )
+        return [gap.destination] if is_on_route else []
+    tolerance_m = land.MAX_TOLERANCE_M if observation.open_geometries else 0
+    permitting_fences = [
+        geometry
+        for geometry in observation.held_geometries
+        if land.compute_distance_m(observation.position, geometry) <= tolerance_m
+    ]
+    if observation.containment != "contained" or not permitting_fences:
+        return []
+    # A farmer who has redrawn a fence relies on the new outline, so the old one's warning no longer counts.
+    return [
+        observation.geometry,
+        *(geometry for geometry in permitting_fences if not land.is_redraw(geometry, observation.geometry)),
+    ]

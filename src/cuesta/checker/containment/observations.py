@@ -1,0 +1,36 @@
+"""The inputs and the results of the containment rules."""
+
+from typing import Literal, NamedTuple
+
+from cuesta.checker.model.answers import Geometry
+
+Containment = Literal["no_fence", "not_entered", "contained", "escaped"]
+Position = tuple[float, float]  # Longitude and latitude.
+
+
+class Observation(NamedTuple):
+    """An animal's true position, and what its collar enforces at that time."""
+
+    time_s: float
+    position: Position
+    containment: Containment
+    version: int
+    geometry: Geometry
+    open_geometries: tuple[Geometry, ...]
+    supports_handover: bool
+    # A wrong clock or a restore has separated the collar from its plan, so no operation predicts its fences.
+    is_off_plan: bool = False
+
+    @property
+    def is_enforcing(self) -> bool:
+        return self.containment in ("contained", "escaped")
+
+    @property
+    def held_geometries(self) -> tuple[Geometry, ...]:
+        """The active fence, and then the open ones."""
+        return (self.geometry, *self.open_geometries) if self.geometry else ()
+
+
+class Finding(NamedTuple):
+    subject: str  # The rule that is broken.
+    detail: str

@@ -1,0 +1,70 @@
+"""Tells the history where an animal really is, and what its collar enforces and reports."""
+
+from typing import get_args
+
+from cuesta.checker.containment import observations
+from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import Point
+from cuesta.protocol.report import Containment, Report
+from cuesta.simulator.world.context import CellContext
+from cuesta.simulator.world.messages import AnimalObserved, ReportedState
+
+CONTAINMENT_NAMES: tuple[observations.Containment, ...] = get_args(observations.Containment)  # By value.
+
+
+def get_containment(collar: Collar) -> observations.Containment:
+    """Unlike the containment of the latest fix, this follows an activation at once, and survives a reboot."""
+    if not collar.flash.active.fence.rings:
+        return "no_fence"
+    if not collar.flash.has_entered:
+        return "not_entered"
+    return "escaped" if collar.enforcer.containment is Containment.ESCAPED else "contained"
+
+
+class ReportReader:
+    """Reads one collar's reports, and numbers the runs of those that have equal containment."""
+
+    def __init__(self) -> None:
+        self._containment: observations.Containment | None = None
+        self._run_number = 0
+
+    def read_report(self, report: Report) -> ReportedState:
+        stored_version = report.stored.version if report.stored and report.stored.tag else 0
+        if not (active := report.active):
+            return ReportedState(0, stored_version)
+        containment = CONTAINMENT_NAMES[active.containment]
+        self._run_number += containment != self._containment
+        self._containment = containment
+        confirmed_version = active.receipt.version if active.receipt.tag else 0
+        return ReportedState(confirmed_version, stored_version, containment, self._run_number)
+
+
+class AnimalMonitor:
+    def __init__(self, context: CellContext, collar: Collar) -> None:
+        self._events = context.events
+        self._collar = collar
+        # Only operations record hazards. Without any, the position matters only when enforcement changes.
+        self._emits_every_position = context.scenario.operations.count > 0
+        self._emitted_state: tuple[object, ...] = (0, False, False, None)
+
+    def observe_animal(self, point: Point) -> None:
+        collar, flash = self._collar, self._collar.flash
+        is_handover_open = bool(flash.open_fences)
+        state = (
+            flash.active.version,
+            flash.has_entered,
+            is_handover_open,
+            point if self._emits_every_position else None,
+        )
+        if state != self._emitted_state:
+            self._emitted_state = state
+            self._events.emit(
+                AnimalObserved(
+                    self._events.time_s,
+                    collar.dev_eui,
+                    point,
+                    get_containment(collar),
+                    is_handover_open,
+                    collar.capabilities.handover,
+                )
+            )
