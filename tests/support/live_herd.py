@@ -42,7 +42,7 @@ class LiveHerd:
             for dev_eui in self.ranch.dev_euis
         ]
         self._owner = Ranch(max_downlinks_per_minute=600)
-        self._owner.frame_counters = dict.fromkeys(self.ranch.dev_euis, 0)
+        self.frame_counters = self._owner.frame_counters = dict.fromkeys(self.ranch.dev_euis, 0)
         self.positions = self._owner.positions
         self.move_animals("A")
 
@@ -52,8 +52,8 @@ class LiveHerd:
 
     def replace_owner(self):
         """Lose all that the reconciler has in memory."""
-        previous, self._owner = self._owner, Ranch(max_downlinks_per_minute=600)
-        self._owner.frame_counters, self._owner.positions = previous.frame_counters, previous.positions
+        self._owner = Ranch(max_downlinks_per_minute=600)
+        self._owner.frame_counters, self._owner.positions = self.frame_counters, self.positions
 
     async def send_uplink(self, collar, after_s=30):
         """Ingest one uplink, and return its downlink without giving it to the collar."""

@@ -23,7 +23,7 @@ class Holding(NamedTuple):
     unconfirmed: tuple[Fence, ...] = ()  # Of higher versions that it can have activated since, newest first.
     scheduled: tuple[ScheduledFence, ...] = ()  # By time, including dropped moves that it may still store.
     capabilities: Capabilities | None = None  # NO_CAPABILITIES for protocol 1; None if it was never heard.
-    has_entered: bool = True  # False if it reports that the animal has not entered `active`.
+    has_entered: bool = True  # False if `active` is not entered, lost, or replaced by an unknown version.
 
     @property
     def enforced(self) -> tuple[Fence, ...]:

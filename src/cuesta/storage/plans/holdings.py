@@ -22,7 +22,7 @@ _SELECT_REPORTS = f"""
     SELECT dev_eui, longitude, latitude, active_version,
         CASE WHEN open_count > 0 THEN least(settled_version, active_version) ELSE active_version END,
         open_count, CASE WHEN seen_at IS NOT NULL THEN coalesce(capabilities, 0) END,
-        (lost_version = active_version OR (
+        (lost_version = active_version OR reported_version > active_version OR (
             reported_version = active_version AND containment = {Containment.NOT_ENTERED}
                 AND position_at = seen_at
         )) IS NOT TRUE
@@ -32,8 +32,8 @@ _SELECT_REPORTS = f"""
             THEN reported_version ELSE confirmed_version END AS active_version OFFSET 0
     ) AS active, LATERAL (
         -- A receipt is written before its contact. Until then, the handover counts as open.
-        SELECT CASE WHEN reported_version = active_version THEN coalesce(handover, 0)
-            ELSE (capabilities IS NOT NULL)::integer END AS open_count
+        SELECT CASE WHEN reported_version < active_version THEN (capabilities IS NOT NULL)::integer
+            ELSE coalesce(handover, 0) END AS open_count
     ) AS open
     WHERE c.ranch_id = $1 AND dev_eui = ANY ($2)
 """
