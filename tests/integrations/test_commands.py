@@ -14,6 +14,7 @@ from cuesta.client.api import CuestaClient
 from cuesta.integrations.application import PAGE_SIZE
 from cuesta.schema.collars import CollarUpdate
 from cuesta.schema.ranches import RanchRequest
+from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from tests.support.network_servers import API_KEY
@@ -124,7 +125,40 @@ async def test_tts_settings_are_unknown_before_the_first_join(tts):
     tts.add_device("00C0FFEE00000011", {})
     tts.mac_parameters = None
     _, findings = await run_command("tts", tts, *SETUP)
-    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown", "unknown"]
+    assert [finding["status"] for finding in findings] == ["ok", "unknown", "unknown", "optional", "unknown"]
+
+
+def get_group_finding(findings):
+    return next(finding for finding in findings if finding["setting"] == "Group frames")
+
+
+async def test_tts_check_names_the_rights_that_group_frames_need(tts):
+    exit_code, findings = await run_command("tts", tts, *SETUP)
+    missing_rights = ["RIGHT_APPLICATION_DEVICES_WRITE", "RIGHT_APPLICATION_DEVICES_WRITE_KEYS"]
+    assert (exit_code, get_group_finding(findings)["value"]) == (
+        0,
+        f"the key lacks {', '.join(missing_rights)}",
+    )
+    tts.application_rights += missing_rights
+    _, findings = await run_command("tts", tts, "check")
+    assert get_group_finding(findings)["status"] == "ok"
+
+
+async def test_chirpstack_check_says_why_group_frames_reach_no_gateway(chirpstack):
+    exit_code, findings = await run_command("chirpstack", chirpstack, *SETUP)
+    assert (exit_code, get_group_finding(findings)["status"]) == (0, "optional")
+    assert "CUESTA_GATEWAY_BROKER_URL" in get_group_finding(findings)["advice"]
+    async with serve_gateway_broker("secret", handle_request=None) as broker_url:
+        for password, expected_cause in [
+            ("secret", "no gateway is online"),
+            ("other", "refuses the user name"),
+        ]:
+            url = broker_url.replace("secret", password)
+            exit_code, findings = await run_command(
+                "chirpstack", chirpstack, "check", "--gateway-broker-url", url
+            )
+            assert exit_code == 1
+            assert expected_cause in get_group_finding(findings)["value"]
 
 
 async def test_invalid_key_gives_the_message_of_the_server(tts):

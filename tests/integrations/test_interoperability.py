@@ -1,31 +1,17 @@
-"""Runs the backend behind a real network server, in real time. It needs these variables for each server:
-
-CUESTA_TEST_{TTS,CHIRPSTACK}_URL, _KEY, _OWNER and _GATEWAY_ADDRESS, as for `cuesta simulate-udp`.
-"""
+"""Runs the backend behind each real network server that the environment names, in real time."""
 
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-OPTION_SUFFIXES = {
-    "--network-server-url": "URL",
-    "--network-server-key": "KEY",
-    "--owner": "OWNER",
-    "--gateway-address": "GATEWAY_ADDRESS",
-}
+from tests.support.real_servers import read_server_options
 
 
 def run_scenario(name, dialect, output_directory):
-    variables = {
-        option: f"CUESTA_TEST_{dialect.upper()}_{suffix}" for option, suffix in OPTION_SUFFIXES.items()
-    }
-    if missing := [name for name in variables.values() if name not in os.environ]:
-        pytest.skip(f"needs a running {dialect} server: set {', '.join(missing)}")
-    options = [f"{option}={os.environ[name]}" for option, name in variables.items()]
+    options = [f"{option}={value}" for option, value in read_server_options(dialect).items()]
     command = [Path(sys.executable).with_name("cuesta"), "simulate-udp", name, "--output", output_directory]
     assert subprocess.call([*command, "--network-server", dialect, *options]) == 0
     return json.loads((output_directory / "report.json").read_text())

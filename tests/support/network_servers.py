@@ -31,6 +31,7 @@ class FakeTts:
         self.mac_parameters = {"rx1_delay": 5, "rx2_data_rate_index": 3}
         self.webhook = None
         self.gateways = []
+        self.application_rights = ["RIGHT_APPLICATION_DEVICES_READ", "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE"]
         self.gateway_rights = ["RIGHT_GATEWAY_INFO"]
 
     def add_device(self, dev_eui, attributes):
@@ -101,6 +102,7 @@ class FakeTts:
             self.webhook = body["webhook"] if request.method == "PUT" else self.webhook
             return (200, self.webhook) if self.webhook else (404, {"message": "entity not found"})
         if content := {
+            "/api/v3/applications/collars/rights": {"rights": self.application_rights},
             "/api/v3/gateways": {"gateways": self.gateways},
             "/api/v3/gateways/tts-mast": {"name": "Hill mast"},
             "/api/v3/gateways/tts-mast/rights": {"rights": self.gateway_rights},

@@ -15,6 +15,7 @@ class ServerAccess(NamedTuple):
     dialect: Dialect
     url: str
     key: str
+    broker_url: str | None = None  # Of ChirpStack's MQTT broker, for group frames.
 
 
 class Device(NamedTuple):

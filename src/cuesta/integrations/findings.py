@@ -15,12 +15,25 @@ _FRAGMENT_BYTES = 51
 
 @dataclass(frozen=True)
 class Finding:
-    """`unknown` means that the server's API does not show the setting."""
+    """`unknown` means that the server's API does not show the setting.
+
+    `optional` means that a change would help only collars whose firmware has groups.
+    """
 
     setting: str
-    status: Literal["ok", "change", "unknown"]
+    status: Literal["ok", "change", "optional", "unknown"]
     value: str
     advice: str = ""
+
+
+def describe_group_support(value: str) -> Finding:
+    return Finding("Group frames", "ok", value, "Only gateways with GPS time are used for them.")
+
+
+def describe_group_obstacle(cause: str, remedy: str, *, is_requested: bool = False) -> Finding:
+    """`is_requested` means that the operator has configured something that only group frames use."""
+    advice = f"Every collar gets its fences by unicast, which is slower. {remedy}"
+    return Finding("Group frames", "change" if is_requested else "optional", cause, advice)
 
 
 def check_rx1_delay(delay_s: int, scope: str, remedy: str) -> Finding:

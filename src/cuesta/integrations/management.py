@@ -22,4 +22,4 @@ async def open_application(access: ServerAccess, application_id: str) -> AsyncIt
         async with contextlib.aclosing(
             ChirpStackApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)
         ) as chirpstack:
-            yield ChirpStackApplication(chirpstack, application_id)
+            yield ChirpStackApplication(chirpstack, application_id, access.broker_url)

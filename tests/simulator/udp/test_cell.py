@@ -109,6 +109,16 @@ async def test_gateway_transmits_only_what_a_packet_forwarder_accepts(network):
     assert network.cell.get_result().gateways[0].downlink_times_s == [end_s + 5]
 
 
+async def test_multicast_frame_is_timed_by_gps_or_by_the_gateways_counter(network):
+    uplink = await network.receive_uplink()
+    end_s, frame = network.cell.time_s, base64.b64encode(bytes(14)).decode()
+    assert await network.send_downlink(uplink, 0, tmms=uplink["tmms"] + 7_250, data=frame) == "NONE"
+    assert await network.send_downlink(uplink, 0, tmst=uplink["tmst"] + 9_500_000, data=frame) == "NONE"
+    assert await network.send_downlink(uplink, 0, tmms=uplink["tmms"] - 1, data=frame) == "TOO_LATE"
+    expected_times_s = pytest.approx([end_s + 7.25, end_s + 9.5], abs=0.001)
+    assert network.cell.get_result().gateways[0].downlink_times_s == expected_times_s
+
+
 @pytest.mark.parametrize(("succeeded", "expected_status"), [(True, 204), (False, 502)])
 async def test_relay_passes_the_body_on_and_the_outcome_back(network, succeeded, expected_status):
     body = b'{"end_device_ids": {"device_id": "collar", "application_ids": {"application_id": "collars"}}}'

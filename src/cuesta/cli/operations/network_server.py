@@ -12,6 +12,7 @@ from pydantic import ValidationError
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
 from cuesta.cli.common.server_options import (
+    BrokerUrlOption,
     DialectOption,
     ServerKeyOption,
     ServerUrlOption,
@@ -66,6 +67,7 @@ def set_up_application(
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
+    broker_url: BrokerUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Register the webhook, then run `check`. No other setting of the server is changed."""
@@ -76,7 +78,7 @@ def set_up_application(
     if ranch:
         webhook_url += f"/{quote(ranch, safe='')}"
     region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
-    access = parse_access(dialect, server_url, server_key)
+    access = parse_access(dialect, server_url, server_key, broker_url)
     findings = asyncio.run(
         _check_settings(access, application_id, rx2_spreading_factor, (webhook_url, webhook_token))
     )
@@ -92,11 +94,12 @@ def check_application(
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
+    broker_url: BrokerUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check the settings that decide rollout speed. Exit status 1 means that one should be changed."""
     region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
-    access = parse_access(dialect, server_url, server_key)
+    access = parse_access(dialect, server_url, server_key, broker_url)
     findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor))
     _report_findings(findings + region_findings, as_json)
 

@@ -9,6 +9,7 @@ import typer
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.server_options import (
+    BrokerUrlOption,
     DialectOption,
     ServerKeyOption,
     ServerUrlOption,
@@ -44,6 +45,7 @@ def simulate_behind_server(
     webhook_host: Annotated[
         str, typer.Option(help="An IPv4 address of this machine to which the server can connect.")
     ] = LOOPBACK_HOST,
+    broker_url: BrokerUrlOption = None,
     seed: SeedOption = None,
     overrides: OverridesOption = None,
 ) -> None:
@@ -52,7 +54,10 @@ def simulate_behind_server(
     It creates a temporary application, devices and gateways on the server, and deletes them at the end.
     """
     settings = ServerSettings(
-        parse_access(dialect, server_url, server_key), owner, _parse_address(gateway_address), webhook_host
+        parse_access(dialect, server_url, server_key, broker_url),
+        owner,
+        _parse_address(gateway_address),
+        webhook_host,
     )
     with translate_simulator_errors(), translate_server_errors():
         run_and_print(

@@ -8,6 +8,7 @@ from chirpstack_api import api
 from cuesta.integrations import findings
 from cuesta.integrations.application import PAGE_SIZE, Device
 from cuesta.integrations.chirpstack.api import ChirpStackApi, validate_uuid
+from cuesta.integrations.chirpstack.broker_check import check_gateway_broker
 from cuesta.integrations.errors import NetworkServerError, NotFoundError
 from cuesta.integrations.findings import Finding
 
@@ -22,7 +23,8 @@ _RX1_REMEDY = f"Set the device profile's RX1 Delay to {findings.RECOMMENDED_RX1_
 
 
 class ChirpStackApplication:
-    def __init__(self, server: ChirpStackApi, application_id: str) -> None:
+    def __init__(self, server: ChirpStackApi, application_id: str, broker_url: str | None) -> None:
+        self._broker_url = broker_url
         self._id = validate_uuid("application id", application_id)
         self._send_request = server.send_request
         self._devices = server.devices
@@ -54,7 +56,11 @@ class ChirpStackApplication:
 
     async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
         """The API does not show the RX2 data rate; see `region_file`."""
-        results = [await self._check_webhook(), _VERSION_FINDING]
+        results = [
+            await self._check_webhook(),
+            _VERSION_FINDING,
+            await check_gateway_broker(self._broker_url),
+        ]
         profile_ids = sorted({device.device_profile_id for device in await self._fetch_devices()})
         if not profile_ids:
             results.append(Finding("RX1 delay", "unknown", "no devices", "Check again later."))

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
@@ -91,6 +92,14 @@ class TtsApi:
         """A device has one record in each of the Identity (""), Join, Network and Application Servers."""
         body = {"end_device": {"ids": ids, **record}, "field_mask": {"paths": _list_paths(record)}}
         await self.send_request("POST", f"{component_prefix}applications/{application_id}/devices", body)
+
+    async def delete_device(self, application_id: str, device_id: str) -> None:
+        """Delete whichever records exist of a device that has none in the Join Server."""
+        for component_prefix in ("as/", "ns/", ""):
+            with suppress(NotFoundError):
+                await self.send_request(
+                    "DELETE", f"{component_prefix}applications/{application_id}/devices/{device_id}"
+                )
 
     async def aclose(self) -> None:
         self._client.close()

@@ -11,6 +11,7 @@ from cuesta.integrations.application import PAGE_SIZE, Device
 from cuesta.integrations.errors import NotFoundError, PermissionDeniedError
 from cuesta.integrations.findings import Finding
 from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_identifier
+from cuesta.integrations.tts.multicast_api import REQUIRED_RIGHTS
 from cuesta.integrations.tts.webhook import FIELD_MASK_PATHS
 
 _WEBHOOK_ID = "cuesta"
@@ -64,7 +65,6 @@ class TtsApplication:
         return [
             Device(device["ids"]["dev_eui"], device.get("attributes", {}))
             for device in await self._fetch_devices()
-            if "dev_eui" in device["ids"]
         ]
 
     async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
@@ -72,12 +72,14 @@ class TtsApplication:
             await self._check_webhook(),
             *await self._check_receive_windows(rx2_spreading_factor),
             Finding("Priority", "unknown", f"{DOWNLINK_PRIORITY} is requested", _PRIORITY_ADVICE),
+            await self._check_multicast_rights(),
             await self._check_duty_cycle(),
         ]
 
     async def _fetch_devices(self) -> list[dict[str, Any]]:
+        """A device without a DevEUI, such as that of a group, is no collar."""
         path = f"applications/{self._id}/devices?field_mask=attributes&order=device_id"
-        return await self._fetch_pages(path, "end_devices")
+        return [each for each in await self._fetch_pages(path, "end_devices") if "dev_eui" in each["ids"]]
 
     async def _fetch_pages(self, path: str, field_name: str) -> list[dict[str, Any]]:
         entries = []
@@ -89,6 +91,14 @@ class TtsApplication:
             if len(page) < PAGE_SIZE:
                 break
         return entries
+
+    async def _check_multicast_rights(self) -> Finding:
+        rights = (await self._api.fetch_json(f"applications/{self._id}/rights")).get("rights", ())
+        if missing_rights := [right for right in REQUIRED_RIGHTS if right not in rights]:
+            return findings.describe_group_obstacle(
+                f"the key lacks {', '.join(missing_rights)}", "Give the nodes' key these rights."
+            )
+        return findings.describe_group_support("the key can create multicast devices")
 
     async def _check_duty_cycle(self) -> Finding:
         gateways = []

@@ -21,7 +21,7 @@ from cuesta.integrations.tts.api import DOWNLINK_PRIORITY, TtsApi, validate_iden
 from cuesta.lorawan.data_rate_index import encode_downlink_data_rate
 from cuesta.lorawan.multicast import MulticastFrame, MulticastSession
 
-DEVICE_ID_PREFIX = "cuesta-group-"
+_DEVICE_ID_PREFIX = "cuesta-group-"
 REQUIRED_RIGHTS = (
     "RIGHT_APPLICATION_DEVICES_READ",
     "RIGHT_APPLICATION_DEVICES_WRITE",
@@ -45,16 +45,16 @@ class TtsMulticastApi:
                 record = await self._build_network_record(session)
                 await self._api.create_device_record("ns/", application_id, ids, record)
             if not await self._has_record("as/", session):
+                # The server requires `keys`, and the Network Server's session has an empty key id.
                 record = {
                     "skip_payload_crypto_override": True,
-                    "session": {"dev_addr": _format_address(session)},
+                    "session": {"dev_addr": _format_address(session), "keys": {"session_key_id": ""}},
                 }
                 await self._api.create_device_record("as/", application_id, ids, record)
 
     async def delete_session(self, session: MulticastSession) -> None:
-        for component_prefix in ("as/", "ns/", ""):
-            with _explain_missing_rights(), suppress(NotFoundError):
-                await self._api.send_request("DELETE", component_prefix + _get_device_path(session))
+        with _explain_missing_rights():
+            await self._api.delete_device(_get_application_id(session), _get_device_id(session))
 
     async def send_frame(self, frame: MulticastFrame) -> None:
         # The server transmits once for each `group_index`. Gateways with the same index are alternatives.
@@ -129,7 +129,7 @@ def _get_application_id(session: MulticastSession) -> str:
 def _get_device_id(session: MulticastSession) -> str:
     """The id covers all that the server stores, so an existing device never needs an update."""
     content = msgspec.msgpack.encode((session.address, session.network_key, session.channel))
-    return DEVICE_ID_PREFIX + hashlib.sha256(content).hexdigest()[:20]
+    return _DEVICE_ID_PREFIX + hashlib.sha256(content).hexdigest()[:20]
 
 
 def _get_device_path(session: MulticastSession) -> str:

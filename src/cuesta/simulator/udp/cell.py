@@ -10,8 +10,15 @@ from functools import partial
 
 from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Uplink
+from cuesta.lorawan.gps_time import convert_unix_to_gps_s
 from cuesta.lorawan.regions import Channel
-from cuesta.simulator.udp.forwarder import DownlinkRequest, PacketForwarder, ReceivedPacket, TransmitStatus
+from cuesta.simulator.udp.forwarder import (
+    DownlinkRequest,
+    PacketForwarder,
+    ReceivedPacket,
+    TimedRequest,
+    TransmitStatus,
+)
 from cuesta.simulator.udp.frames import read_port
 from cuesta.simulator.udp.mac import LoRaWanMac
 from cuesta.simulator.world.air import GatewayReception
@@ -53,6 +60,11 @@ class UdpCell(RadioCell):
         self._first_ranch_id = context.layout.ranches[0].ranch_id
         self._reports: dict[tuple[str, int], ReportedState | None] = {}  # By DevEUI and frame counter.
         self._outcomes: dict[int, asyncio.Future[bool]] = {}  # By the object id of an outstanding webhook.
+        for gateway_id, forwarder in forwarders.items():
+            gateway = self._radio.gateways[gateway_id]
+            forwarder.handle_timed_request = partial(self._transmit_group_frame, gateway)
+            if gateway.layout.has_gps:
+                forwarder.gps_origin_s = convert_unix_to_gps_s(context.epoch)
 
     async def relay_webhook(
         self, event: NetworkEvent | None, query: str, content_type: str, body: bytes
@@ -97,9 +109,25 @@ class UdpCell(RadioCell):
     def _transmit_downlink(
         self, gateway: Gateway, transmission: Transmission, request: DownlinkRequest
     ) -> TransmitStatus:
-        """Apply the checks of the reference packet forwarder, which include no duty cycle."""
         delay_s, channel, frame = request
         start_s = transmission.signal.end_s + delay_s
+        if refusal := self._find_refusal(gateway, start_s, channel, frame):
+            return refusal
+        window = Window("rx1" if delay_s == transmission.uplink.rx1_delay_s else "rx2", start_s, channel)
+        self._radio.transmit_downlink(gateway, transmission, window, frame, len(frame), read_port(frame))
+        return "NONE"
+
+    def _transmit_group_frame(self, gateway: Gateway, request: TimedRequest) -> TransmitStatus:
+        start_s, channel, frame = request
+        if refusal := self._find_refusal(gateway, start_s, channel, frame):
+            return refusal
+        self._radio.transmit_group_frame(gateway, start_s, channel, frame)
+        return "NONE"
+
+    def _find_refusal(
+        self, gateway: Gateway, start_s: float, channel: Channel, frame: bytes
+    ) -> TransmitStatus | None:
+        """Apply the checks of the reference packet forwarder, which include no duty cycle."""
         try:
             self._region.get_sub_band(channel.frequency_hz)
         except ValueError:
@@ -108,6 +136,4 @@ class UdpCell(RadioCell):
             return "TOO_LATE"
         if gateway.has_conflict(start_s, compute_airtime_s(len(frame), channel.data_rate, crc_enabled=False)):
             return "COLLISION_PACKET"
-        window = Window("rx1" if delay_s == transmission.uplink.rx1_delay_s else "rx2", start_s, channel)
-        self._radio.transmit_downlink(gateway, transmission, window, frame, len(frame), read_port(frame))
-        return "NONE"
+        return None

@@ -1,13 +1,15 @@
 """The gateway's side of the Semtech UDP packet forwarder protocol, version 2.
 
 Each gateway has its own socket, because a downlink datagram does not name its gateway. A Class A downlink is
-timed a whole number of seconds after its uplink's microsecond timestamp, which identifies that uplink.
+timed a whole number of seconds after its uplink's microsecond timestamp, which identifies that uplink. A
+multicast frame has a GPS time, or else a timestamp that matches no uplink.
 """
 
 import asyncio
 import base64
 import contextlib
 import itertools
+import math
 import struct
 from collections.abc import AsyncIterator, Callable
 from enum import IntEnum
@@ -37,10 +39,11 @@ class _Type(IntEnum):
 
 
 class _TransmitPacket(msgspec.Struct):
-    tmst: int
     freq: float
     datr: Annotated[str, msgspec.Meta(pattern=r"\ASF([7-9]|1[0-2])BW(125|250|500)\Z")]
     data: Annotated[str, msgspec.Meta(max_length=340)]  # 255 bytes in base64, with optional padding.
+    tmst: int = 0
+    tmms: int | None = None  # Milliseconds of GPS time.
 
 
 class _PullResponse(msgspec.Struct):
@@ -53,7 +56,16 @@ class DownlinkRequest(NamedTuple):
     frame: bytes
 
 
-TransmitStatus = Literal["NONE", "TOO_LATE", "COLLISION_PACKET", "TX_FREQ"]  # "NONE" means no error.
+class TimedRequest(NamedTuple):
+    """A downlink that answers no uplink."""
+
+    start_s: float  # On the gateway's clock.
+    channel: Channel
+    frame: bytes
+
+
+# "NONE" means no error.
+TransmitStatus = Literal["NONE", "TOO_LATE", "COLLISION_PACKET", "TX_FREQ", "GPS_UNLOCKED"]
 DownlinkHandler = Callable[[DownlinkRequest], TransmitStatus]
 
 
@@ -71,6 +83,9 @@ class PacketForwarder(asyncio.DatagramProtocol):
     def __init__(self, eui: str) -> None:
         self.is_online = True
         self.connected = asyncio.Event()
+        self.gps_origin_s: float | None = None  # The GPS time at which the gateway's clock showed 0.
+        self.handle_timed_request: Callable[[TimedRequest], TransmitStatus] = lambda request: "TOO_LATE"
+        self._last_uplink_s = 0.0
         self._eui = bytes.fromhex(eui)
         self._tokens = itertools.count()
         self._handlers: dict[int, DownlinkHandler] = {}  # By the timestamp of a recent uplink.
@@ -78,6 +93,7 @@ class PacketForwarder(asyncio.DatagramProtocol):
     def forward_uplink(self, packet: ReceivedPacket, handle_downlink: DownlinkHandler) -> None:
         """Send `packet` to the server. `handle_downlink` receives each downlink that answers it."""
         timestamp = round(packet.end_s * _TICKS_PER_SECOND) % _TIMESTAMP_MODULUS
+        self._last_uplink_s = packet.end_s
         self._handlers[timestamp] = handle_downlink
         asyncio.get_running_loop().call_later(_MAX_WINDOW_DELAY_S, self._handlers.pop, timestamp, None)
         frequency_hz, data_rate = packet.channel
@@ -95,6 +111,8 @@ class PacketForwarder(asyncio.DatagramProtocol):
             "size": len(packet.frame),
             "data": packet.frame,
         }
+        if self.gps_origin_s is not None:
+            fields["tmms"] = round(1000 * (self.gps_origin_s + packet.end_s))
         self._send_datagram(_Type.PUSH_DATA, next(self._tokens), msgspec.json.encode({"rxpk": [fields]}))
 
     async def send_keep_alives(self) -> None:
@@ -123,12 +141,20 @@ class PacketForwarder(asyncio.DatagramProtocol):
     def _dispatch_downlink(self, packet: _TransmitPacket, frame: bytes) -> TransmitStatus:
         spreading_factor, bandwidth_khz = map(int, packet.datr.removeprefix("SF").split("BW"))
         channel = Channel(round(packet.freq * 1e6), DataRate(spreading_factor, 1000 * bandwidth_khz))
+        if packet.tmms is not None:
+            if self.gps_origin_s is None:
+                return "GPS_UNLOCKED"
+            return self.handle_timed_request(
+                TimedRequest(packet.tmms / 1000 - self.gps_origin_s, channel, frame)
+            )
         for delay_s in range(1, _MAX_WINDOW_DELAY_S + 1):
             if handler := self._handlers.get(
                 (packet.tmst - delay_s * _TICKS_PER_SECOND) % _TIMESTAMP_MODULUS
             ):
                 return handler(DownlinkRequest(delay_s, channel, frame))
-        return "TOO_LATE"
+        period_s = _TIMESTAMP_MODULUS / _TICKS_PER_SECOND
+        elapsed_s = math.remainder(packet.tmst / _TICKS_PER_SECOND - self._last_uplink_s, period_s)
+        return self.handle_timed_request(TimedRequest(self._last_uplink_s + elapsed_s, channel, frame))
 
     def _send_datagram(self, packet_type: _Type, token: int, body: bytes = b"") -> None:
         if self.is_online:

@@ -37,7 +37,6 @@ class ServerSettings(NamedTuple):
     owner_id: str  # The user (The Things Stack) or tenant (ChirpStack) that owns the simulated fleet.
     gateway_address: tuple[str, int]
     webhook_host: str  # A local address to which the server can connect.
-    broker_url: str | None = None  # Of ChirpStack's MQTT broker, for group frames.
 
 
 class _ProvisionedCell(NamedTuple):
@@ -92,7 +91,7 @@ class _RealServer:
     def __init__(self, settings: ServerSettings) -> None:
         self.url = settings.access.url
         self.key = settings.access.key
-        self.broker_url = settings.broker_url
+        self.broker_url = settings.access.broker_url
         self._settings = settings
         self._cells: dict[int, _ProvisionedCell] = {}  # By cell index.
 

@@ -23,6 +23,7 @@ async def provision_tts(
         "POST", f"{user_path}/applications", {"application": {"ids": {"application_id": application_id}}}
     )
     cleanup.push_async_callback(api.send_request, "DELETE", f"applications/{application_id}")
+    cleanup.push_async_callback(_delete_group_devices, api, application_id)
     for eui in inventory.list_gateway_euis():
         gateway_id = f"{inventory.name}-{eui.lower()}"
         gateway = {
@@ -40,6 +41,13 @@ async def provision_tts(
             # An interrupted request could leave a record that prevents deleting the application.
             await creation
     return application_id
+
+
+async def _delete_group_devices(api: TtsApi, application_id: str) -> None:
+    """The devices that the backend has created would prevent deleting the application."""
+    while devices := (await api.fetch_json(f"applications/{application_id}/devices")).get("end_devices"):
+        for device in devices:
+            await api.delete_device(application_id, validate_identifier(device["ids"]["device_id"]))
 
 
 async def _create_device(

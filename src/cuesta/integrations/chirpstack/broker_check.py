@@ -1,0 +1,54 @@
+"""Checks, without publishing, whether group frames can reach gateways through ChirpStack's broker."""
+
+import asyncio
+from contextlib import suppress
+
+from chirpstack_api import gw
+from google.protobuf.message import DecodeError
+
+from cuesta.integrations.application import MANAGEMENT_TIMEOUT_S
+from cuesta.integrations.broker_address import BrokerAddress, parse_broker_url
+from cuesta.integrations.chirpstack.broker import open_subscription
+from cuesta.integrations.errors import NetworkServerError
+from cuesta.integrations.findings import Finding, describe_group_obstacle, describe_group_support
+
+_QUIET_PERIOD_S = 1.0  # The broker sends all retained messages at once after the subscription.
+_BROKER_REMEDY = "Set CUESTA_GATEWAY_BROKER_URL to the gateways' MQTT broker and the region's topic prefix."
+
+
+async def check_gateway_broker(broker_url: str | None) -> Finding:
+    if broker_url is None:
+        return describe_group_obstacle("ChirpStack's API cannot time a frame", _BROKER_REMEDY)
+    address = parse_broker_url(broker_url)
+    try:
+        states = await _read_connection_states(address)
+    except NetworkServerError as error:
+        return describe_group_obstacle(str(error), _BROKER_REMEDY, is_requested=True)
+    if other_count := states.count(None):
+        cause = f"{other_count} of {len(states)} gateways do not use Protobuf"
+        return describe_group_obstacle(cause, "Select Protobuf in their forwarder.", is_requested=True)
+    if online_count := states.count(gw.ConnState.ONLINE):
+        return describe_group_support(f"{online_count} gateways are online at {address}")
+    cause = f"no gateway is online at {address.build_topic('+', 'state/conn')}"
+    return describe_group_obstacle(cause, _BROKER_REMEDY, is_requested=True)
+
+
+async def _read_connection_states(address: BrokerAddress) -> list[int | None]:
+    """Return each gateway's retained state; None for one that is not in Protobuf."""
+    states: dict[str, int | None] = {}  # By topic.
+    async with open_subscription(
+        address, address.build_topic("+", "state/conn"), MANAGEMENT_TIMEOUT_S
+    ) as client:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MANAGEMENT_TIMEOUT_S):
+                while True:
+                    message = await asyncio.wait_for(anext(client.messages), _QUIET_PERIOD_S)
+                    states[message.topic.value] = _decode_state(message.payload)
+    return list(states.values())
+
+
+def _decode_state(payload: bytes) -> int | None:
+    try:
+        return int(gw.ConnState.FromString(payload).state)
+    except DecodeError:
+        return None
