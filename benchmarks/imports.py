@@ -42,7 +42,7 @@ CASES = {
     "100 collars": ("collars import", partial(make_collar_csv, 100, 1)),
     "5,000 collars": ("collars import", partial(make_collar_csv, 5000, 1)),
     "60,000 collars, 140 new ranches": (
-        "collars import --all-ranches",
+        "collars import --all-ranches --time-zone UTC",
         partial(make_collar_csv, 60_000, 140),
     ),
 }
@@ -58,6 +58,8 @@ async def measure_case(client, directory, command, make_file):
     ranch_id, content = await create_ranch(client, make_file)
     target = client if "--all-ranches" in command else client.select_ranch(ranch_id)
     upload_file = target.import_collars if "collars" in command else partial(target.import_paddocks, "a.kml")
+    if target is client:
+        upload_file = partial(upload_file, time_zone="UTC")
     started_at = time.monotonic()
     preview = await upload_file(content, dry_run=True)
     previewed_at = time.monotonic()

@@ -221,6 +221,8 @@ async def test_one_list_creates_ranches_with_their_collars_on_approval(run_comma
     await asyncio.to_thread(Path("all.csv").write_text, f"DevEUI,Finca\n{first},La Cañada\n{second},El Soto")
     options = f"--url {server.url} --token {ADMIN_TOKEN}"
     command = f"collars import all.csv --all-ranches --herd cows --time-zone Europe/Madrid {options}"
+    output = await run_command(f"collars import all.csv --all-ranches --herd cows --yes {options}", 2)
+    assert "requires its time zone" in output
     assert "--dry-run" in await run_command(command, 2)
     digest = (await run_command(f"{command} --dry-run")).split()[-1]
     assert "la-canada" not in await run_command(f"cooperative ranches {options}")

@@ -77,7 +77,7 @@ class CollarImportOptions(ImportOptions):
 
 
 class CooperativeImportOptions(CollarImportOptions):
-    time_zone: TimeZoneName | None = Field(default=None, description="Of new ranches. Default: UTC.")
+    time_zone: TimeZoneName | None = Field(default=None, description="Required if a ranch is created.")
 
 
 class ImportNote(ResponseModel):

@@ -41,7 +41,7 @@ async def import_collars(
     all_ranches: Annotated[
         bool, typer.Option("--all-ranches", help="Use only the ranch column, and create missing ranches.")
     ] = False,
-    time_zone: Annotated[str | None, typer.Option(help="Of the ranches that --all-ranches creates.")] = None,
+    time_zone: Annotated[str | None, typer.Option(help="Required if --all-ranches creates ranches.")] = None,
 ) -> None:
     """Register collars, or regroup animals by ear tag, after a preview. Missing herds are created."""
     if time_zone and not all_ranches:

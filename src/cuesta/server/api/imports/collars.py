@@ -36,14 +36,14 @@ from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.imports import approval
 from cuesta.server.api.imports.fence_effects import FENCE_REMOVED, register_rows
-from cuesta.server.api.problems import validate_input
+from cuesta.server.api.problems import ProblemError, validate_input
 from cuesta.server.api.route_class import FILE_BODY, RANCH_PATH, UploadRoute, create_router
 from cuesta.storage.collars import imports
 from cuesta.storage.collars.registration import TIMEOUT_PER_COLLAR_S
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches.attempts import Attempt, claim_request
-from cuesta.storage.ranches.ranch_records import DEFAULT_TIME_ZONE, RanchNotFoundError, insert_ranch
+from cuesta.storage.ranches.ranch_records import RanchNotFoundError, insert_ranch
 from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
 
 router = create_router("files", "", UploadRoute)
@@ -109,8 +109,8 @@ async def _import_file(
         ranches = []
         for ranch_id in ranch_ids:
             if ranch_id in new_ranches:
-                zone = time_zone or DEFAULT_TIME_ZONE
-                file.notes.append(await _create_ranch(connection, ranch_id, new_ranches[ranch_id], zone))
+                name = new_ranches[ranch_id]
+                file.notes.append(await _create_ranch(connection, ranch_id, name, time_zone))
             ranches.append(await lock_ranch(connection, ranch_id, context.clock.get_time(ranch_id)))
         await _match_file(connection, file, ranch_ids, options)
         if not options.dry_run and not await claim_request(connection, attempt):
@@ -133,8 +133,14 @@ async def _import_file(
     return result
 
 
-async def _create_ranch(connection: Connection, ranch_id: str, name: str, time_zone: str) -> Note:
+async def _create_ranch(connection: Connection, ranch_id: str, name: str, time_zone: str | None) -> Note:
     validate_input(RanchRequest, {"name": name}, f"ranch {ranch_id!r}")
+    if time_zone is None:
+        detail = (
+            f"creating ranch {name!r} requires its time zone: pass time_zone (--time-zone), "
+            "such as Europe/Madrid"
+        )
+        raise ProblemError(422, "invalid_request", detail)
     await insert_ranch(connection, ranch_id, name, time_zone)
     message = f"ranch {name!r} is created, with id {ranch_id} and time zone {time_zone}"
     return create_note("ranch_created", message, ranch_id=ranch_id, name=name, time_zone=time_zone)
