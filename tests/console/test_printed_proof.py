@@ -17,10 +17,11 @@ def test_printed_proof_has_a_true_scale_a_north_arrow_and_verification_steps(ran
     proof = desktop.context.new_page()
     proof.set_content(download.value.path().read_text())
     check_screen(proof, "proof")
-    expect(proof.locator("svg text")).to_have_text([re.compile(r"^\d+ m$"), "N"])
-    bar_m = int(proof.locator("svg text").first.text_content().split()[0])
-    fence_width, bar_width, _ = proof.locator("path").evaluate_all(
-        "paths => paths.map((path) => path.getBBox().width)"
+    expect(proof.locator("svg .label", has_text="Home")).to_be_visible()
+    expect(proof.locator(".scale text")).to_have_text([re.compile(r"^\d+ m$"), "N"])
+    bar_m = int(proof.locator(".scale text").first.text_content().split()[0])
+    fence_width, bar_width = proof.locator(".fence, .scale-bar").evaluate_all(
+        "paths => paths.map((path) => path.getBBox().width * path.getCTM().a)"
     )
     assert bar_m * fence_width / bar_width == pytest.approx(400, rel=0.01)
     expect(proof.locator("footer")).to_contain_text(re.compile("cuesta proof key.*--public-key", re.DOTALL))

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import pairwise
 from typing import Literal, NamedTuple
 
 EndReason = Literal["regrouped", "retagged", "retired", "replaced", "transferred"]
@@ -55,6 +54,7 @@ class Interval(NamedTuple):
     due_until: float = math.inf
     withdrawn_at: float = math.inf
     is_reissued: bool = False  # It was withdrawn, but a higher version has the same edit.
+    assigned_at: float = 0.0  # To this collar.
 
     def was_due(self, start: float, end: float) -> bool:
         return self.due_from <= end and self.due_until > max(start, self.due_from)
@@ -85,8 +85,14 @@ def list_intervals(
     for cohort_id, first_version, last_version, started_at, ended_at in memberships:
         for version, edit_id, activate_at, assigned_at, withdrawn_at in cohort_versions.get(cohort_id, ()):
             if first_version <= version <= last_version and withdrawn_at >= started_at:
-                start = version, edit_id, activate_at, max(activate_at or 0, assigned_at, started_at)
-                known = intervals.get(version) or Interval(*start)
+                received_from = max(assigned_at, started_at)
+                known = intervals.get(version) or Interval(
+                    version,
+                    edit_id,
+                    activate_at,
+                    max(activate_at or 0, received_from),
+                    assigned_at=received_from,
+                )
                 intervals[version] = known._replace(withdrawn_at=min(withdrawn_at, ended_at))
 
     period_end = due_until = memberships[-1].ended_at
@@ -101,11 +107,3 @@ def list_intervals(
         due_until = min(due_until, interval.due_from)
         later_edit_ids.add(interval.edit_id)
     return intervals
-
-
-def list_enforced_versions(confirmations: Sequence[tuple[int, float]], start: float, end: float) -> list[int]:
-    """Select from (version, time of receipt), in version order, those enforced between `start` and `end`."""
-    pairs = pairwise([*confirmations, (0, math.inf)])
-    return [
-        version for (version, time), (_, next_time) in pairs if time <= end and max(time, next_time) > start
-    ]

@@ -7,6 +7,7 @@ from pydantic import Field
 
 from cuesta.schema.base import ResponseModel
 from cuesta.schema.edits import EditKind
+from cuesta.schema.features import FeatureKind
 
 
 class ProofReceipt(ResponseModel):
@@ -42,6 +43,11 @@ class ProofAssignment(ResponseModel):
     due_until: dt.datetime | None = None
     withdrawn_at: dt.datetime | None = None
     replaced_at: dt.datetime | None = Field(default=None, description="When a later version was confirmed.")
+    possible_from: dt.datetime | None = Field(
+        default=None,
+        description="From when the collar can have enforced it; null if not by the proof's `end`.",
+    )
+    possible_until: dt.datetime | None = Field(default=None, description="Null while it still can.")
     receipts: list[ProofReceipt]
 
     @property
@@ -87,6 +93,31 @@ class ProofPeriod(ResponseModel):
     end_reason: Literal["regrouped", "retagged", "retired", "replaced", "transferred"] | None
 
 
+class ProofIncident(ResponseModel):
+    """A period in which an animal was not known to be contained. Positions are in 1e-5 degrees."""
+
+    dev_eui: str
+    animal_id: str | None
+    kind: Literal["escaped", "unfenced", "silent", "unrecorded"]
+    started_at: dt.datetime
+    ended_at: dt.datetime | None
+    version: int | None = Field(description="The active version at its start.")
+    position: tuple[int, int] | None
+    end_position: tuple[int, int] | None
+    ended_as: Literal["no_fence", "contained", "escaped"] | None = Field(
+        description="The containment in the report that ended an escape or an unfenced period."
+    )
+
+
+class ProofFeature(ResponseModel):
+    """A simplified part of the ranch's map near the fences, at the time of issue."""
+
+    kind: FeatureKind
+    name: str
+    shape: Literal["point", "line", "polygon"]
+    rings: list[list[tuple[int, int]]] = Field(description="A point or a line has one.")
+
+
 class ProofSubject(ResponseModel):
     """An edit; or a collar, an animal or a herd, with a time, a date or a period."""
 
@@ -101,7 +132,7 @@ class ProofSubject(ResponseModel):
 
 
 class Statement(ResponseModel):
-    format: Literal["cuesta-proof-1", "cuesta-proof-2"] = "cuesta-proof-2"
+    format: Literal["cuesta-proof-1", "cuesta-proof-2", "cuesta-proof-3"] = "cuesta-proof-3"
     ranch_id: str
     ranch_name: str
     time_zone: str
@@ -114,6 +145,28 @@ class Statement(ResponseModel):
     )
     periods: list[ProofPeriod] = Field(default=[])
     edits: list[ProofEdit]
+    incidents: list[ProofIncident] = Field(default=[])
+    incidents_since: dt.datetime | None = Field(
+        default=None, description="Set if incidents that ended before this time are missing."
+    )
+    features: list[ProofFeature] = Field(default=[])
+
+    @property
+    def states_incidents(self) -> bool:
+        """Whether the format states incidents, so that an empty list means that there were none."""
+        return self.format not in ("cuesta-proof-1", "cuesta-proof-2")
+
+    def list_uncertain_edits(self) -> list[tuple[ProofEdit, list[ProofAssignment]]]:
+        """Return what collars can have enforced although it was withdrawn, or not confirmed by `end`."""
+        end = self.end or self.issued_at
+
+        def is_uncertain(assignment: ProofAssignment) -> bool:
+            receipts = assignment.receipts
+            is_confirmed = any(each.kind == "confirmed" and each.received_at <= end for each in receipts)
+            return bool(assignment.possible_from and (assignment.withdrawn_at or not is_confirmed))
+
+        pairs = ((edit, list(filter(is_uncertain, edit.assignments))) for edit in self.edits)
+        return [(edit, assignments) for edit, assignments in pairs if assignments]
 
 
 class PublicKey(ResponseModel):

@@ -49,6 +49,8 @@ API_BODY_TIMEOUT_S = 30.0  # Between two parts of a body, so that a stalled uplo
 MAX_CONCURRENT_UPLOADS = 2  # Each may start a parser process that uses a core and 1 GiB.
 MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # Of running and waiting uploads.
 UPLOAD_QUEUE_TIMEOUT_S = 15.0  # Below the load balancer's read timeout.
+MAX_CONCURRENT_PROOFS = 2  # Each of another ranch. Half of the bulk worker's connections stay free.
+PROOF_QUEUE_TIMEOUT_S = 5.0  # For the ranch's slot, and again for one of the node's.
 
 _BULK_PATH = re.compile(
     r"/v1(/ranches/[^/]+)?/(imports|exports|proofs?|forecasts?|collar-keys|events/stream|edits/[^/]+/proof)\b"

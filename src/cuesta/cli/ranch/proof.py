@@ -1,6 +1,7 @@
 """``cuesta proof``: export and offline verification."""
 
 import re
+from collections import Counter
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -14,8 +15,11 @@ from cuesta.cli.common.output import JsonOption, print_json
 from cuesta.cli.common.session import Session, api_command, parse_time
 from cuesta.proof.page import render_page
 from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
+from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.tags import KEY_BYTES
-from cuesta.schema.proof import ProofEdit, ProofSubject, Statement
+from cuesta.schema.collars import Position
+from cuesta.schema.notifications import Language
+from cuesta.schema.proof import ProofEdit, ProofIncident, ProofSubject, Statement
 
 app = typer.Typer()
 
@@ -79,6 +83,7 @@ def verify_proof(
         typer.Option(metavar="FILE", help="Also check the receipt tags; see `cuesta collars keys`."),
     ] = None,
     html: Annotated[Path | None, typer.Option(metavar="FILE", help="Write the printable page.")] = None,
+    language: Annotated[Language, typer.Option(help="Of the printable page.")] = "en",
     as_json: JsonOption = False,
 ) -> None:
     """Verify a proof offline. The exit status is 1 if any field was altered."""
@@ -91,7 +96,7 @@ def verify_proof(
     except InvalidProofError as error:
         raise CommandError(f"{file} is not valid: {error}", EXIT_FAILURE) from None
     if html is not None:
-        write_output(html, render_page(proof).encode())
+        write_output(html, render_page(proof, language).encode())
     if as_json:
         print_json({"valid": True, "verified_tag_count": tag_count, "statement": proof.statement})
     else:
@@ -109,10 +114,29 @@ def _describe_edit(edit: ProofEdit, issued_at: datetime) -> str:
     return f"Version {edit.version}{herd}, {origin}: {result}."
 
 
+def _describe_escape(escape: ProofIncident) -> str:
+    text = f"{escape.animal_id or escape.dev_eui} escaped at {escape.started_at:%Y-%m-%d %H:%M %Z}"
+    if escape.position:
+        longitude, latitude = convert_to_degrees(escape.position)
+        text += f" ({Position(longitude=longitude, latitude=latitude)})"
+    if escape.ended_as is None:
+        return f"{text}, and no return was reported."
+    outcome = "returned" if escape.ended_as == "contained" else "its fence was removed"
+    return f"{text}, and {outcome} at {escape.ended_at:%Y-%m-%d %H:%M %Z}."
+
+
 def _print_statement(statement: Statement, tag_count: int | None) -> None:
     print(f"Valid signature: ranch {statement.ranch_id}, issued {statement.issued_at:%Y-%m-%d %H:%M %Z}.")
     for edit in statement.edits:
         print(_describe_edit(edit, statement.issued_at))
+    for edit, assignments in statement.list_uncertain_edits():
+        collar_count = len({each.dev_eui for each in assignments})
+        print(f"Version {edit.version} is uncertain. Collars that can have enforced it: {collar_count}.")
+    for incident in statement.incidents:
+        if incident.kind == "escaped":
+            print(_describe_escape(incident))
+    for kind, count in Counter(each.kind for each in statement.incidents if each.kind != "escaped").items():
+        print(f"{kind.capitalize()} periods: {count}.")
     for period in statement.periods:
         if period.ended_at is not None:
             print(f"Collar {period.dev_eui} was {period.end_reason} at {period.ended_at:%Y-%m-%d %H:%M %Z}.")

@@ -8,6 +8,7 @@ from fastapi import Depends, Request
 
 from cuesta.domain.clock import Clock
 from cuesta.server.api.event_polls import EventPolls
+from cuesta.server.api.proof_slots import ProofSlots
 from cuesta.server.overload import UploadSlots
 from cuesta.server.ranches.live_view import LiveView
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -23,6 +24,7 @@ class ApiContext:
     live_view: LiveView
     clock: Clock
     upload_slots: UploadSlots = field(default_factory=UploadSlots)
+    proof_slots: ProofSlots = field(default_factory=ProofSlots)
     event_polls: EventPolls = field(default_factory=EventPolls)
     tasks: BackgroundTasks = field(default_factory=BackgroundTasks)
 

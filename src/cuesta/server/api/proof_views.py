@@ -1,24 +1,36 @@
 """Converts stored evidence to the statement of a proof."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import Any
 
 from cuesta.domain.handovers import Handover
+from cuesta.domain.history import Period
+from cuesta.geometry.surroundings import select_surroundings
 from cuesta.protocol.fence import Fence
-from cuesta.schema.proof import ProofSubject, Statement
+from cuesta.protocol.report import Containment
+from cuesta.schema.proof import ProofAssignment, ProofSubject, Statement
+from cuesta.storage.collars.incidents import Incident
 from cuesta.storage.edits.proofs import AssignmentEvidence, Evidence, ReceiptEvidence
+from cuesta.storage.ranches.features import FeatureRecord
 from cuesta.storage.ranches.ranch_records import RanchRecord
 
 
 def build_statement(
-    ranch: RanchRecord, subject: ProofSubject, evidence: Evidence, start: float | None, end: float, now: float
+    ranch: RanchRecord,
+    subject: ProofSubject,
+    evidence: Evidence,
+    features: Sequence[FeatureRecord],
+    start: float | None,
+    end: float,
+    now: float,
 ) -> Statement:
     assignments = defaultdict(list)
     previous_fences: defaultdict[str, list[tuple[int, Fence]]] = defaultdict(list)
     for each in evidence.assignments:
         fences = _list_stated_predecessors(each)
         previous_fences[each.interval.edit_id] += ((each.interval.version, fence) for fence in fences)
-        assignments[each.interval.edit_id].append(_describe_assignment(each, now))
+        assignments[each.interval.edit_id].append(ProofAssignment(**_describe_assignment(each, now)))
     periods = [
         period._asdict() | {"started_at": period.started_at, "ended_at": _omit_future(period.ended_at, now)}
         for period in evidence.periods
@@ -35,6 +47,7 @@ def build_statement(
         | {"assignments": assignments[edit.edit_id]}
         for edit in evidence.edits
     ]
+    first_time = evidence.edits[0].saved_at if subject.edit_id else start or 0
     return Statement.model_validate(
         {
             "ranch_id": ranch.ranch_id,
@@ -47,23 +60,50 @@ def build_statement(
             "recorded_since": ranch.recorded_since,
             "periods": periods,
             "edits": edits,
+            "incidents": [_describe_incident(period, each, now) for period, each in evidence.incidents],
+            "incidents_since": ranch.incidents_since if first_time < (ranch.incidents_since or 0) else None,
+            "features": _describe_features(features, evidence),
         }
     )
 
 
+def _describe_incident(period: Period, incident: Incident, now: float) -> dict[str, Any]:
+    containment = incident.end_containment
+    return {
+        **incident._asdict(),
+        "animal_id": period.animal_id,
+        "ended_at": _omit_future(incident.ended_at, now),
+        "ended_as": None if containment is None else Containment(containment).name.lower(),
+    }
+
+
+def _describe_features(features: Sequence[FeatureRecord], evidence: Evidence) -> list[dict[str, Any]]:
+    points = {corner for edit in evidence.edits for ring in edit.fence.rings for corner in ring}
+    points.update((each.position[0], each.position[1]) for _, each in evidence.incidents if each.position)
+    return [
+        {"kind": features[index].kind, "name": features[index].name, "shape": shape, "rings": rings}
+        for index, shape, rings in select_surroundings([each.geometry for each in features], points)
+    ]
+
+
 def _describe_assignment(assignment: AssignmentEvidence, now: float) -> dict[str, Any]:
-    period, interval, receipts, replaced_at, handover = assignment
+    period, interval = assignment.period, assignment.interval
     was_due = interval.was_due(0, now)
     has_left = not was_due and period.end_reason in ("retired", "replaced", "transferred")
     withdrawn_at = min(interval.withdrawn_at, period.ended_at) if has_left else interval.withdrawn_at
     return {
-        **period._asdict(),
-        **interval._asdict(),
+        "dev_eui": period.dev_eui,
+        "animal_id": period.animal_id,
+        "herd_id": period.herd_id,
+        "version": interval.version,
+        "activate_at": interval.activate_at,
         "due_from": interval.due_from if was_due else None,
         "due_until": _omit_future(interval.due_until, now) if was_due else None,
         "withdrawn_at": _omit_future(withdrawn_at, now),
-        "replaced_at": replaced_at,
-        "receipts": [_describe_receipt(receipt, handover) for receipt in receipts],
+        "replaced_at": assignment.replaced_at,
+        "possible_from": assignment.possible_from,
+        "possible_until": None if assignment.possible_from is None else assignment.replaced_at,
+        "receipts": [_describe_receipt(receipt, assignment.handover) for receipt in assignment.receipts],
     }
 
 

@@ -3,10 +3,12 @@
 import asyncio
 import datetime as dt
 import math
-from typing import Annotated
+import re
+from collections.abc import AsyncIterator
+from typing import Annotated, get_args
 from zoneinfo import ZoneInfo
 
-from fastapi import Depends, Query
+from fastapi import Depends, Header, Query, Response
 from fastapi.responses import HTMLResponse
 
 from cuesta.proof.page import render_page
@@ -19,8 +21,10 @@ from cuesta.schema.base import (
     RanchId,
     ResourceId,
 )
+from cuesta.schema.features import FeatureKind
+from cuesta.schema.notifications import Language
 from cuesta.schema.proof import Proof, ProofSubject, PublicKeys
-from cuesta.server.api.context import Context
+from cuesta.server.api.context import ApiContext, Context
 from cuesta.server.api.local_times import localize_time
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.proof_views import build_statement
@@ -29,6 +33,7 @@ from cuesta.storage.collars.history import find_periods
 from cuesta.storage.connection.database import BULK_TIMEOUT_S
 from cuesta.storage.edits import proofs
 from cuesta.storage.maintenance.keys import list_public_keys
+from cuesta.storage.ranches.features import fetch_features
 from cuesta.storage.ranches.ranch_records import RanchRecord, fetch_ranch
 
 router = create_router("proofs", prefix="")
@@ -69,9 +74,25 @@ async def _parse_subject(
     )
 
 
-async def _build_proof(
-    context: Context, ranch_id: RanchId, subject: Annotated[ProofSubject, Depends(_parse_subject)]
-) -> Proof:
+async def _hold_ranch_slot(context: Context, ranch_id: RanchId) -> AsyncIterator[None]:
+    """Hold the slot until the response is sent, so that a slow client cannot accumulate responses."""
+    async with context.proof_slots.acquire_ranch_slot(ranch_id):
+        yield
+
+
+async def _select_language(
+    language: Annotated[Language | None, Query(description="By default, from Accept-Language.")] = None,
+    accept_language: Annotated[str, Header(include_in_schema=False)] = "",
+) -> Language:
+    """Browsers list their languages in the order of preference."""
+    accepted = re.findall(r"(?:^|,)\s*([a-z]+)", accept_language.lower())
+    return language or next((each for each in accepted if each in get_args(Language)), "en")
+
+
+Subject = Annotated[ProofSubject, Depends(_parse_subject)]
+
+
+async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject) -> Proof:
     async with context.read_ranch(ranch_id, BULK_TIMEOUT_S) as ranch:
         record, now = await fetch_ranch(ranch.connection, ranch_id), ranch.plan_time
         if subject.edit_id is not None:
@@ -86,9 +107,11 @@ async def _build_proof(
             earlier_periods = [period for period in periods if period.ended_at <= start]
             if earlier_periods and not evidence.periods and subject.herd_id is None:
                 evidence.periods.append(max(earlier_periods, key=lambda period: period.ended_at))
+        features = await fetch_features(ranch.connection, ranch_id, get_args(FeatureKind))
     return await asyncio.to_thread(
         lambda: sign_statement(
-            build_statement(record, subject, evidence, start, end, now), context.settings.signing_key
+            build_statement(record, subject, evidence, features, start, end, now),
+            context.settings.signing_key,
         )
     )
 
@@ -111,16 +134,25 @@ def _resolve_times(ranch: RanchRecord, subject: ProofSubject, now: float) -> tup
     return max(start, ranch.pruned_until or 0), min(end, now)
 
 
-@router.get(f"{RANCH_PATH}/proof")
-async def get_proof(proof: Annotated[Proof, Depends(_build_proof)]) -> Proof:
+@router.get(f"{RANCH_PATH}/proof", response_model=Proof, dependencies=[Depends(_hold_ranch_slot)])
+async def get_proof(context: Context, ranch_id: RanchId, subject: Subject) -> Response:
     """Return the signed proof of an edit, or of a collar, an animal or a herd at a time or over a period."""
-    return proof
+    async with context.proof_slots.acquire_node_slot():
+        proof = await _build_proof(context, ranch_id, subject)
+        return Response(await asyncio.to_thread(proof.model_dump_json), media_type="application/json")
 
 
-@router.get(f"{RANCH_PATH}/proof.html", response_class=HTMLResponse)
-async def get_proof_page(proof: Annotated[Proof, Depends(_build_proof)]) -> str:
+@router.get(f"{RANCH_PATH}/proof.html", response_class=HTMLResponse, dependencies=[Depends(_hold_ranch_slot)])
+async def get_proof_page(
+    context: Context,
+    ranch_id: RanchId,
+    subject: Subject,
+    language: Annotated[Language, Depends(_select_language)],
+) -> HTMLResponse:
     """Return the same proof as a printable page."""
-    return await asyncio.to_thread(render_page, proof)
+    async with context.proof_slots.acquire_node_slot():
+        proof = await _build_proof(context, ranch_id, subject)
+        return HTMLResponse(await asyncio.to_thread(render_page, proof, language))
 
 
 @router.get("/proof-key")

@@ -1,41 +1,26 @@
-"""Reads the assignments and receipts that a proof of arrival states."""
+"""Reads the assignments, receipts and incidents that a proof of arrival states."""
 
+import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
 
 from cuesta.domain.handovers import Handover
 from cuesta.domain.history import (
-    CohortVersion,
     Interval,
-    Membership,
     Period,
-    list_enforced_versions,
-    list_intervals,
 )
 from cuesta.storage.collars.history import fetch_periods
+from cuesta.storage.collars.incidents import Incident, fetch_incidents
 from cuesta.storage.connection.batches import iterate_batches
+from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
+from cuesta.storage.edits.intervals import MAX_ENTRY_COUNT, check_entry_count, fetch_histories, load_intervals
 from cuesta.storage.edits.progress import fetch_assignment_groups
-from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
-
-MAX_ASSIGNMENT_COUNT = 50_000
-
-# The receipts up to $4, from the version that each collar had confirmed at $3.
-_SELECT_HELD_VERSIONS = """
-    SELECT dev_eui, r.version, kind, received_at, edit_id, activate_at FROM unnest($2::text[]) AS c (dev_eui),
-    LATERAL (
-        SELECT version, kind, received_at FROM receipts
-        WHERE dev_eui = c.dev_eui AND ranch_id || '' = $1 AND received_at <= $4 AND version >= coalesce((
-            SELECT max(version) FROM receipts
-            WHERE dev_eui = c.dev_eui AND kind = 'confirmed' AND received_at <= $3
-        ), 0) ORDER BY version
-    ) r, find_assignment(dev_eui, r.version) LIMIT $5
-"""
 
 _SELECT_RECEIPTS = """
     SELECT ARRAY(
@@ -58,12 +43,14 @@ class ReceiptEvidence(NamedTuple):
     previous_fingerprint: int | None  # If the tag covers only this one of the version's set of predecessors.
 
 
-class AssignmentEvidence(NamedTuple):
+@dataclass(slots=True)
+class AssignmentEvidence:
     period: Period
     interval: Interval
     receipts: list[ReceiptEvidence]
     replaced_at: float | None
     handover: Handover
+    possible_from: float | None = None  # The earliest time at which the collar can have activated it.
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,23 +58,15 @@ class Evidence:
     periods: list[Period]
     edits: list[Edit]
     assignments: list[AssignmentEvidence]
+    incidents: list[tuple[Period, Incident]]
 
 
 async def fetch_period_evidence(
     ranch: RanchSnapshot, periods: Sequence[Period], start: float, end: float
 ) -> Evidence:
-    """Return what was due, stored, enforced or cancelled in `periods` between `start` and `end`."""
+    """Return what was due, stored, cancelled or possibly enforced in `periods` from `start` to `end`."""
     periods = [each for each in periods if each.started_at <= end and each.ended_at > start]
-    rows = await ranch.connection.fetch(
-        _SELECT_HELD_VERSIONS,
-        *(ranch.ranch_id, {period.dev_eui for period in periods}, start, end, 4 * MAX_ASSIGNMENT_COUNT + 4),
-    )
-    _check_size(len(rows) // 4)
-    get_intervals = await _load_intervals(ranch, periods, {row["version"] for row in rows}, start, end)
-    held = defaultdict(list)
-    for row in rows:
-        held[row["dev_eui"], row["kind"]].append(row)
-
+    histories, get_intervals = await fetch_histories(ranch, start, {each.dev_eui: end for each in periods})
     selected: list[tuple[Period, Interval]] = []
     select_scheduled = cache(
         lambda memberships: {
@@ -96,28 +75,38 @@ async def fetch_period_evidence(
             if each.was_due(start, end) or each.was_cancelled(start, min(end, memberships[-1].ended_at))
         }
     )
-    for period in periods:
-        first, last = max(start, period.started_at), min(end, period.ended_at)
-        confirmed = {row["version"]: row for row in held[period.dev_eui, "confirmed"]}
-        confirmations = [(version, row["received_at"]) for version, row in confirmed.items()]
-        receipts = [confirmed[version] for version in list_enforced_versions(confirmations, first, last)]
-        receipts += [row for row in held[period.dev_eui, "stored"] if first <= row["received_at"] <= last]
-        intervals = dict(select_scheduled(period.memberships))
-        for _, version, _, _, edit_id, activate_at in receipts:
-            earlier = Interval(version, edit_id, activate_at)
-            intervals[version] = get_intervals(period.memberships).get(version, earlier)
-        selected += [(period, interval) for _, interval in sorted(intervals.items())]
-        _check_size(len(selected))
 
-    assignments = [
-        each._replace(
-            receipts=[receipt for receipt in each.receipts if receipt.received_at <= each.period.ended_at]
-        )
-        for each in await _add_receipts(ranch, selected)
-    ]
+    def select_intervals() -> None:
+        for period in periods:
+            first, last = max(start, period.started_at), min(end, period.ended_at)
+            history, own_intervals = histories[period.dev_eui], get_intervals(period.memberships)
+            confirmed_version = history.get_confirmed_version(first)
+            versions = {version for version, time in history.stored_times.items() if first <= time <= last}
+            versions.update(
+                version
+                for version, time in history.activation_times.items()
+                if version >= confirmed_version and time <= last
+            )
+            intervals = dict(select_scheduled(period.memberships))
+            for version in versions & history.intervals.keys():
+                if version in own_intervals:
+                    intervals[version] = own_intervals[version]
+                elif (earlier := history.intervals[version]).assigned_at < period.ended_at:
+                    intervals[version] = earlier._replace(due_from=math.inf)
+            selected.extend((period, interval) for _, interval in sorted(intervals.items()))
+            check_entry_count(len(selected))
+
+    await compute_in_transaction(ranch.connection, select_intervals)
+    assignments = await _add_receipts(ranch, selected)
+    for each in assignments:
+        each.receipts = [receipt for receipt in each.receipts if receipt.received_at <= each.period.ended_at]
+        each.possible_from = histories[each.period.dev_eui].activation_times.get(each.interval.version)
     edits = await fetch_edits(ranch, {interval.edit_id for _, interval in selected})
     return Evidence(
-        periods, sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)), assignments
+        periods,
+        sorted(edits.values(), key=lambda edit: (edit.version, edit.is_copy)),
+        assignments,
+        await _fetch_incidents(ranch, dict.fromkeys(periods, (start, end))),
     )
 
 
@@ -129,7 +118,7 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
     periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(versions), ignored_reasons=["regrouped"])
     query = "SELECT ARRAY(SELECT DISTINCT version FROM versions WHERE edit_id = $1 ORDER BY 1)"
     edit_versions = await ranch.connection.fetchval(query, edit_id)
-    get_intervals = await _load_intervals(ranch, periods, edit_versions)
+    get_intervals = await load_intervals(ranch, periods, edit_versions)
     selected = [
         (period, interval._replace(edit_id=edit_id))
         for period in periods
@@ -142,35 +131,44 @@ async def fetch_edit_evidence(ranch: RanchSnapshot, edit_id: str) -> Evidence:
         key = each.period.dev_eui, each.interval.version
         if key not in assignments or any(item.received_at > each.period.started_at for item in each.receipts):
             assignments[key] = each
-    periods = list(dict.fromkeys(each.period for each in assignments.values()))
-    return Evidence(periods, [edit], list(assignments.values()))
-
-
-async def _load_intervals(
-    ranch: RanchSnapshot,
-    periods: Collection[Period],
-    required_versions: Collection[int],
-    start: float = 0,
-    end: float = 0,
-) -> Callable[[tuple[Membership, ...]], dict[int, Interval]]:
-    """Return a cached function, because most collars of a herd have the same memberships.
-
-    Of the withdrawn versions, it knows `required_versions` and those timed between `start` and `end`.
-    """
-    rows = await ranch.connection.fetch(
-        f"""
-        SELECT cohort_id, {", ".join(CohortVersion._fields)} FROM versions WHERE cohort_id = ANY ($1) AND (
-            withdrawn_at = 'Infinity' OR version = ANY ($2) OR activate_at::float8 BETWEEN $3 AND $4
-        )
-        """,
-        {membership.cohort_id for period in periods for membership in period.memberships},
-        *(required_versions, start, end),
+    end_times: dict[str, float] = {}
+    for (dev_eui, _), each in assignments.items():
+        end_times[dev_eui] = max(end_times.get(dev_eui, 0), each.replaced_at or ranch.plan_time)
+    start = min(
+        (min(each.interval.due_from, end_times[key[0]]) for key, each in assignments.items()), default=0
     )
-    versions = defaultdict(list)
-    async for batch in iterate_batches(rows):
-        for cohort_id, *values in batch:
-            versions[cohort_id].append(CohortVersion(*values))
-    return cache(lambda memberships: list_intervals(memberships, versions))
+    histories, _ = await fetch_histories(ranch, math.nextafter(start, 0), end_times)
+    spans: dict[Period, tuple[float, float]] = {}
+    for (dev_eui, version), each in assignments.items():
+        each.possible_from = histories[dev_eui].activation_times.get(version)
+        if each.possible_from is not None:
+            spans.setdefault(each.period, (each.possible_from, end_times[dev_eui]))
+    periods = list(dict.fromkeys(each.period for each in assignments.values()))
+    return Evidence(periods, [edit], list(assignments.values()), await _fetch_incidents(ranch, spans))
+
+
+async def _fetch_incidents(
+    ranch: RanchSnapshot, spans: Mapping[Period, tuple[float, float]]
+) -> list[tuple[Period, Incident]]:
+    """Return the incidents that overlap each period's start and end in `spans`, cut to that period."""
+    if not spans:
+        return []
+    periods = defaultdict(list)
+    for period, span in spans.items():
+        periods[period.dev_eui].append((period, span))
+    start, end = min(span[0] for span in spans.values()), max(span[1] for span in spans.values())
+    incidents = await fetch_incidents(
+        ranch.connection, list(periods), start, end, ranch.now, MAX_ENTRY_COUNT + 1
+    )
+    check_entry_count(len(incidents))
+    return [
+        (period, part)
+        async for batch in iterate_batches(incidents)
+        for incident in batch
+        for period, (first, last) in periods[incident.dev_eui]
+        if incident.started_at <= last and incident.ended_at >= first
+        if (part := incident.clip_to_period(period))
+    ]
 
 
 async def _add_receipts(
@@ -187,13 +185,6 @@ async def _add_receipts(
             replaced_at,
             fences[interval.version].handover,
         )
-        for (period, interval), (receipts, replaced_at) in zip(selected, rows, strict=True)
+        async for batch in iterate_batches(list(zip(selected, rows, strict=True)))
+        for (period, interval), (receipts, replaced_at) in batch
     ]
-
-
-def _check_size(assignment_count: int) -> None:
-    if assignment_count > MAX_ASSIGNMENT_COUNT:
-        message = (
-            f"the proof would have more than {MAX_ASSIGNMENT_COUNT} assignments; choose a shorter period"
-        )
-        raise InvalidInputError(message, "proof_too_large", limit=MAX_ASSIGNMENT_COUNT)

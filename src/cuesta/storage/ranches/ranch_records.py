@@ -18,9 +18,10 @@ class RanchRecord:
     queue_limit: int
     recorded_since: float | None  # The history of herds and ear tags starts here, if not with the ranch.
     pruned_until: float | None
+    incidents_since: float | None  # Incidents that ended earlier were not recorded.
 
 
-_SELECT = "SELECT ranch_id, name, time_zone, queue_limit, recorded_since, pruned_until FROM ranches"
+_SELECT = f"SELECT {', '.join(RanchRecord.__dataclass_fields__)} FROM ranches"
 
 
 class RanchNotFoundError(NotFoundError):

@@ -5,7 +5,7 @@ import { downloadFile } from "../dialogs.js";
 import { createElement } from "../dom.js";
 import { convertToLocalTime } from "../format.js";
 import { createField } from "../forms.js";
-import { translate } from "../i18n.js";
+import { LANGUAGE, translate } from "../i18n.js";
 
 /** `subject` has the query parameter that selects the herd or the animal called `name`. */
 export function createProofCard({ api, store }, name, subject) {
@@ -18,10 +18,10 @@ export function createProofCard({ api, store }, name, subject) {
   });
   const endInput = createElement("input", { type: "datetime-local" });
 
-  function downloadProof(path, suffix) {
+  function downloadProof(path, suffix, options = {}) {
     if (!startInput.reportValidity()) return;
     const [start, end] = [startInput.value, endInput.value || null];
-    const query = { ...subject, ...(start === end ? { at: start } : { start, end }) };
+    const query = { ...subject, ...options, ...(start === end ? { at: start } : { start, end }) };
     downloadFile(api, [path], `proof-${name}-${start.slice(0, 10)}.${suffix}`, query);
   }
 
@@ -35,7 +35,9 @@ export function createProofCard({ api, store }, name, subject) {
       createField(translate("From"), startInput),
       createField(translate("Until (empty for now)"), endInput),
       createButtonRow(
-        createButton(translate("Printable proof"), () => downloadProof("proof.html", "html")),
+        createButton(translate("Printable proof"), () =>
+          downloadProof("proof.html", "html", { language: LANGUAGE }),
+        ),
         createButton(translate("Signed proof"), () => downloadProof("proof", "json")),
       ),
     ),

@@ -1,4 +1,4 @@
-// The fences, herds and collars that an animal has had, read from its proof.
+// An animal's fences, herds, collars, escapes and other incidents, read from its proof.
 
 import {
   createButton,
@@ -19,6 +19,12 @@ import { createProofCard } from "../proof-card.js";
 const POLL_INTERVAL_MS = 5_000;
 const INITIAL_DAY_COUNT = 30;
 const MAX_DAY_COUNT = 1_920;
+const INCIDENT_TITLES = {
+  escaped: translate("Outside its fence"),
+  unfenced: translate("No fence was enforced"),
+  silent: translate("No reports arrived"),
+  unrecorded: translate("Records were lost in a restore"),
+};
 
 /** `name` is an ear tag or a DevEUI. */
 export function createAnimalHistoryView(context, name) {
@@ -59,13 +65,14 @@ export function createAnimalHistoryView(context, name) {
   return { element: createStack(header, createProofCard(context, name, subject), content), update };
 }
 
-function listEntries({ edits, periods }, ranch) {
+function listEntries({ edits, incidents, periods }, ranch) {
   const formatPeriod = (start, end) =>
     `${formatDateTime(start, ranch)} – ${end ? formatDateTime(end, ranch) : translate("Now")}`;
   const fenceEntries = edits.flatMap((edit) =>
     edit.assignments
-      .filter((assignment) => assignment.due_from)
-      .map(({ due_from: time, due_until: end, receipts }) => {
+      .filter((assignment) => assignment.due_from || assignment.possible_from)
+      .map(({ due_from, due_until, possible_from, possible_until, receipts }) => {
+        const [time, end] = due_from ? [due_from, due_until] : [possible_from, possible_until];
         const receipt = receipts.find(({ kind }) => kind === "confirmed");
         const confirmation = receipt
           ? translate("Confirmed {time}", { time: formatDateTime(receipt.received_at, ranch) })
@@ -74,7 +81,10 @@ function listEntries({ edits, periods }, ranch) {
           time,
           leading: createToneIcon(receipt ? "good" : "waiting"),
           title: getFenceName({ ...edit, has_fence: edit.rings.length > 0 }),
-          details: [formatPeriod(time, end), joinDetails(confirmation, edit.author)],
+          details: [
+            formatPeriod(time, end),
+            joinDetails(!due_from && translate("Not due, but possibly enforced"), confirmation, edit.author),
+          ],
         };
       }),
   );
@@ -84,5 +94,21 @@ function listEntries({ edits, periods }, ranch) {
     title: translate("In {herd_id}, with collar {dev_eui}", period),
     details: [formatPeriod(period.started_at, period.ended_at)],
   }));
-  return [...fenceEntries, ...periodEntries];
+  const incidentEntries = incidents.map((incident) => ({
+    time: incident.started_at,
+    leading: createToneIcon(incident.kind === "escaped" ? "bad" : "waiting"),
+    title: INCIDENT_TITLES[incident.kind],
+    details: [formatPeriod(incident.started_at, incident.ended_at), describePositions(incident)],
+  }));
+  return [...incidentEntries, ...fenceEntries, ...periodEntries];
+}
+
+function describePositions({ position, end_position: endPosition, ended_as: endedAs }) {
+  const formatPosition = (point) => point.map((value) => (value / 1e5).toFixed(5)).reverse().join(", ");
+  return joinDetails(
+    position && translate("At {position}", { position: formatPosition(position) }),
+    endPosition &&
+      endedAs === "contained" &&
+      translate("Back inside at {position}", { position: formatPosition(endPosition) }),
+  );
 }
