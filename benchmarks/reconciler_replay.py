@@ -21,6 +21,7 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.scenario import EditWave
 from cuesta.simulator.world.fence_shapes import draw_new_ring
 from cuesta.simulator.world.messages import QueueItem
+from tests.reconciler.harness import accept_writes
 
 COLLAR_COUNT = 3000
 UPLINK_COUNT = 4500
@@ -43,7 +44,7 @@ def handle_event(reconciler, event, now):
     commands = reconciler.handle_event(event, now)
     for claim in commands.claims if commands else ():
         reconciler.resolve_claim(claim, ClaimResult.RECORDED)
-    return commands and commands.queue_update
+    return accept_writes(reconciler.downlinks, now)[0]
 
 
 def record_webhooks(dialect):

@@ -4,10 +4,7 @@ from tests.support.network_servers import FakeChirpStack, FakeTts
 
 
 @pytest.fixture
-async def tts(monkeypatch):
-    # The stand-in writes each event before its response.
-    monkeypatch.setattr("cuesta.integrations.tts.queue_api.MAX_EVENT_DELAY_S", 0.5)
-    monkeypatch.setattr("cuesta.integrations.tts.queue_api._CLOSE_TIMEOUT_S", 60)
+async def tts():
     async with FakeTts().serve() as server:
         yield server
 

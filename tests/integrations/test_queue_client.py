@@ -14,14 +14,16 @@ from cuesta.integrations.errors import (
     NetworkServerError,
     NetworkServerUnavailableError,
     NotFoundError,
+    QueueOccupiedError,
     RateLimitedError,
+    ServiceRefusedError,
 )
 from cuesta.integrations.queue_client import FAILURE_THRESHOLD, QueueClient
 from cuesta.lorawan.events import QueueUpdate
 from tests.support.network_servers import API_KEY, FakeChirpStack, FakeTts
 
 ADDRESS = "collars/collar-17"
-UPDATE = QueueUpdate(ADDRESS, 10, b"\x01", may_be_queued=False)
+UPDATE = QueueUpdate(ADDRESS, 10, b"\x01")
 PUSH_PATH = "/api/v3/as/applications/collars/devices/collar-17/down/push"
 DEV_EUI = "00c0ffee00000011"
 FOREIGN_TTS_ITEM = {"f_port": 99, "frm_payload": "Bw==", "confirmed": True, "correlation_ids": ["vendor:1"]}
@@ -32,12 +34,17 @@ def open_client(url, dialect=Dialect.TTS, ranch_urls=(), key=API_KEY, timeout_s=
 
 
 def build_tts_item(encoded_payload):
-    return {"f_port": 10, "frm_payload": encoded_payload, "priority": "HIGH"}
+    return {
+        "f_port": 10,
+        "frm_payload": encoded_payload,
+        "priority": "HIGH",
+        "correlation_ids": ["cuesta:downlink:0"],
+    }
 
 
 async def send_updates(client, count, ranch_id="north", application_id="collars"):
     """Update `count` devices concurrently, and return the type of each update's error or None."""
-    updates = [QueueUpdate(f"{application_id}/collar-{index}", 10, b"\x01", False) for index in range(count)]
+    updates = [QueueUpdate(f"{application_id}/collar-{index}", 10, b"\x01") for index in range(count)]
     outcomes = await asyncio.gather(
         *(client.update_queue(ranch_id, update) for update in updates), return_exceptions=True
     )
@@ -50,93 +57,33 @@ async def test_tts_update_of_a_queue_without_an_own_item_is_one_push(tts):
     assert tts.requests == [(PUSH_PATH, {"downlinks": [build_tts_item("AQ==")]})]
 
 
-async def test_tts_update_adds_no_second_own_item(tts):
+async def test_tts_queue_is_only_listed_and_an_own_item_is_reported(tts):
     tts.queue = [FOREIGN_TTS_ITEM]
     async with open_client(tts.url) as client:
-        for payload in (b"\x01", b"\x02"):
-            await client.update_queue("north", QueueUpdate(ADDRESS, 10, payload))
+        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
+        await client.update_queue("north", UPDATE)
+        with pytest.raises(QueueOccupiedError):
+            await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
     assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
+    assert [path for path, body in tts.requests if body] == [PUSH_PATH]
 
 
-def list_payloads(tts):
-    return [item["frm_payload"] for item in tts.queue]
-
-
-async def test_tts_replacement_and_removal_keep_the_items_of_other_services(tts):
-    tts.queue = [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
-    async with open_client(tts.url) as client:
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x02", must_replace=True))
-        assert list_payloads(tts) == ["Bw==", "Ag=="]
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
-    assert tts.queue == [FOREIGN_TTS_ITEM | {"correlation_ids": ["cuesta:requeued", "vendor:1"]}]
-
-
-@pytest.mark.parametrize("request_indices", [[0], [1], [2], [3], [3, 4, 5, 6]], ids=str)
-async def test_tts_removal_keeps_concurrent_pushes_once_and_in_order(tts, request_indices):
-    tts.queue = [build_tts_item("AQ=="), FOREIGN_TTS_ITEM]
-    tts.concurrent_items = {
-        index: {"f_port": 9, "frm_payload": f"{index}A==", "correlation_ids": [f"other:{index}"]}
-        for index in request_indices
-    }
-    async with open_client(tts.url) as client:  # Closing it waits for the repair.
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
-    assert list_payloads(tts) == ["Bw==", *(f"{index}A==" for index in request_indices)]
-
-
-@pytest.mark.parametrize("request_indices", [[3, index] for index in range(5, 9)], ids=str)
-async def test_overlapping_tts_repairs_keep_concurrent_pushes(tts, request_indices):
-    tts.concurrent_items = {
-        index: {"f_port": 9, "frm_payload": f"{index:02}==", "correlation_ids": [f"other:{index}"]}
-        for index in request_indices
-    }
-    async with open_client(tts.url) as client:
-        for _ in range(2):
-            tts.queue.append(build_tts_item("AQ=="))
-            await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
-    assert list_payloads(tts) == [f"{index:02}==" for index in request_indices if index < len(tts.requests)]
-
-
-async def test_tts_removal_does_not_repeat_an_item_that_is_sent_meanwhile(tts):
-    sent_item = FOREIGN_TTS_ITEM | {"correlation_ids": ["as:downlink:0"]}
-    tts.queue, tts.sent_before_index = [sent_item, build_tts_item("AQ==")], 3
-    async with open_client(tts.url) as client:
-        await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
-    assert tts.queue == []
-
-
-async def test_tts_queue_is_not_replaced_without_the_event_stream(tts):
-    tts.queue, tts.statuses_by_path = [build_tts_item("AQ==")], {"/events": 403}
-    async with open_client(tts.url) as client:
-        with pytest.raises(NetworkServerError, match=r"stays queued.*403"):
-            await client.update_queue("north", QueueUpdate(ADDRESS, 10, None))
-    assert list_payloads(tts) == ["AQ=="]
-
-
-async def test_tts_key_that_cannot_list_the_queue_still_delivers_and_deletes_nothing(tts):
+async def test_tts_key_that_cannot_list_the_queue_still_delivers(tts):
     tts.queue, tts.statuses_by_path = [FOREIGN_TTS_ITEM], {"GET ": 403}
     async with open_client(tts.url) as client:
-        with pytest.raises(NetworkServerError, match="can read application traffic"):
-            await client.update_queue("north", QueueUpdate(ADDRESS, 10, b"\x01"))
+        for update in (QueueUpdate(ADDRESS, 10, None), UPDATE):
+            await client.update_queue("north", update)
     assert tts.queue == [FOREIGN_TTS_ITEM, build_tts_item("AQ==")]
-
-
-async def test_concurrent_updates_of_a_device_leave_only_the_newest_item(tts):
-    async with open_client(tts.url) as client:
-        updates = [QueueUpdate(ADDRESS, 10, bytes([number]), must_replace=True) for number in (1, 2, 3)]
-        await asyncio.gather(
-            *(client.update_queue("north", each) for each in updates), return_exceptions=True
-        )
-    assert tts.queue == [build_tts_item("Aw==")]
 
 
 async def test_chirpstack_updates_keep_one_own_item_and_those_of_other_services(chirpstack):
     foreign_item = api.DeviceQueueItem(id=str(uuid.UUID(int=1)), dev_eui=DEV_EUI, f_port=99, data=b"\x07")
     chirpstack.queue = [foreign_item]
     async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
-        # The third update is that of a new owner, which does not know of the second.
-        for payload, may_be_queued in [(b"\x01", False), (b"\x02", True), (b"\x03", False)]:
-            await client.update_queue("north", QueueUpdate(DEV_EUI, 10, payload, may_be_queued))
-            assert [item.data for item in chirpstack.queue] == [b"\x07", payload]
+        await client.update_queue("north", QueueUpdate(DEV_EUI, 10, b"\x01"))
+        with pytest.raises(QueueOccupiedError):
+            await client.update_queue("north", QueueUpdate(DEV_EUI, 10, b"\x02"))
+        assert [item.data for item in chirpstack.queue] == [b"\x07", b"\x01"]
         for _ in range(2):
             await client.update_queue("north", QueueUpdate(DEV_EUI, 10, None))
     assert chirpstack.queue == [foreign_item]
@@ -175,7 +122,8 @@ async def test_identifiers_from_a_webhook_cannot_alter_the_path(tts, address):
         (307, NetworkServerError),
         (404, NotFoundError),
         (429, RateLimitedError),
-        (503, NetworkServerUnavailableError),
+        (503, ServiceRefusedError),
+        (504, NetworkServerUnavailableError),
     ],
 )
 async def test_tts_refusal_is_neither_retried_nor_redirected(tts, status, error_type):
@@ -201,7 +149,7 @@ async def test_stopped_server_is_unavailable(dialect, server_type):
     async with server_type().serve() as server:
         url = server.url
     async with open_client(url, dialect) as client:
-        assert await send_updates(client, 1) == [NetworkServerUnavailableError]
+        assert await send_updates(client, 1) == [ServiceRefusedError]
 
 
 @pytest.mark.parametrize("dialect", Dialect)
@@ -220,7 +168,7 @@ async def test_open_circuit_breaker_admits_one_probe_and_closes_on_its_success(t
         await send_updates(client, FAILURE_THRESHOLD)
         tts.queue_status = 200
         assert await send_updates(client, 2, "south") == [None, None]
-        assert await send_updates(client, 2) == [None, NetworkServerUnavailableError]
+        assert await send_updates(client, 2) == [None, ServiceRefusedError]
         assert await send_updates(client, 2) == [None, None]
 
 

@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from cuesta.integrations.chirpstack.webhook import parse_webhook as parse_chirpstack_body
 from cuesta.integrations.errors import WebhookError
 from cuesta.integrations.tts.webhook import parse_webhook as parse_tts_body
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, PathRank, Reception, Uplink
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, Join, PathRank, Reception, Uplink
 
 CAPTURED = json.loads(Path(__file__).with_name("captured_webhooks.json").read_text())
 TTS, CHIRPSTACK = CAPTURED["tts"], CAPTURED["chirpstack"]
@@ -85,7 +85,9 @@ def test_tts_uplink_without_counter_port_or_payload():
 
 def test_tts_downlink_and_join_events():
     assert parse_tts(TTS["downlink_sent"]) == DownlinkSent(TTS_EUI, 1799377031.139613, port=10)
-    assert parse_tts(TTS["downlink_failed"]) == DownlinkFailed(TTS_EUI, 1799377034.413749, "transmission")
+    assert parse_tts(TTS["downlink_failed"]) == DownlinkFailed(
+        TTS_EUI, 1799377034.413749, "transmission", FailureKind.GATEWAY
+    )
     assert parse_tts(TTS["join_accept"]) == Join(TTS_EUI)
 
 

@@ -1,5 +1,7 @@
 """Connects real collar state machines to a reconciler, in memory."""
 
+from types import SimpleNamespace
+
 from msgspec import structs
 
 from cuesta.lorawan.events import DownlinkSent, Reception, Uplink
@@ -7,13 +9,26 @@ from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.reconciler.ranch import Commands, RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from tests.support.fences import CENTER, KEY
 
 START = 1_800_000_000.0
 STRONG = Reception("near", -90.0, 9.0)
-NO_COMMANDS = Commands(None, [], None)
+NO_COMMANDS = SimpleNamespace(**structs.asdict(Commands([], None)), queue_update=None, enqueue_at=None)
+
+
+def accept_writes(tracker, now):
+    """Write at once to a server that accepts everything. Return the last request and its due time."""
+    request = due_at = None
+    for wakeup in tracker.drain_wakeups():
+        tracker.record_due(wakeup)
+        while write := tracker.get_next_write(wakeup.queue_key, now):
+            tracker.record_write(write, Signal.WRITE_STARTED, now)
+            tracker.record_write(write, Signal.WRITE_ACCEPTED, now)
+            request, due_at = write.request, wakeup.due_at
+    return request, due_at
 
 
 class Ranch:
@@ -39,7 +54,8 @@ class Ranch:
 
     def update_record(self, collar, **changes):
         self.records[collar.dev_eui] = structs.replace(self.records[collar.dev_eui], **changes)
-        return self.reconciler.update_collar(self.records[collar.dev_eui])
+        self.reconciler.update_collar(self.records[collar.dev_eui])
+        return accept_writes(self.reconciler.downlinks, self.now)[0]
 
     def build_uplink(self, collar, after_s=30, receptions=(STRONG,), frame_gap=1, spreading_factor=7):
         self.now += after_s
@@ -61,7 +77,10 @@ class Ranch:
         )
 
     def handle_event(self, event):
-        return self.reconciler.handle_event(event, self.now, self.is_overloaded) or NO_COMMANDS
+        """Return the commands, with the last `queue_update` and the time `enqueue_at` of a delayed one."""
+        commands = self.reconciler.handle_event(event, self.now, self.is_overloaded) or Commands([], None)
+        update, enqueue_at = accept_writes(self.reconciler.downlinks, self.now)
+        return SimpleNamespace(**structs.asdict(commands), queue_update=update, enqueue_at=enqueue_at)
 
     def request_payload(self, collar, uplink=None, **options):
         """Send an uplink, and return the payload that it enqueues."""

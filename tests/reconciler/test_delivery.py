@@ -37,7 +37,7 @@ def test_collar_without_the_base_gets_the_full_fence_also_after_a_takeover():
 
 
 def test_redraw_flushes_a_queued_fragment_at_once():
-    ranch = Ranch()
+    ranch = Ranch(network_server="chirpstack")
     collar = ranch.add_collar(FIRST)
     ranch.request_payload(collar)
     assert ranch.update_record(collar, assignments=(SECOND,)) == QueueUpdate(collar.dev_eui, PORT, None)
@@ -46,11 +46,11 @@ def test_redraw_flushes_a_queued_fragment_at_once():
 
 @pytest.mark.parametrize("is_queued", [True, False])
 def test_new_owner_removes_the_fragment_that_an_edit_has_superseded(is_queued):
-    ranch = Ranch()
+    ranch = Ranch(network_server="chirpstack")
     collar = ranch.add_collar(FIRST)
     (ranch.request_payload if is_queued else ranch.run_transfer)(collar)
     [contact] = ranch.reconciler.drain_contacts()
-    ranch.reconciler = RanchReconciler(DeliverySettings())
+    ranch.reconciler = RanchReconciler(DeliverySettings("chirpstack"))
     removal = ranch.update_record(
         collar, assignments=(SECOND,), last_seen_at=contact.seen_at, uplink_order=contact.uplink_order
     )
@@ -69,7 +69,9 @@ def test_scheduled_moves_are_delivered_in_order_without_displacing_an_earlier_on
 def test_timestamp_in_the_future_does_not_skip_the_fence_before_a_move():
     ranch = Ranch()
     collar = ranch.add_collar(FIRST, Assignment(2, create_paddock(2), int(START) + 600))
-    commands = ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=800), now=START)
+    uplink = ranch.build_uplink(collar, after_s=800)
+    ranch.now = START
+    commands = ranch.handle_event(uplink)
     assert decode_fragment(commands.queue_update.payload).transfer.version == FIRST.version
 
 
@@ -147,7 +149,7 @@ def test_large_fragments_shrink_when_the_data_rate_drops():
 
 
 def test_fragment_that_is_never_sent_shrinks_and_then_flags_the_collar():
-    ranch = Ranch(rx2_spreading_factor=12, encoding=EncodingName.RAW)
+    ranch = Ranch(network_server="chirpstack", network_enforces_duty_cycle=True, encoding=EncodingName.RAW)
     collar = ranch.add_collar(FIRST)
     ranch.exchange_frames(collar, spreading_factor=12)
     payloads = list(filter(None, (ranch.request_payload(collar, spreading_factor=12) for _ in range(720))))

@@ -88,11 +88,10 @@ def test_one_full_sub_band_does_not_stop_delivery_after_missed_windows():
     full_account = driver.gateways["near"].get_account(EU868.get_sub_band(867_100_000))
     full_account.others.add_charge(driver.now + 86_400, 36)
     payloads = []
-    for _ in range(24):
+    for _ in range(72):
         payloads.append(driver.send_uplink())
         driver.read_counters(0)
-    assert not any(payloads[4:16])
-    assert payloads[-1]
+    assert 1 <= sum(map(bool, payloads[-24:])) <= 2
 
 
 def test_contact_shows_that_a_collar_waits_for_airtime():

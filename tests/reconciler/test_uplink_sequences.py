@@ -77,7 +77,7 @@ def test_replay_that_looks_like_a_counter_reset_changes_no_position_or_containme
     for uplink in old_uplinks:
         ranch.now += 30
         commands = ranch.handle_event(structs.replace(uplink, received_at=ranch.now))
-        assert structs.replace(commands, escape_contact=None) == NO_COMMANDS
+        assert vars(commands) | {"escape_contact": None} == vars(NO_COMMANDS)
     [contact] = ranch.reconciler.drain_contacts()
     assert len({each.digest for each in contact.containment_reports if each.is_escaped}) == len(old_uplinks)
     assert (contact.position, contact.position_at, contact.containment) == expected

@@ -146,16 +146,6 @@ async def test_a_collar_that_lost_its_storage_gets_its_fence_again(collar):
     assert collar.firmware.flash.active.fence == assignment.fence
 
 
-async def test_a_redraw_removes_the_queued_fragment(harness, collar):
-    await collar.receive_version(await collar.save_edit())  # The node gets no event that it was sent.
-    await collar.save_edit()
-
-    async def is_queue_empty():
-        return not [each for each in harness.queue_requests if each.dev_eui == collar.dev_eui][-1].items
-
-    await wait_until("the fragment is removed", is_queue_empty)
-
-
 async def test_a_change_without_a_notification_is_found_by_polling(harness, collar):
     await collar.save_edit()
     owner, key = collar.list_nodes()[0], ("cuesta_pending_collars", collar.ranch_id)

@@ -14,8 +14,8 @@ from cuesta.reconciler.airtime.ledger import (
     LEASE_CHARGE_DURATION_S,
     LEASE_DURATION_S,
     AirtimeAccount,
-    AirtimeClaim,
 )
+from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 
@@ -34,8 +34,8 @@ class Process:
             self.account.apply_grant(report, grant)
 
     def send_frames(self, now, count, reserve_fraction=0.0):
-        claims = [AirtimeClaim({self.account: FRAME_S}, now + 3601) for _ in range(count)]
-        return sum(claim.pay_airtime(now, reserve_fraction) for claim in claims)
+        reservations = [Reservation([], {self.account: FRAME_S}, now + 3601) for _ in range(count)]
+        return sum(reservation.pay_airtime(now, reserve_fraction) for reservation in reservations)
 
 
 async def test_concurrent_owners_that_crash_and_lose_answers_stay_within_the_allowance(database):
@@ -76,12 +76,12 @@ async def test_crash_loop_leaves_most_of_an_idle_gateway(database):
     assert await spend_airtime(database, 10) > 65
 
 
-async def test_one_large_claim_does_not_enlarge_the_next_lease(database):
+async def test_one_large_reservation_does_not_enlarge_the_next_lease(database):
     process = Process(database)
-    claim = AirtimeClaim({process.account: 2.5}, 3601)
-    assert not claim.pay_airtime(0)
+    reservation = Reservation([], {process.account: 2.5}, 3601)
+    assert not reservation.pay_airtime(0)
     await process.renew_lease(0)
-    assert claim.pay_airtime(0)
+    assert reservation.pay_airtime(0)
     await process.renew_lease(1)
     assert process.account.lease_s < 1
 

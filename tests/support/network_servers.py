@@ -8,7 +8,7 @@ import grpc
 from chirpstack_api import api
 from google.protobuf.empty_pb2 import Empty
 from starlette.requests import Request
-from starlette.responses import JSONResponse, StreamingResponse
+from starlette.responses import JSONResponse
 
 from cuesta.simulator.run.http_server import serve_application
 
@@ -21,9 +21,6 @@ class FakeTts:
         self.requests = []  # Path and JSON body.
         self.queue_status = 200
         self.queue = []
-        self.concurrent_items = {}  # Another service pushes each before the request with this index.
-        self.sent_before_index = None  # The first item is sent before the request with this index.
-        self._event_streams = []
         self.statuses_by_path = {}  # A status for every request whose path contains the key.
         self.rate_limited_count = 0  # This many of the next requests get 429.
         self.delay_s = 0
@@ -47,35 +44,10 @@ class FakeTts:
     async def __call__(self, scope, receive, send):
         request = Request(scope, receive)
         body = json.loads(await request.body() or "null")
-        if item := self.concurrent_items.get(len(self.requests)):
-            self.push_item(item)
-        if len(self.requests) == self.sent_before_index:
-            item = self.queue.pop(0)
-            data = {"downlink_sent": item | {"correlation_ids": [*item["correlation_ids"], "gs:tx_ack:1"]}}
-            self._publish_event({"name": "as.down.data.sent.forward", "data": data})
         self.requests.append((scope["raw_path"].decode(), body))
         await asyncio.sleep(self.delay_s)
-        if request.url.path == "/api/v3/events" and "/events" not in self.statuses_by_path:
-            return await StreamingResponse(self._generate_events())(scope, receive, send)
         status, content = self._route_request(request, body)
         return await JSONResponse(content, status, {"Location": "/redirected"})(scope, receive, send)
-
-    def push_item(self, item):
-        if "as:downlink:0" in item.get("correlation_ids", ()):  # The real server does this for every item.
-            item = item | {"correlation_ids": [*item["correlation_ids"], f"as:downlink:{len(self.requests)}"]}
-        self.queue = [*self.queue, item]
-        self._publish_event({"name": "as.down.data.receive", "data": item})
-        self._publish_event({"name": "as.down.data.forward", "data": item | {"frm_payload": "/w=="}})
-
-    def _publish_event(self, event):
-        for events in self._event_streams:
-            events.put_nowait(event)
-
-    async def _generate_events(self):
-        self._event_streams.append(events := asyncio.Queue())
-        events.put_nowait({"name": "events.stream.start"})
-        while True:
-            yield json.dumps({"result": await events.get()}) + "\n"
 
     def _route_queue_request(self, request_line, body):
         statuses = (status for key, status in self.statuses_by_path.items() if key in request_line)
@@ -85,8 +57,7 @@ class FakeTts:
             return 200, {"downlinks": self.queue} if self.queue else {}
         if request_line.endswith("/replace"):
             self.queue = []
-        for item in body["downlinks"]:
-            self.push_item(item)
+        self.queue = [*self.queue, *body["downlinks"]]
         return 200, {}
 
     def _route_request(self, request, body):

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from cuesta.cli.simulation.node import run_node
 from cuesta.protocol.fence import Fence
-from cuesta.reconciler.airtime.ledger import AirtimeAccount, AirtimeClaim
+from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
 from cuesta.storage.collars import claims
@@ -72,7 +72,7 @@ def cancel_kept_moves():
 
 def ignore_spent_airtime():
     AirtimeAccount.get_free_s = lambda account, _: account.allowance_s
-    AirtimeClaim.pay_airtime = lambda *_: True
+    AirtimeAccount.can_pay = lambda *_: True
 
 
 DEFECTS = {

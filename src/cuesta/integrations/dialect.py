@@ -21,7 +21,11 @@ class QueueApi(Protocol):
     def get_application_id(self, queue_address: str) -> str | None:
         """Return the application whose rate limit applies to the device, if the address names it."""
 
-    async def update_queue(self, update: QueueUpdate) -> None: ...
+    async def clear_queue(self, update: QueueUpdate) -> None:
+        """Remove the backend's item, or raise QueueOccupiedError if the server has one and cannot."""
+
+    async def enqueue_item(self, update: QueueUpdate) -> None:
+        """Raise QueueOccupiedError if the server detects that it has an item of the backend already."""
 
     async def aclose(self) -> None: ...
 

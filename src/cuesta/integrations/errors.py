@@ -1,5 +1,7 @@
 """The errors that the adapters raise, whatever the dialect and transport."""
 
+import socket
+
 
 class WebhookError(ValueError):
     """A webhook body is malformed. Delivering it again cannot succeed."""
@@ -11,6 +13,14 @@ class NetworkServerError(Exception):
 
 class NetworkServerUnavailableError(NetworkServerError):
     """The server is unreachable, failing or too slow. The call may still have taken effect."""
+
+
+class ServiceRefusedError(NetworkServerUnavailableError):
+    """The call was answered with a server error, or was never sent. It is unlikely to have taken effect."""
+
+
+class QueueOccupiedError(NetworkServerError):
+    """The device's queue still holds an item of the backend."""
 
 
 class RateLimitedError(NetworkServerError):
@@ -35,3 +45,8 @@ class AlreadyExistsError(NetworkServerError):
 
 class MulticastUnsupportedError(NetworkServerError):
     """The network cannot send group frames until an operator changes it. The message says what to change."""
+
+
+def convert_os_error(request: str, error: OSError) -> NetworkServerUnavailableError:
+    is_unsent = isinstance(error, ConnectionRefusedError | socket.gaierror)
+    return (ServiceRefusedError if is_unsent else NetworkServerUnavailableError)(f"{request} failed: {error}")

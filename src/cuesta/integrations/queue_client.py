@@ -6,10 +6,10 @@ newer one. The destination comes from configuration alone, never from a webhook.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import cast
-from urllib.parse import quote
 
 from cuesta.integrations.dialect import (
     CounterApi,
@@ -19,7 +19,13 @@ from cuesta.integrations.dialect import (
     validate_api_key,
     validate_base_url,
 )
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, RateLimitedError
+from cuesta.integrations.errors import (
+    NetworkServerError,
+    NetworkServerUnavailableError,
+    RateLimitedError,
+    ServiceRefusedError,
+)
+from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 
 # Consecutive failures that open a circuit breaker. Above 1, because rate limits can apply per device.
@@ -27,7 +33,7 @@ FAILURE_THRESHOLD = 5
 # These bound the sockets that a slow server can hold. At 2 s per update, one node then sends 2,000 a second.
 MAX_UPDATES_PER_SERVER = 4096
 MAX_UPDATES_PER_APPLICATION = 2048
-_RANCH_PLACEHOLDER = "{ranch_id}"
+MAX_COUNTER_READS_PER_SERVER = 8  # By default, ChirpStack has 10 database connections for all of its work.
 
 
 @dataclass(slots=True)
@@ -42,7 +48,7 @@ class _CircuitBreaker:
         limit = self.max_in_flight_count if self.failure_count < FAILURE_THRESHOLD else 1
         if self.in_flight_count >= limit:
             raise error_type(
-                f"queue update not sent: {self.in_flight_count} in flight "
+                f"request not sent: {self.in_flight_count} in flight "
                 f"after {self.failure_count} consecutive failures"
             )
 
@@ -54,23 +60,16 @@ class _Server:
         self.api = api
         self._breaker = _CircuitBreaker(MAX_UPDATES_PER_SERVER)
         self._application_breakers: defaultdict[str, _CircuitBreaker] = defaultdict(_CircuitBreaker)
-        # The devices with an update in flight, each with the wake-up of the update that waits for it.
-        self._successors: dict[str, asyncio.Future[None] | None] = {}
 
-    async def update_queue(self, ranch_id: str, update: QueueUpdate) -> None:
-        """An update can take several requests, so those of one device are serialized."""
-        address = update.queue_address
-        while address in self._successors:
-            await self._wait_for_device(address)
-        server = self._breaker
-        application = self._application_breakers[self.api.get_application_id(address) or ranch_id]
-        server.check_capacity(NetworkServerUnavailableError)
+    @contextmanager
+    def admit_request(self, application_id: str) -> Iterator[None]:
+        server, application = self._breaker, self._application_breakers[application_id]
+        server.check_capacity(ServiceRefusedError)
         application.check_capacity(RateLimitedError)
-        self._successors[address] = None
         server.in_flight_count += 1
         application.in_flight_count += 1
         try:
-            await self.api.update_queue(update)
+            yield
             server.failure_count = application.failure_count = 0
         except RateLimitedError:
             server.failure_count = 0
@@ -82,14 +81,6 @@ class _Server:
         finally:
             server.in_flight_count -= 1
             application.in_flight_count -= 1
-            if (successor := self._successors.pop(address)) and not successor.done():
-                successor.set_result(None)
-
-    async def _wait_for_device(self, address: str) -> None:
-        if (superseded := self._successors[address]) and not superseded.done():
-            superseded.set_exception(NetworkServerError("queue update not sent: a newer one superseded it"))
-        wakeup = self._successors[address] = asyncio.Future()
-        await wakeup
 
 
 class QueueClient:
@@ -108,34 +99,47 @@ class QueueClient:
         timeout_s: float,
     ) -> None:
         self._open_api = load_adapter(dialect).open_api
-        self._url_template = None if url is None else validate_base_url(url)
-        self._ranch_urls = {ranch_id: validate_base_url(value) for ranch_id, value in ranch_urls.items()}
+        self._urls = RanchUrls(url, ranch_urls, validate_base_url)
         self._key = validate_api_key(key) if url or ranch_urls else key
         self._timeout_s = timeout_s
-        self._servers: dict[str, _Server] = {}
+        self._servers: dict[tuple[str, bool], _Server] = {}  # By URL, and whether it is for counter reads.
+        self._read_slots: defaultdict[_Server, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_COUNTER_READS_PER_SERVER)
+        )
 
     async def update_queue(self, ranch_id: str, update: QueueUpdate) -> None:
-        """Return once the server has stored `update`, or raise NetworkServerError."""
-        await self._get_server(ranch_id).update_queue(ranch_id, update)
+        """Send the one request of `update`, or raise NetworkServerError."""
+        server = self._get_server(ranch_id)
+        with server.admit_request(server.api.get_application_id(update.queue_address) or ranch_id):
+            await (server.api.clear_queue if update.payload is None else server.api.enqueue_item)(update)
 
     async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters:
-        return await cast(CounterApi, self._get_server(ranch_id).api).fetch_counters(dev_eui)
+        """Reads are few at a time, on their own connection and circuit breaker, so no enqueue waits."""
+        server = self._get_server(ranch_id, reads_counters=True)
+        slots = self._read_slots[server]
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                await slots.acquire()
+        except TimeoutError:
+            raise ServiceRefusedError(f"counter read not sent within {self._timeout_s} s") from None
+        try:
+            with server.admit_request(ranch_id):
+                return await cast(CounterApi, server.api).fetch_counters(dev_eui)
+        finally:
+            slots.release()
 
-    def _get_server(self, ranch_id: str) -> _Server:
-        url = self._ranch_urls.get(ranch_id) or self._resolve_url(ranch_id)
-        server = self._servers.get(url)
+    def _get_server(self, ranch_id: str, reads_counters: bool = False) -> _Server:
+        url = self._urls.get_url(ranch_id)
+        if url is None:
+            raise NetworkServerError(f"no network server URL is configured for ranch {ranch_id!r}")
+        server = self._servers.get((url, reads_counters))
         if server is None:
-            server = self._servers[url] = _Server(self._open_api(url, self._key, self._timeout_s))
+            server = self._servers[url, reads_counters] = _Server(
+                self._open_api(url, self._key, self._timeout_s)
+            )
         return server
 
     async def aclose(self) -> None:
         while self._servers:
             _, server = self._servers.popitem()
             await server.api.aclose()
-
-    def _resolve_url(self, ranch_id: str) -> str:
-        if self._url_template is None:
-            raise NetworkServerError(f"no network server URL is configured for ranch {ranch_id!r}")
-        url = self._url_template.replace(_RANCH_PLACEHOLDER, quote(ranch_id, safe=""))
-        self._ranch_urls[ranch_id] = url
-        return url

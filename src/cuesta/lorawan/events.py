@@ -4,7 +4,7 @@ A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the netwo
 """
 
 from collections.abc import Sequence
-from enum import IntEnum
+from enum import Enum, IntEnum
 from functools import lru_cache
 from math import inf
 from typing import NamedTuple
@@ -64,6 +64,7 @@ class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, kw_only=True):
 
     port: int | None = None
     has_foreign_id: bool = False
+    downlink_id: int | None = None  # That of the backend's QueueUpdate, where the server returns it.
 
     def is_own(self, own_port: int) -> bool:
         """Return False if the event is known to concern another service's item."""
@@ -82,12 +83,19 @@ class DownlinkSent(_DownlinkEvent, frozen=True):
     downlink_counter: int | None = None
 
 
+class FailureKind(Enum):
+    ITEM = "item"  # The server discarded the item, for example because the device has no session.
+    GATEWAY = "gateway"  # The gateway transmitted no answer to the uplink.
+    EXPIRED = "expired"
+
+
 class DownlinkFailed(_DownlinkEvent, frozen=True):
     """The network server or the gateway refused the queued item."""
 
     dev_eui: str
     failed_at: float
     reason: str
+    kind: FailureKind = FailureKind.ITEM
 
 
 class Join(Struct, frozen=True, gc=False, tag=True):
@@ -115,14 +123,10 @@ class DownlinkCounters(NamedTuple):
 
 
 class QueueUpdate(Struct, frozen=True, gc=False):
-    """Makes `payload` the backend's only item in a device's queue; None removes it. Other items stay.
-
-    On The Things Stack, an earlier item of the backend stays instead of `payload`, unless `must_replace`.
-    """
+    """Appends `payload` to a device's queue. None makes sure that no item of the backend is queued."""
 
     queue_address: str
     port: int
     payload: bytes | None
-    may_be_queued: bool = True  # An earlier item of the backend. False saves a request.
     expires_at: float | None = None  # Only ChirpStack discards an item that is unsent by then.
-    must_replace: bool = False  # The earlier item may never be sent.
+    downlink_id: int = 0

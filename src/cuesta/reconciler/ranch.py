@@ -1,4 +1,4 @@
-"""Reconciles one ranch: network server events in, commands out.
+"""Reconciles one ranch: network server events in, and commands for the database and downlinks out.
 
 All state here can be rebuilt from the database and the next uplinks. An uplink that is not the collar's
 latest can only yield receipt claims, an escape and a proved storage loss, which the database records once.
@@ -11,14 +11,14 @@ from functools import lru_cache
 
 from msgspec import Struct, structs
 
-from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
 from cuesta.protocol.report import Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
-from cuesta.reconciler.airtime.ledger import AirtimeClaim
+from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.collars.observing import (
     has_unsaved_escape,
     observe_earlier_report,
@@ -27,6 +27,10 @@ from cuesta.reconciler.collars.observing import (
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
 from cuesta.reconciler.collars.storage_loss import detect_storage_loss
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
+from cuesta.reconciler.downlinks.group_frames import GroupFrames
+from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES
+from cuesta.reconciler.downlinks.server_events import ServerEvents
+from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.estimates.estimator import CompletionEstimator
 from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.links.survey import LinkSurvey, RanchSurvey
@@ -48,12 +52,9 @@ def _read_report(uplink: Uplink) -> Report | None:
 class Commands(Struct, frozen=True, gc=False):
     """Each write recurs with every uplink, duplicates included, until it is resolved."""
 
-    queue_update: QueueUpdate | None
     claims: list[ReceiptClaim]
     storage_loss: StorageLoss | None
     escape_contact: Contact | None = None  # It reports an escape or its end, and must not wait for a batch.
-    airtime_claim: AirtimeClaim | None = None  # It must be paid before `queue_update` is sent.
-    enqueue_at: float | None = None  # `queue_update` must not be sent earlier.
 
 
 class RanchReconciler:
@@ -64,9 +65,14 @@ class RanchReconciler:
             gateways = RanchGateways(GatewayTable(settings))
         self._collars: dict[str, CollarState] = {}
         self.link_survey = LinkSurvey()
-        self._dispatcher = Dispatcher(settings, gateways)
+        self.downlinks = DownlinkTracker(settings)
+        self.group_frames = GroupFrames(settings, gateways, self.downlinks)
+        self._server_events = ServerEvents(settings, gateways, self.downlinks)
+        self._dispatcher = Dispatcher(settings, gateways, self.downlinks)
         self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey, self._collars)
-        self.other_downlinks = self._dispatcher.accounting.other_downlinks
+        self.other_downlinks = (
+            OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
+        )
         self._encoding = settings.encoding
         self._contacted: dict[str, CollarState] = {}
 
@@ -86,33 +92,42 @@ class RanchReconciler:
         """Return whether the collar has fragments to receive."""
         return dev_eui in self._dispatcher.backlog.by_collar
 
-    def update_collar(self, record: CollarRecord) -> QueueUpdate | None:
-        """Add or update a collar, idempotently. Return the removal of a superseded fragment."""
+    def update_collar(self, record: CollarRecord) -> None:
+        """Add or update a collar, idempotently."""
         collar = self._collars.get(record.dev_eui)
         is_new = collar is None
         if collar is None:
             collar = self._collars[record.dev_eui] = CollarState(record)
         # A new key changes the checksum, and ends the backoff of a key mismatch.
-        removal = self._dispatcher.end_delivery(record.dev_eui) if record.key != collar.record.key else None
+        if record.key != collar.record.key:
+            self._dispatcher.end_delivery(record.dev_eui)
         collar.update_record(record)
         if is_new and collar.order.queue_address:  # An edit may have superseded an earlier owner's item.
-            removal = QueueUpdate(collar.order.queue_address, PORT, None)
-        return self._dispatcher.update_target(collar) or removal
+            self.downlinks.inherit_queue(record.dev_eui, collar.order.queue_address)
+            self.downlinks.supersede_queue(record.dev_eui)
+        self._dispatcher.update_target(collar)
 
-    def remove_collar(self, dev_eui: str) -> QueueUpdate | None:
+    def remove_collar(self, dev_eui: str) -> None:
         self._collars.pop(dev_eui, None)
         self._contacted.pop(dev_eui, None)
         self.link_survey.remove_collar(dev_eui)
-        return self._dispatcher.end_delivery(dev_eui)
+        self._dispatcher.end_delivery(dev_eui)
 
     def handle_event(self, event: NetworkEvent, now: float, is_overloaded: bool = False) -> Commands | None:
         collar = self._collars.get(event.dev_eui)
         if collar is None:
             return None
-        self._dispatcher.accounting.sent_events.may_be_refused = is_overloaded
+        self.downlinks.sent_events.may_be_refused = is_overloaded
         if isinstance(event, Uplink):
             return self._handle_uplink(collar, event, now)
-        self._dispatcher.accounting.record_event(collar, event, now)
+        if self.other_downlinks:
+            self.other_downlinks.record_event(event, now, not isinstance(event, Join) and event.is_own(PORT))
+        if isinstance(event, DownlinkSent):
+            self._server_events.record_sent(collar, event, now)
+        elif isinstance(event, DownlinkFailed):
+            self._server_events.record_failure(event)
+        else:
+            self._server_events.record_join(event)
         return None
 
     def needs_commit(self, uplink: Uplink) -> bool:
@@ -122,13 +137,6 @@ class RanchReconciler:
             has_unsaved_escape(collar, uplink, report)
             or bool(collar.list_claims(uplink, report, uplink.received_at))
         )
-
-    def has_queue_item(self, dev_eui: str) -> bool:
-        queues = self._dispatcher.accounting.queues
-        return queues.may_be_queued(dev_eui) and not queues.is_withdrawn(dev_eui)
-
-    def handle_enqueue_failure(self, dev_eui: str, now: float) -> None:
-        self._dispatcher.accounting.record_enqueue_failure(dev_eui, now)
 
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):
@@ -188,13 +196,15 @@ class RanchReconciler:
         report = _read_report(uplink)
         received_at = convert_timestamp(uplink.received_at, now)
         collar.plan_time = max(collar.plan_time, now)
-        queue_update = transfer = storage_loss = None
+        transfer = storage_loss = None
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
-            self._dispatcher.accounting.record_copy(collar, uplink)
+            self._dispatcher.answers.record_receptions(collar, is_new_uplink=False)
+            if self.other_downlinks:
+                self.other_downlinks.record_copy(uplink, collar.receptions)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
-            queue_update = self._apply_new_uplink(collar, uplink, report, received_at, frame_gap)
-            self._dispatcher.accounting.record_answer(collar, uplink, frame_gap)
+            self._apply_new_uplink(collar, uplink, report, now, frame_gap)
+            self._record_answer(collar, uplink, frame_gap)
             transfer = collar.reported_transfer
             if report:
                 observe_latest_report(collar, uplink, report, now)
@@ -210,19 +220,26 @@ class RanchReconciler:
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)
             self._contacted[uplink.dev_eui] = collar  # The periodic write repeats a commit that has failed.
-        if queue_update or claims or storage_loss or contact:
-            airtime_claim = enqueue_at = None
-            reservation = self._dispatcher.accounting.reservations.get_reservation(uplink.dev_eui)
-            if reservation and queue_update and queue_update.payload:
-                airtime_claim = None if reservation.claim.is_paid else reservation.claim
-                enqueue_at = reservation.routes[0].enqueue_at
-            return Commands(queue_update, claims, storage_loss, contact, airtime_claim, enqueue_at)
-        return None
+        return Commands(claims, storage_loss, contact) if claims or storage_loss or contact else None
+
+    def _record_answer(self, collar: CollarState, uplink: Uplink, frame_gap: int) -> None:
+        """Call once it is decided whether a downlink answers the new `uplink`."""
+        queue = self.downlinks.get_queue(uplink.dev_eui)
+        answer = (
+            queue.downlinks[-1] if queue.downlinks and queue.downlinks[-1].state in UNWRITTEN_STATES else None
+        )
+        collar.order.queue_address = uplink.queue_address if answer or queue.may_hold_item else ""
+        if self.other_downlinks:
+            missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
+            self.other_downlinks.record_uplink(
+                uplink, collar.uplink_at, missed_count, answer.reservation if answer else None
+            )
 
     def _apply_new_uplink(
-        self, collar: CollarState, uplink: Uplink, report: Report | None, received_at: float, frame_gap: int
-    ) -> QueueUpdate | None:
-        previous_uplink_at, previous_receptions = collar.uplink_at, collar.receptions
+        self, collar: CollarState, uplink: Uplink, report: Report | None, now: float, frame_gap: int
+    ) -> None:
+        received_at = convert_timestamp(uplink.received_at, now)
+        previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
         collar.apply_uplink(uplink, report, received_at)
@@ -235,11 +252,9 @@ class RanchReconciler:
             or collar.may_have_lost_storage()
             or uplink.dev_eui in self._dispatcher.backlog.by_collar
         ):
-            return None
+            return
         receptions = collar.receptions
         if collar.has_separate_copies:
             # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
             receptions = merge_receptions(receptions, previous_receptions)
-        if received_at != uplink.received_at:
-            uplink = structs.replace(uplink, received_at=received_at)
-        return self._dispatcher.dispatch(collar, uplink, receptions, previous_uplink_at)
+        self._dispatcher.dispatch(collar, uplink, receptions, previous_timestamp, now)

@@ -4,10 +4,10 @@ from dataclasses import dataclass
 from enum import StrEnum
 from functools import cached_property
 from math import inf
-from typing import Literal
 
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
+from cuesta.lorawan.server_profiles import SERVER_PROFILES, ServerName, ServerProfile
 
 
 class SchedulerName(StrEnum):
@@ -24,10 +24,10 @@ class EncodingName(StrEnum):
 
 @dataclass(frozen=True, eq=False)  # Hashed by identity, because each uplink uses it as a cache key.
 class DeliverySettings:
-    network_server: Literal["tts", "chirpstack"] = "tts"
+    network_server: ServerName = "tts"
     region: RegionName = "EU868"
     rx2_spreading_factor: int = 9
-    rx1_delay_s: int = 5  # Of The Things Stack. With 0, no enqueue is delayed to select RX2.
+    rx1_delay_s: int = 5  # Of the devices. With 0, no enqueue is delayed to select RX2.
     rx_window: int = 0  # ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
     max_downlinks_per_minute: int = 0  # Per gateway. With 0, each gateway's limit is learned, if it has one.
     duty_cycle_model: DutyCycleModel = "sliding_hour"
@@ -49,9 +49,8 @@ class DeliverySettings:
         return self.max_downlinks_per_minute / 60 or inf
 
     @cached_property
-    def can_remove_items(self) -> bool:
-        """Whether a removal can precede the answer to an uplink. The Things Stack needs four requests."""
-        return self.network_server == "chirpstack"
+    def profile(self) -> ServerProfile:
+        return SERVER_PROFILES[self.network_server]
 
     @cached_property
     def must_enforce_duty_cycle(self) -> bool:
@@ -61,10 +60,10 @@ class DeliverySettings:
 
     @cached_property
     def reads_downlink_counters(self) -> bool:
-        return self.must_enforce_duty_cycle and self.network_server == "chirpstack"
+        return self.must_enforce_duty_cycle and self.profile.has_downlink_counters
 
     @cached_property
     def is_duty_cycle_enforced(self) -> bool:
         if self.network_enforces_duty_cycle is None:
-            return self.network_server == "tts" or self.basics_station
+            return self.profile.enforces_duty_cycle or self.basics_station
         return self.network_enforces_duty_cycle

@@ -13,6 +13,7 @@ from cuesta.server.gateways import leases, links
 from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.peers import NodeStatus, Peers
+from cuesta.server.network_server import NetworkServer
 from cuesta.server.observability.gauges import StateCollector
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
@@ -27,7 +28,7 @@ from cuesta.server.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMon
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.server.webhooks.directory import Directory
-from cuesta.server.webhooks.downlinks import Downlinks
+from cuesta.server.webhooks.downlinks import QueueWriters
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Ingestion
@@ -57,10 +58,12 @@ class Node:
         self._is_registered = self._is_draining = self._has_clock_fault = False
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
-        self._downlinks = Downlinks(settings, tasks, metrics)
+        self.network_server = NetworkServer(settings, tasks, metrics)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         ownership = Ownership(settings.node_address)
-        self.ranches = ranches = Ranches(settings, database, ownership, tasks, self._downlinks.send_removals)
+        self.ranches = ranches = Ranches(
+            settings, database, ownership, tasks, lambda ranch: self.queue_writers.start_removals(ranch)
+        )
         self.peers = peers = Peers(settings, tasks, self.get_status, self._update_ring)
         self.directory = Directory(database, ranches, peers, tasks)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
@@ -71,17 +74,17 @@ class Node:
         receipts = Receipts(database, settings.fleet_key, tasks, metrics, settings.batch_interval_s)
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self.clock)
+        self.queue_writers: QueueWriters = QueueWriters(
+            self.network_server, self._leases, self.clock, tasks, metrics
+        )
         ingestion = Ingestion(
             ranches,
             receipts,
-            self._downlinks,
-            self._leases,
-            CounterReads(settings.delivery, ranches, self._downlinks, tasks, self.clock),
+            self.queue_writers,
+            CounterReads(settings.delivery, ranches, self.network_server, tasks, self.clock),
             self._loop_monitor,
             peers,
-            metrics,
             self.clock,
-            tasks,
         )
         webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
         router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
@@ -167,7 +170,7 @@ class Node:
                     await remove_node(self.database, self.settings.node_address)
         await self.database.close()
         await self.tasks.aclose()  # A change notification may have started a load.
-        await self._downlinks.aclose()
+        await self.network_server.aclose()
         await self.peers.aclose()
 
     def _may_sleep(self) -> bool:
@@ -175,7 +178,7 @@ class Node:
         return not (
             self.database.operation_count
             or self.ranches.load_count
-            or self._downlinks.replacement_count
+            or self.network_server.removal_count
             or self.interactive_request_count
         )
 

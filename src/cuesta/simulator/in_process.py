@@ -18,6 +18,8 @@ from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.downlinks.machine import Signal
+from cuesta.reconciler.downlinks.tracker import DownlinkTracker, Wakeup
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.simulator.scenario import Scenario
@@ -47,7 +49,7 @@ class CellRun:
             each.other_downlinks for each in self.reconcilers.values() if each.other_downlinks
         ]
         self._parse_webhook = _PARSERS[settings.network_server]
-        self._delayed_updates: deque[tuple[float, RanchReconciler, str, QueueUpdate | None]] = deque()
+        self._delayed_updates: deque[tuple[float, DownlinkTracker, Wakeup]] = deque()
         self._receipts: set[tuple[str, int]] = set()
         self._histories: dict[tuple[str, str], list[Assignment]] = defaultdict(list)
         self._initial_records = {
@@ -70,7 +72,9 @@ class CellRun:
                     self._handle_webhook(output)
                     self._read_counters()
             while updates and updates[0][0] <= cell.time_s:
-                self._update_queue(*updates.popleft()[1:])
+                _, tracker, wakeup = updates.popleft()
+                tracker.record_due(wakeup)
+                self._write_queue(tracker, wakeup.queue_key)
 
     def save_edit(self, edit: PlannedEdit, fence: Fence) -> None:
         now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
@@ -85,10 +89,10 @@ class CellRun:
         for record in self._initial_records[edit.ranch_id, edit.herd_id]:
             held = [item.fence for item in reversed(past) if (record.dev_eui, item.version) in self._receipts]
             held_fences = tuple(dict.fromkeys([*held, *record.held_fences]))
-            removal = reconciler.update_collar(
+            reconciler.update_collar(
                 structs.replace(record, assignments=assignments, held_fences=held_fences)
             )
-            self._update_queue(reconciler, record.dev_eui, removal)
+        self._start_writes(reconciler.downlinks)
         estimate = reconciler.estimator.estimate_version(assignment.version, now)
         prediction = (
             PredictedTimes(*(edit.at_s + duration_s for duration_s in estimate)) if estimate else None
@@ -99,14 +103,10 @@ class CellRun:
         reconciler = self.reconcilers[webhook.ranch_id]
         event = self._parse_webhook(webhook.body, webhook.content_type.encode(), webhook.query.encode())
         if event and (commands := reconciler.handle_event(event, EPOCH + webhook.time_s)):
-            arguments = reconciler, webhook.dev_eui, commands.queue_update
-            if commands.enqueue_at:
-                self._delayed_updates.append((commands.enqueue_at - EPOCH, *arguments))
-            else:
-                self._update_queue(*arguments)
             for claim in commands.claims:
                 reconciler.resolve_claim(claim, ClaimResult.RECORDED)
                 self._receipts.add((claim.dev_eui, claim.version))
+        self._start_writes(reconciler.downlinks)
         self.cell.complete_webhook(webhook, succeeded=True)
 
     def _read_counters(self) -> None:
@@ -118,17 +118,35 @@ class CellRun:
                     downlinks.record_counters(dev_eui, DownlinkCounters(response.downlink_counter, 0), now)
             downlinks.new_dev_euis.clear()
 
-    def _update_queue(self, reconciler: RanchReconciler, dev_eui: str, update: QueueUpdate | None) -> None:
-        if update is None:
-            return
+    def _start_writes(self, tracker: DownlinkTracker) -> None:
+        for wakeup in tracker.drain_wakeups():
+            if wakeup.due_at:
+                self._delayed_updates.append((wakeup.due_at - EPOCH, tracker, wakeup))
+            else:
+                self._write_queue(tracker, wakeup.queue_key)
+
+    def _write_queue(self, tracker: DownlinkTracker, queue_key: str) -> None:
+        now = EPOCH + self.cell.time_s
+        while write := tracker.get_next_write(queue_key, now):
+            assert isinstance(write.request, QueueUpdate)
+            tracker.record_write(write, Signal.WRITE_STARTED, now)
+            signal = self._update_queue(queue_key, write.request, precedes_enqueue=write.downlink_id > 0)
+            tracker.record_write(write, signal, now)
+            if not write.downlink_id:
+                return
+
+    def _update_queue(self, dev_eui: str, update: QueueUpdate, precedes_enqueue: bool) -> Signal:
+        """No time passes between two requests here, so an enqueue includes the deletion that precedes it."""
         item_id, items = get_item_id(dev_eui), []
+        is_queued = any(item.port == update.port for item in self.cell.get_queue(dev_eui))
         if update.payload:
             items.append(QueueItem(update.port, update.payload, "HIGH", item_id, update.expires_at or 0))
-        is_queued = any(item.port == update.port for item in self.cell.get_queue(dev_eui))
-        if is_queued and items and not (self._settings.can_remove_items or update.must_replace):
-            return
-        if self.cell.update_queue(QueueRequest(dev_eui, items, False, item_id * is_queued)).status != 200:
-            reconciler.handle_enqueue_failure(dev_eui, EPOCH + self.cell.time_s)
+        elif is_queued and not self._settings.profile.can_delete_items:
+            return Signal.QUEUE_OCCUPIED
+        elif precedes_enqueue or not is_queued:
+            return Signal.WRITE_ACCEPTED
+        response = self.cell.update_queue(QueueRequest(dev_eui, items, False, item_id * is_queued))
+        return Signal.WRITE_ACCEPTED if response.status == 200 else Signal.WRITE_REFUSED
 
 
 def _build_record(collar: CollarLayout) -> CollarRecord:

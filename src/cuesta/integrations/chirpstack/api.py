@@ -12,6 +12,7 @@ from cuesta.integrations.errors import (
     NetworkServerUnavailableError,
     NotFoundError,
     RateLimitedError,
+    ServiceRefusedError,
 )
 
 
@@ -21,7 +22,7 @@ class InternalError(NetworkServerError):
 
 _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.NOT_FOUND: NotFoundError,
-    grpc.StatusCode.UNAVAILABLE: NetworkServerUnavailableError,
+    grpc.StatusCode.UNAVAILABLE: ServiceRefusedError,
     grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
     grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,  # The server's report of an expired deadline.
     grpc.StatusCode.RESOURCE_EXHAUSTED: RateLimitedError,

@@ -9,7 +9,7 @@ from google.protobuf.message import DecodeError
 
 from cuesta.integrations.chirpstack.api import InternalError, convert_status
 from cuesta.integrations.chirpstack.queue_items import get_item_id
-from cuesta.integrations.errors import NetworkServerError, NetworkServerUnavailableError, NotFoundError
+from cuesta.integrations.errors import NetworkServerError, NotFoundError, QueueOccupiedError, convert_os_error
 from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
@@ -24,15 +24,11 @@ class ChirpStackQueueApi:
     def get_application_id(self, queue_address: str) -> None:
         """ChirpStack has no rate limits, though a proxy in front of it may."""
 
-    async def update_queue(self, update: QueueUpdate) -> None:
-        if update.payload is not None and not update.may_be_queued:
-            with suppress(InternalError):  # Another node's item is still queued.
-                return await self._enqueue_item(update)
+    async def clear_queue(self, update: QueueUpdate) -> None:
         dev_eui = update.queue_address
         with suppress(NotFoundError):
             request = api.DeleteDeviceQueueItemRequest(dev_eui=dev_eui, id=get_item_id(dev_eui))
             await self._send_request("/api.DeviceService/DeleteQueueItem", request)
-        return None if update.payload is None else await self._enqueue_item(update)
 
     async def fetch_counters(self, dev_eui: str) -> DownlinkCounters:
         request = api.GetDeviceActivationRequest(dev_eui=dev_eui.lower())
@@ -46,14 +42,17 @@ class ChirpStackQueueApi:
     async def aclose(self) -> None:
         self._client.close()
 
-    async def _enqueue_item(self, update: QueueUpdate) -> None:
+    async def enqueue_item(self, update: QueueUpdate) -> None:
         request = api.EnqueueDeviceQueueItemRequest()
         item = request.queue_item
         item.id, item.dev_eui = get_item_id(update.queue_address), update.queue_address
         item.f_port, item.data = update.port, update.payload
         if update.expires_at is not None:
             item.expires_at.seconds, item.expires_at.nanos = divmod(int(update.expires_at * 1e9), 10**9)
-        await self._send_request("/api.DeviceService/Enqueue", request)
+        try:
+            await self._send_request("/api.DeviceService/Enqueue", request)
+        except InternalError as error:
+            raise QueueOccupiedError(str(error)) from None
 
     async def _send_request(self, method_path: str, request: Any) -> bytes:
         try:
@@ -62,4 +61,4 @@ class ChirpStackQueueApi:
             code = _STATUS_CODES.get(error.code, grpc.StatusCode.UNKNOWN)
             raise convert_status(self._url, request, code, str(error)) from None
         except OSError as error:
-            raise NetworkServerUnavailableError(f"{self._url}{method_path} failed: {error}") from error
+            raise convert_os_error(f"{self._url}{method_path}", error) from error

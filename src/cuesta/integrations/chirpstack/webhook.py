@@ -18,10 +18,23 @@ from msgspec import Struct
 from cuesta.integrations import fields
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.errors import WebhookError
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Reception, Uplink
+from cuesta.lorawan.events import (
+    DownlinkFailed,
+    DownlinkSent,
+    FailureKind,
+    Join,
+    NetworkEvent,
+    Reception,
+    Uplink,
+)
 
 _PROTOBUF_CONTENT_TYPE = b"application/octet-stream"
-_DOWNLINK_FAILURE_CODES = frozenset({"DOWNLINK_PAYLOAD_SIZE", "DOWNLINK_GATEWAY", "F_CNT_DOWN", "EXPIRED"})
+_FAILURE_KINDS = {
+    "DOWNLINK_PAYLOAD_SIZE": FailureKind.ITEM,
+    "F_CNT_DOWN": FailureKind.ITEM,
+    "DOWNLINK_GATEWAY": FailureKind.GATEWAY,
+    "EXPIRED": FailureKind.EXPIRED,
+}
 _LOG_CODE_NAMES = {number: name for name, number in integration.LogCode.items()}
 _EVENT_PARAMETER = re.compile(rb"(?:^|&)event=([^&]*)")
 # A roaming partner may withhold its gateway's id.
@@ -142,11 +155,13 @@ class _LogEvent(_Message, frozen=True):
     context: _LogContext = _LogContext()
 
     def to_event(self) -> DownlinkFailed | None:
-        if self.code not in _DOWNLINK_FAILURE_CODES:
+        if self.code not in _FAILURE_KINDS:
             return None
         dev_eui = self.device_info.dev_eui.upper()
         is_foreign = self.device_info.is_foreign_item(self.context.queue_item_id)
-        return DownlinkFailed(dev_eui, self.time.timestamp(), self.code, has_foreign_id=is_foreign)
+        return DownlinkFailed(
+            dev_eui, self.time.timestamp(), self.code, _FAILURE_KINDS[self.code], has_foreign_id=is_foreign
+        )
 
 
 class _JoinEvent(_Message, frozen=True):

@@ -15,6 +15,8 @@ from cuesta.integrations.errors import (
     NotFoundError,
     PermissionDeniedError,
     RateLimitedError,
+    ServiceRefusedError,
+    convert_os_error,
 )
 from cuesta.network.http1 import Http1Client
 
@@ -26,6 +28,7 @@ _ERROR_TYPES: dict[int, type[NetworkServerError]] = {
     HTTPStatus.CONFLICT: AlreadyExistsError,
     HTTPStatus.FORBIDDEN: PermissionDeniedError,
     HTTPStatus.NOT_FOUND: NotFoundError,
+    HTTPStatus.GATEWAY_TIMEOUT: NetworkServerUnavailableError,
 }
 # A limit is a rate per minute, so even the lowest admits a request within this time.
 MAX_RATE_LIMIT_WAIT_S = 120.0
@@ -63,7 +66,7 @@ class TtsApi:
                 method.encode(), target.encode(), b"application/json", content, self._timeout_s
             )
         except OSError as error:
-            raise NetworkServerUnavailableError(f"{method} {self._url}{target} failed: {error}") from error
+            raise convert_os_error(f"{method} {self._url}{target}", error) from error
         status, content = response.status, response.body
         if status < HTTPStatus.MULTIPLE_CHOICES:
             return content
@@ -71,9 +74,10 @@ class TtsApi:
         if status == HTTPStatus.TOO_MANY_REQUESTS:
             retry_after = response.get_header(b"x-rate-limit-retry") or b""
             raise RateLimitedError(message, int(retry_after) if retry_after.isdigit() else 0)
-        if status >= HTTPStatus.INTERNAL_SERVER_ERROR:
-            raise NetworkServerUnavailableError(message)
-        raise _ERROR_TYPES.get(status, NetworkServerError)(message)
+        default_type = (
+            ServiceRefusedError if status >= HTTPStatus.INTERNAL_SERVER_ERROR else NetworkServerError
+        )
+        raise _ERROR_TYPES.get(status, default_type)(message)
 
     async def fetch_json(self, path: str) -> dict[str, Any]:
         content = await self.send_request("GET", path)

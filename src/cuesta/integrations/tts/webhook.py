@@ -12,9 +12,11 @@ from msgspec import Struct
 
 from cuesta.integrations import fields
 from cuesta.integrations.errors import WebhookError
+from cuesta.integrations.tts.correlation import find_downlink_id
 from cuesta.lorawan.events import (
     DownlinkFailed,
     DownlinkSent,
+    FailureKind,
     Join,
     NetworkEvent,
     PathRank,
@@ -95,6 +97,7 @@ class _Error(_Message, frozen=True):
 
 class _Downlink(_Message, frozen=True):
     f_port: fields.Port | None = None
+    correlation_ids: tuple[str, ...] = ()
 
 
 class _DownlinkFailure(_Message, frozen=True):
@@ -119,7 +122,9 @@ FIELD_MASK_PATHS = (
     "simulated",
     *(f"up.uplink_message.{name}" for name in _UplinkMessage.__struct_fields__),
     "up.downlink_sent.f_port",
+    "up.downlink_sent.correlation_ids",
     "up.downlink_failed.downlink.f_port",
+    "up.downlink_failed.downlink.correlation_ids",
     "up.downlink_failed.error.name",
     "up.join_accept.received_at",
 )
@@ -130,6 +135,7 @@ _CONSTRAINT_RANKS: dict[str | int, PathRank] = {
 }
 _INVALID_ID_CHARACTER = re.compile(r"[^0-9A-Za-z_@.-]")
 _MAX_GATEWAY_ID_LENGTH = 64
+_MAX_REASON_LENGTH = 100
 
 # Not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
 _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
@@ -160,11 +166,21 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             list(map(_convert_reception, uplink.rx_metadata)),
             uplink.session_key_id + ids.dev_addr,
         )
-    if message.downlink_sent is not None:
-        return DownlinkSent(dev_eui, _get_server_time(message.received_at), port=message.downlink_sent.f_port)
+    if (item := message.downlink_sent) is not None:
+        return DownlinkSent(
+            dev_eui,
+            _get_server_time(message.received_at),
+            port=item.f_port,
+            downlink_id=find_downlink_id(item.correlation_ids),
+        )
     if (failure := message.downlink_failed) is not None:
         return DownlinkFailed(
-            dev_eui, _get_server_time(message.received_at), failure.error.name, port=failure.downlink.f_port
+            dev_eui,
+            _get_server_time(message.received_at),
+            failure.error.name[:_MAX_REASON_LENGTH],
+            FailureKind.GATEWAY if failure.error.name == "transmission" else FailureKind.ITEM,
+            port=failure.downlink.f_port,
+            downlink_id=find_downlink_id(failure.downlink.correlation_ids),
         )
     if message.join_accept is not None:
         return Join(dev_eui)

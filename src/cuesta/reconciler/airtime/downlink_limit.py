@@ -88,7 +88,7 @@ class DownlinkLimitEstimator:
         self.limit = next(limit for limit, penalty in pairs if penalty <= max_penalty)
 
 
-def record_outcome(estimators: Sequence[DownlinkLimitEstimator], time: float, is_sent: bool) -> None:
+def update_limits(estimators: Sequence[DownlinkLimitEstimator], time: float, is_sent: bool) -> None:
     """Record an attempt at `time` for which the server tried the gateways of `estimators`, in order."""
     penalties, no_limit_penalty = [], 0.0 if is_sent else 1.0
     # Any one of the gateways may have a higher limit.

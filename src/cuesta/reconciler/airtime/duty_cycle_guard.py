@@ -1,28 +1,24 @@
-"""What the backend must do to keep the duty cycle behind a ChirpStack whose gateways do not enforce it.
+"""What the backend must reserve to keep the duty cycle where neither the server nor its gateways do.
 
 A queue item outlives the node that enqueued it, and a later uplink can take it through another gateway,
-sub-band and data rate. So an item normally expires before the next uplink, and its claim covers the server's
-choices for this one. Where enqueues miss their windows, an item is carried over instead, and its claim covers
-every gateway that has heard the collar, in every sub-band, at the slowest data rate.
+sub-band and data rate. So an item normally expires before the next uplink, and its reservation covers the
+server's choices for this one. Where enqueues miss their windows, an item lasts longer, and its reservation
+covers every gateway that has heard the collar, in every sub-band, at the slowest data rate.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
-from math import inf
 
 from msgspec import Struct, field
 
-from cuesta.lorawan.duty_cycle import HOUR_S
-from cuesta.lorawan.events import Reception
 from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.airtime.ledger import (
+    FRAME_CHARGE_DURATION_S,
     LEASE_CHARGE_DURATION_S,
     MAX_ITEM_LIFETIME_S,
-    TRANSMIT_DELAY_S,
-    AirtimeClaim,
 )
+from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.links.routes import Router
 from cuesta.reconciler.links.windows import Window, list_slowest_windows
 from cuesta.reconciler.settings import DeliverySettings
 
@@ -37,67 +33,67 @@ class _CollarHistory(Struct):
 
 
 class DutyCycleGuard:
-    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, router: Router) -> None:
-        self.may_carry_over = True
-        self._carry_over_refused_since = inf
-        self._now = self._next_test_at = 0.0
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
+        self._next_test_at = 0.0
         self._test_interval_s = _MIN_TEST_INTERVAL_S
         self._settings = settings
         self._gateways = gateways
-        self._router = router
         self._histories: defaultdict[str, _CollarHistory] = defaultdict(_CollarHistory)
         self._has_separate_copies = False  # A webhook then names only one of the server's choices.
 
-    def record_uplink(self, collar: CollarState) -> None:
-        # Other traffic can fill one account of a carried-over claim for ever. Both lifetimes then alternate.
-        refused_s = max(collar.uplink_at - self._carry_over_refused_since, 0.0)
-        self.may_carry_over = refused_s // LEASE_CHARGE_DURATION_S % 2 == 0
+    def record_receptions(self, collar: CollarState, is_new_uplink: bool) -> None:
+        self._has_separate_copies |= collar.has_separate_copies
         history = self._histories[collar.record.dev_eui]
-        history.uplink_count += 1
-        self._now = collar.uplink_at
+        history.uplink_count += is_new_uplink
         history.gateway_ids.update(reception.gateway_id for reception in collar.receptions)
 
-    def record_copy(self, collar: CollarState) -> None:
-        self._has_separate_copies |= collar.has_separate_copies
-        if history := self._histories.get(collar.record.dev_eui):
-            history.gateway_ids.update(reception.gateway_id for reception in collar.receptions)
-
-    def select_lifetime_s(self, dev_eui: str, is_late: bool) -> float:
-        """A collar's first uplink admits no carried-over item, so a few test whether `is_late` holds."""
-        if not is_late:
-            self._test_interval_s = _MIN_TEST_INTERVAL_S
-            return ITEM_LIFETIME_S
-        if self._histories[dev_eui].uplink_count >= _MIN_KNOWN_UPLINK_COUNT or self._now < self._next_test_at:
-            return MAX_ITEM_LIFETIME_S
-        self._next_test_at = self._now + self._test_interval_s
-        self._test_interval_s *= 2
-        return ITEM_LIFETIME_S
-
-    def claim_airtime(
+    def extend_reservation(
         self,
+        reservation: Reservation,
         collar: CollarState,
-        candidates: Sequence[Reception],
+        windows: Sequence[Window],
+        payload_bytes: int,
+        are_items_late: bool,
+    ) -> float:
+        """Make `reservation` cover every way to send the item. Return its lifetime, or 0 if none fits."""
+        can_expire, now = self._settings.profile.can_expire_items, collar.uplink_at
+        if are_items_late or not can_expire:
+            slowest_windows = list_slowest_windows(self._settings)
+            if self._cover_windows(reservation, collar, slowest_windows, payload_bytes, MAX_ITEM_LIFETIME_S):
+                self._next_test_at = now + LEASE_CHARGE_DURATION_S
+                return MAX_ITEM_LIFETIME_S
+            if now < self._next_test_at or not can_expire:
+                return 0.0
+            # While no long-lived item fits, ever rarer short-lived ones test whether they are still late.
+            self._next_test_at = now + self._test_interval_s
+            self._test_interval_s = min(2 * self._test_interval_s, LEASE_CHARGE_DURATION_S)
+        else:
+            self._test_interval_s = _MIN_TEST_INTERVAL_S
+        is_covered = self._cover_windows(reservation, collar, windows, payload_bytes, ITEM_LIFETIME_S)
+        return ITEM_LIFETIME_S if is_covered else 0.0
+
+    def _cover_windows(
+        self,
+        reservation: Reservation,
+        collar: CollarState,
         windows: Sequence[Window],
         payload_bytes: int,
         lifetime_s: float,
-    ) -> AirtimeClaim | None:
-        """Return the unpaid claim of an item that expires after `lifetime_s`, or None if it does not fit."""
+    ) -> bool:
         history, now = self._histories[collar.record.dev_eui], collar.uplink_at
-        gateway_ids = {reception.gateway_id for reception in candidates}
-        if lifetime_s == MAX_ITEM_LIFETIME_S or self._has_separate_copies:
+        covers_later_uplinks = lifetime_s > ITEM_LIFETIME_S
+        gateway_ids = {gateway.gateway_id for gateway in reservation.candidates}
+        if covers_later_uplinks or self._has_separate_copies:
             if history.uplink_count < _MIN_KNOWN_UPLINK_COUNT:
-                return None
+                return False
             gateway_ids |= history.gateway_ids
-        if lifetime_s == MAX_ITEM_LIFETIME_S:
-            windows = list_slowest_windows(self._settings)
-            self._carry_over_refused_since = min(self._carry_over_refused_since, now)
-        claim = AirtimeClaim({}, now + lifetime_s + TRANSMIT_DELAY_S + HOUR_S)
+        airtimes_s = {}
         for gateway in map(self._gateways.table.__getitem__, sorted(gateway_ids)):
             for window in windows:
                 airtime_s = window.compute_airtime_s(min(payload_bytes, window.payload_limit))
-                if airtime_s > self._router.get_free_airtime_s(gateway, window, now):
-                    return None
-                claim.airtimes_s[gateway.get_account(window.sub_band)] = airtime_s
-        if lifetime_s == MAX_ITEM_LIFETIME_S:
-            self._carry_over_refused_since = inf
-        return claim
+                if airtime_s > self._gateways.get_free_airtime_s(gateway, window.sub_band, now):
+                    return False
+                airtimes_s[gateway.get_account(window.sub_band)] = airtime_s
+        reservation.airtimes_s, reservation.covers_later_uplinks = airtimes_s, covers_later_uplinks
+        reservation.charged_until = now + lifetime_s + FRAME_CHARGE_DURATION_S
+        return True

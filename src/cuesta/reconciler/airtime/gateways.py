@@ -12,7 +12,7 @@ from cuesta.lorawan.events import Location, Reception
 from cuesta.lorawan.regions import SubBand
 from cuesta.reconciler.airtime.downlink_limit import DownlinkLimitEstimator
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
-from cuesta.reconciler.airtime.transmit_schedule import TransmitSchedule
+from cuesta.reconciler.airtime.transmit_schedule import Frame, TransmitSchedule
 from cuesta.reconciler.links.uplink_loss import RecentMean
 from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplinks
 from cuesta.reconciler.settings import DeliverySettings
@@ -41,7 +41,7 @@ class Gateway:
         self.frame_gap = RecentMean()
         self.pending_fragment_count = 0  # Of all ranches.
         self.neighbours: set[Gateway] = set()  # They have heard an uplink that this one could answer.
-        self.schedule = TransmitSchedule()
+        self.schedule = TransmitSchedule(settings.basics_station or settings.duty_cycle_model == "off_time")
         self.accounts: dict[SubBand, AirtimeAccount] = {}
         self.limit_estimator = DownlinkLimitEstimator()
         self.duty_cycle_interval_s = RecentMean(0.0)  # Between fragments, if only the duty cycle limits them.
@@ -74,7 +74,15 @@ class Gateway:
 
     def get_free_frame_count(self, time: float) -> float:
         limit = self.downlink_limit
-        return limit if limit == inf else limit - self.schedule.count_frames(time - MINUTE_S)
+        return limit if limit == inf else limit - self.schedule.count_busiest_minute(time)
+
+    def find_interference(self, frame: Frame) -> Frame | None:
+        """Return a neighbour's frame that overlaps `frame` on its channel, preferably a multicast one."""
+        overlaps = [
+            each.schedule.find_overlap(frame.start, frame.airtime_s, frame.channel)
+            for each in self.neighbours
+        ]
+        return max(filter(None, overlaps), key=lambda other: other.is_multicast, default=None)
 
     def get_account(self, sub_band: SubBand) -> AirtimeAccount:
         account = self.accounts.get(sub_band)
@@ -165,3 +173,6 @@ class RanchGateways(dict[str, GatewayLink]):
         if sub_band.duty_cycle < 1:
             self.account_use_times[account] = now
         return account
+
+    def get_free_airtime_s(self, gateway: Gateway, sub_band: SubBand, now: float) -> float:
+        return self.use_account(gateway, sub_band, now).get_free_s(now)

@@ -10,8 +10,6 @@ spent, so a node that fails, or that cannot report, never makes them exceed the 
 from collections.abc import Iterable
 from math import ceil, inf, sqrt
 
-from msgspec import Struct
-
 from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import SubBand
@@ -73,8 +71,7 @@ class AirtimeAccount:
         self.paid_from_reserve = Charges()
         self.unread = Charges()  # Frames that the network server may just have sent by itself.
         self._variance = Charges()  # Of `own`, in square seconds.
-        self.paid_claim_s = self.unpaid_claim_s = 0.0  # The latest of each.
-        self.last_frame = (-inf, 0.0)  # Its start and airtime, which set an off time.
+        self.paid_airtime_s = self.unpaid_airtime_s = 0.0  # Of the latest such reservations.
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
         self._max_lease_s = MAX_LEASE_FRACTION * self.allowance_s * is_leased
@@ -106,6 +103,20 @@ class AirtimeAccount:
     def get_lease_s(self, now: float) -> float:
         return self.lease_s if now < self._lease_expires_at else 0.0
 
+    def can_pay(self, airtime_s: float, now: float, reserve_fraction: float) -> bool:
+        return (
+            airtime_s <= self.get_lease_s(now)
+            or airtime_s + self.paid_from_reserve.get_total_s(now) <= reserve_fraction * self.allowance_s
+        )
+
+    def pay_airtime(self, airtime_s: float, now: float, charged_until: float) -> None:
+        self.own.add_charge(charged_until, airtime_s)
+        self.paid_airtime_s, self.unpaid_airtime_s = airtime_s, 0.0
+        if airtime_s > self.get_lease_s(now):
+            self.paid_from_reserve.add_charge(charged_until, airtime_s)
+        else:
+            self.lease_s -= airtime_s
+
     def needs_report(self, now: float, used_at: float) -> bool:
         if used_at < self._reported_at - TRANSMIT_DELAY_S:
             return False
@@ -113,10 +124,10 @@ class AirtimeAccount:
         return is_lease_low or now >= self._reported_at + _REPORT_INTERVAL_S
 
     def _compute_request_s(self, now: float) -> float:
-        # One large claim must not make the next lease large.
-        spent_s = max(self.own.get_total_s(now) - self.paid_claim_s, 0.0)
+        # One large reservation must not make the next lease large.
+        spent_s = max(self.own.get_total_s(now) - self.paid_airtime_s, 0.0)
         spare_s = min(MIN_LEASE_FRACTION * self.allowance_s + spent_s, self.get_free_s(now) / 2)
-        return min(self.unpaid_claim_s + max(spare_s, 0.0), self._max_lease_s)
+        return min(self.unpaid_airtime_s + max(spare_s, 0.0), self._max_lease_s)
 
     def build_report(self, now: float, is_in_use: bool) -> AirtimeReport:
         """Request a lease if `is_in_use`, and otherwise give it up."""
@@ -143,48 +154,3 @@ class AirtimeAccount:
         if self._max_lease_s:
             self.lease_s += grant.lease_s - report.held_lease_s
             self._lease_expires_at = report.now + LEASE_DURATION_S
-
-
-class AirtimeClaim(Struct, gc=False):
-    """The airtime that one queue item can take from each account."""
-
-    airtimes_s: dict[AirtimeAccount, float]
-    expires_at: float
-    is_paid: bool = False
-    is_released: bool = False
-
-    @property
-    def is_charged(self) -> bool:
-        return self.is_paid and not self.is_released
-
-    def pay_airtime(self, now: float, reserve_fraction: float = 0.0) -> bool:
-        """Charge all accounts or none, and return whether the item may be enqueued.
-
-        An account whose lease is too small pays from this node's `reserve_fraction` of its allowance.
-        """
-        if self.is_paid or self.is_released:
-            return not self.is_released
-        for account, airtime_s in self.airtimes_s.items():
-            account.unpaid_claim_s = airtime_s
-        for account, airtime_s in self.airtimes_s.items():
-            if airtime_s > account.get_lease_s(now) and (
-                airtime_s + account.paid_from_reserve.get_total_s(now)
-                > reserve_fraction * account.allowance_s
-            ):
-                return False
-        for account, airtime_s in self.airtimes_s.items():
-            account.own.add_charge(self.expires_at, airtime_s)
-            account.paid_claim_s, account.unpaid_claim_s = airtime_s, 0.0
-            if airtime_s > account.get_lease_s(now):
-                account.paid_from_reserve.add_charge(self.expires_at, airtime_s)
-            else:
-                account.lease_s -= airtime_s
-        self.is_paid = True
-        return True
-
-    def release_airtime(self) -> None:
-        """Call only if the item can no longer be sent. The next lease makes the airtime usable again."""
-        if self.is_paid and not self.is_released:
-            for account, airtime_s in self.airtimes_s.items():
-                account.own.add_charge(self.expires_at, -airtime_s)
-        self.is_released = True

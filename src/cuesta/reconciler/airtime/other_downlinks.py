@@ -13,16 +13,17 @@ from msgspec import Struct
 from cuesta.lorawan.events import DownlinkCounters, DownlinkSent, Join, NetworkEvent, Reception, Uplink
 from cuesta.lorawan.regions import REGIONS
 from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
-from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, AirtimeClaim
-from cuesta.reconciler.links.routes import list_chirpstack_candidates
-from cuesta.reconciler.links.windows import Window, find_window, list_windows
+from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S
+from cuesta.reconciler.airtime.reservation import Reservation
+from cuesta.reconciler.links.routes import list_candidates
+from cuesta.reconciler.links.windows import Window, find_reported_window, list_windows
 from cuesta.reconciler.settings import DeliverySettings
 
 READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 MAX_DEVICE_COUNT = 200_000
 # Payloads of data frames as long as a frame with 15 bytes of MAC commands, and as a join accept.
 _MAC_FRAME_PAYLOAD_BYTES = 14
-JOIN_ACCEPT_PAYLOAD_BYTES = 20
+_JOIN_ACCEPT_PAYLOAD_BYTES = 20
 _UPLINKS_PER_HOUR = 12
 
 
@@ -31,11 +32,11 @@ class _UnreadUplink(Struct, gc=False):
     timestamp: float  # On the network server's clock.
     gateways: tuple[Gateway, ...]  # The server selects one at random.
     window: Window
-    claim: AirtimeClaim | None  # That of the fragment that should answer it.
+    reservation: Reservation | None  # That of the fragment that should answer it.
 
     def add_unread_airtime(self, sign: int) -> None:
         airtime_s = sign * self.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
-        for gateway in () if self.claim else self.gateways:
+        for gateway in () if self.reservation else self.gateways:
             charges = gateway.get_account(self.window.sub_band).unread
             charges.add_charge(self.received_at + FRAME_CHARGE_DURATION_S, airtime_s)
 
@@ -62,7 +63,11 @@ class OtherDownlinks:
         self._devices: dict[str, _Device] = {}
 
     def record_uplink(
-        self, uplink: Uplink, received_at: float, missed_count: int = 0, claim: AirtimeClaim | None = None
+        self,
+        uplink: Uplink,
+        received_at: float,
+        missed_count: int = 0,
+        reservation: Reservation | None = None,
     ) -> None:
         """`missed_count` uplinks directly before this one have reached no node."""
         device = self._get_device(uplink.dev_eui)
@@ -79,7 +84,7 @@ class OtherDownlinks:
         channel = uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz
         if uplink.receptions and (windows := list_windows(self._settings, *channel)):
             gateways = self._list_gateways(uplink.receptions, uplink.spreading_factor)
-            unread = _UnreadUplink(received_at, uplink.received_at, gateways, windows[0], claim)
+            unread = _UnreadUplink(received_at, uplink.received_at, gateways, windows[0], reservation)
             unread.add_unread_airtime(1)
             if device.unread_uplinks:
                 self._pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
@@ -126,7 +131,7 @@ class OtherDownlinks:
         reported_counters, device.reported_counters = device.reported_counters, ()
         frame_count = counters.count_frames_since(previous, reported_counters)
         # A fragment stays charged for as long as its sent event is missing.
-        frame_count -= sum(bool(each.claim and each.claim.is_charged) for each in uplinks)
+        frame_count -= sum(bool(each.reservation and each.reservation.is_charged) for each in uplinks)
         if uplinks and frame_count > 0:
             ratio = min(frame_count, uplink_count) / len(uplinks)
             self._charge_answers(uplinks, min(ratio, 1.0), max(ratio, 1.0))
@@ -140,7 +145,7 @@ class OtherDownlinks:
         return device
 
     def _list_gateways(self, receptions: Sequence[Reception], spreading_factor: int) -> tuple[Gateway, ...]:
-        candidates = list_chirpstack_candidates(receptions, spreading_factor)
+        candidates = list_candidates(self._settings, receptions, spreading_factor)
         return tuple([self._gateways.table[reception.gateway_id] for reception in candidates])
 
     def _pop_unread_uplinks(self, device: _Device, until: float) -> list[_UnreadUplink]:
@@ -157,7 +162,7 @@ class OtherDownlinks:
             if 0 <= event.sent_at - unread.timestamp < READ_DELAY_S:  # An uplink has at most one answer.
                 device.unread_uplinks = device.unread_uplinks[:-1]
                 unread.add_unread_airtime(-1)
-        if not is_fragment and event.gateway_id and (window := find_window(self._settings, event)):
+        if not is_fragment and event.gateway_id and (window := find_reported_window(self._settings, event)):
             account = self._gateways.use_account(self._gateways.table[event.gateway_id], window.sub_band, now)
             # The event omits the payload's length.
             account.charge_frames(now, window.compute_airtime_s(window.payload_limit))
@@ -180,7 +185,7 @@ class OtherDownlinks:
         }
         for window in windows.values():
             self._charge_gateways(
-                uplink.gateways, window, now, JOIN_ACCEPT_PAYLOAD_BYTES, 1.0, device.join_count
+                uplink.gateways, window, now, _JOIN_ACCEPT_PAYLOAD_BYTES, 1.0, device.join_count
             )
         device.join_count = 0
 

@@ -1,22 +1,28 @@
-"""What the absence of a network server's sent event says about a downlink."""
+"""What the presence or absence of sent events says about the network server and its gateways."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
 
+from cuesta.reconciler.airtime.downlink_limit import update_limits
+from cuesta.reconciler.airtime.gateways import Gateway
+from cuesta.reconciler.downlinks.machine import AWAITED_STATES, Downlink, Signal
+from cuesta.reconciler.settings import DeliverySettings
+
+SENT_EVENT_TIMEOUT_S = 8.0  # Some gateways acknowledge only after RX2, 6 s after the uplink.
 _MISS_RATIO_WEIGHT = 0.25  # Three misses in a row take the ratio above one half.
 _DELAYED_MISS_RATIO_WEIGHT = 0.1
 _DELAYED_MISS_RATIO_DECAY = 0.998  # For each undelayed item, so that about one in 50 tries again.
 
 
-@dataclass(slots=True)
 class SentEvents:
-    # A webhook can be registered for uplinks alone. Every downlink is then assumed to have been sent.
-    are_enabled: bool = False
-    # Under overload, webhooks are refused. Taking a missing event for free airtime would then multiply the
-    # enqueues, and so prolong the overload (journal/overload.md).
-    may_be_refused: bool = False
-    has_sent_delayed_item: bool = False
-    _miss_ratio: float = 0.0
-    _delayed_miss_ratio: float = 0.0
+    def __init__(self, settings: DeliverySettings) -> None:
+        # A webhook can be registered for uplinks alone. Every downlink is then assumed to have been sent.
+        self.are_enabled = False
+        # Under overload, webhooks are refused. Taking a missing event for free airtime would then multiply
+        # the enqueues, and so prolong the overload (journal/overload.md).
+        self.may_be_refused = False
+        self._settings = settings
+        self._has_sent_delayed_item = False
+        self._miss_ratio = self._delayed_miss_ratio = 0.0
 
     @property
     def are_enqueues_late(self) -> bool:
@@ -28,12 +34,35 @@ class SentEvents:
         """Whether an item that is enqueued after RX1 usually leaves in RX2."""
         return self.are_enabled and self._delayed_miss_ratio < 0.5
 
-    def record_attempt(self, is_sent: bool, is_delayed: bool) -> None:
+    def record_windows(self, is_sent: bool, is_delayed: bool) -> None:
+        """Record whether an item was sent in the windows for which it was enqueued."""
         if is_delayed:
-            self.has_sent_delayed_item |= is_sent
+            self._has_sent_delayed_item |= is_sent
             self._delayed_miss_ratio += (
                 (not is_sent) - self._delayed_miss_ratio
             ) * _DELAYED_MISS_RATIO_WEIGHT
         else:
             self._miss_ratio += ((not is_sent) - self._miss_ratio) * _MISS_RATIO_WEIGHT
             self._delayed_miss_ratio *= _DELAYED_MISS_RATIO_DECAY
+
+    def record_timeout(self, downlink: Downlink) -> Signal:
+        """Return the signal for `downlink`, whose sent event is no longer expected."""
+        reservation, settings = downlink.reservation, self._settings
+        if downlink.state not in AWAITED_STATES or not (reservation and reservation.candidates):
+            return Signal.TIMED_OUT
+        self.record_windows(is_sent=False, is_delayed=reservation.is_delayed)
+        if settings.must_enforce_duty_cycle or self.may_be_refused or not self.are_enabled:
+            return Signal.TIMED_OUT
+        # With a slow API or another RX1 delay, every delayed item misses RX2.
+        if not reservation.is_delayed or self._has_sent_delayed_item:
+            self.learn_limits(reservation.candidates, reservation.transmissions[0].start, is_sent=False)
+        # Where events name no gateway, one wrongly released slot makes the following predictions wrong too.
+        # A single missing event there means that the gateway was full (journal/gateway-prediction.md).
+        is_unsent = self.are_enqueues_late or not settings.profile.tries_all_gateways
+        return Signal.TIMED_OUT_UNSENT if is_unsent else Signal.TIMED_OUT
+
+    def learn_limits(self, gateways: Sequence[Gateway], time: float, is_sent: bool) -> None:
+        """Record whether one of `gateways` sent a frame. A server that draws one has not tried the others."""
+        is_conclusive = len(gateways) == 1 or self._settings.profile.tries_all_gateways
+        if gateways and is_conclusive and not self._settings.max_downlinks_per_minute:
+            update_limits([gateway.limit_estimator for gateway in gateways], time, is_sent)

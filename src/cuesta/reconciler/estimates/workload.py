@@ -9,6 +9,7 @@ from typing import NamedTuple
 from cuesta.lorawan.airtime import DataRate, compute_uplink_airtime_s
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES
+from cuesta.reconciler.links.routes import list_candidates
 from cuesta.reconciler.links.windows import compute_duty_cycle_rate, list_windows
 from cuesta.reconciler.scheduling.airtime_scheduler import MIN_FALLBACK_SUCCESS
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
@@ -51,7 +52,7 @@ def summarize_deliveries(
             dispatcher.limit_payload(sized := copy(delivery), windows)
             missing_counts[index] = min(delivery.missing_count, sized.plan.transfer.fragment_count)
         successes: dict[str, float] = {}
-        for reception in dispatcher.router.list_candidates(collar.receptions, collar.spreading_factor):
+        for reception in list_candidates(settings, collar.receptions, collar.spreading_factor):
             _, success = dispatcher.router.select_window(reception, windows, payload_bytes)
             if not successes or success >= MIN_FALLBACK_SUCCESS:
                 successes[reception.gateway_id] = max(success, _MIN_SUCCESS)
@@ -60,8 +61,7 @@ def summarize_deliveries(
         airtimes_s.append(compute_uplink_airtime_s(_TYPICAL_REPORT_BYTES, data_rate))
         rate = compute_duty_cycle_rate(settings, windows, payload_bytes)
         for gateway_id, success in successes.items():
-            # The Things Stack tries each gateway, and ChirpStack draws one.
-            share = 1 if settings.network_server == "tts" else 1 / len(successes)
+            share = 1 if settings.profile.tries_all_gateways else 1 / len(successes)
             links[gateway_id].append((share, success, rate))
     reaches = {}
     for gateway_id, rows in links.items():

@@ -10,45 +10,39 @@ an item that is enqueued too late for RX1, which lets distant gateways share a h
 
 from collections.abc import Sequence
 
-from msgspec import Struct
-
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
-from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
-from cuesta.reconciler.airtime.transmit_schedule import Frame
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.reservation import Transmission
 from cuesta.reconciler.downlinks.sent_events import SentEvents
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
-_CHIRPSTACK_MIN_MARGIN_DB = 10.0  # The default of its `gateway_prefer_min_margin`.
-# The Things Stack selects RX2 from 0.33 s before RX1 opens, for one second. Latency moves both ends earlier.
-_RX2_ENQUEUE_OFFSET_S = 0.05
+_PREFERRED_MARGIN_DB = 10.0  # The default of ChirpStack's `gateway_prefer_min_margin`.
+# The Things Stack selects RX2 from 0.33 s before RX1 opens, for one second. The delay counts from the
+# webhook's arrival, which follows the uplink whatever the clocks say, so the enqueue is never early.
+_RX2_ENQUEUE_OFFSET_S = -0.25
+MAX_RX2_WEBHOOK_AGE_S = 0.9
 # RX2 must raise the chance of success by this much, and by more for each second that it blocks the gateway.
 _MIN_RX2_GAIN = 0.05
 _MIN_RX2_GAIN_PER_S = 0.1
 _INTERFERED_SUCCESS_FACTOR = 0.3  # Two downlinks on one channel can destroy each other.
 
 
-class Transmission(Struct, gc=False):
-    gateway: Gateway
-    window: Window
-    start: float
-    airtime_s: float
-
-    @property
-    def frame(self) -> Frame:
-        return self.start, self.airtime_s, self.window.frequency_hz, self.window.data_rate.spreading_factor
-
-
 class Route(Transmission):
     reception: Reception
     success_probability: float
     free_slot_count: float  # Downlinks like this one that the gateway can send now.
-    enqueue_at: float | None = None  # Set if only an enqueue at this time takes this route.
+    enqueue_delay_s: float = 0.0  # Only an enqueue this long after the webhook takes this route.
 
 
-def list_chirpstack_candidates(receptions: Sequence[Reception], spreading_factor: int) -> list[Reception]:
-    preferred_snr_db = REQUIRED_SNR_DB[spreading_factor] + _CHIRPSTACK_MIN_MARGIN_DB
+def list_candidates(
+    settings: DeliverySettings, receptions: Sequence[Reception], spreading_factor: int
+) -> list[Reception]:
+    """Select those of an uplink's `receptions` whose gateways the server considers."""
+    if settings.profile.tries_all_gateways or not receptions:
+        return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
+    preferred_snr_db = REQUIRED_SNR_DB[spreading_factor] + _PREFERRED_MARGIN_DB
     min_snr_db = min(preferred_snr_db, max([reception.snr_db for reception in receptions], default=0.0))
     return [reception for reception in receptions if reception.snr_db >= min_snr_db]
 
@@ -57,19 +51,11 @@ class Router:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways, sent_events: SentEvents) -> None:
         self._gateways = gateways
         self._table = gateways.table
-        self._tries_all_gateways = settings.network_server == "tts"
+        self._tries_all_gateways = settings.profile.tries_all_gateways
         self._is_enforced = settings.is_duty_cycle_enforced
         self._sent_events = sent_events
-        can_delay = self._tries_all_gateways and not settings.must_enforce_duty_cycle
+        can_delay = settings.profile.selects_window and not settings.must_enforce_duty_cycle
         self._rx1_delay_s = settings.rx1_delay_s * can_delay
-
-    def list_candidates(self, receptions: Sequence[Reception], spreading_factor: int) -> Sequence[Reception]:
-        """Select those of the sorted `receptions` of an uplink whose gateways the server considers."""
-        if not receptions or (self._tries_all_gateways and receptions[-1].rank is not PathRank.NEVER):
-            return receptions
-        if self._tries_all_gateways:
-            return [reception for reception in receptions if reception.rank is not PathRank.NEVER]
-        return list_chirpstack_candidates(receptions, spreading_factor)
 
     def select_window(
         self, reception: Reception, windows: Sequence[Window], payload_bytes: int
@@ -89,13 +75,13 @@ class Router:
         windows: Sequence[Window],
         payload_bytes: int,
         now: float,
-        is_queue_empty: bool,
+        may_delay: bool,
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
         if not self._is_within_limits(candidates, windows, payload_bytes, now):
             return []
         routes = self._list_routes(candidates, windows, payload_bytes, now)
-        if not (routes and self._rx1_delay_s and is_queue_empty):
+        if not (routes and self._rx1_delay_s and may_delay):
             return routes
         route = routes[0]
         must_wait = self._would_overtake(route, candidates, now)
@@ -107,7 +93,7 @@ class Router:
         ):
             rx2_routes = self._list_routes(candidates, windows[-1:], payload_bytes, now)
             if rx2_routes and (must_wait or rx2_routes[0].success_probability > route.success_probability):
-                rx2_routes[0].enqueue_at = now + self._rx1_delay_s + _RX2_ENQUEUE_OFFSET_S
+                rx2_routes[0].enqueue_delay_s = self._rx1_delay_s + _RX2_ENQUEUE_OFFSET_S
                 return rx2_routes
         return [] if must_wait else routes
 
@@ -132,15 +118,12 @@ class Router:
         routes = []
         for reception in candidates:
             if route := self._find_route(reception, windows, payload_bytes, now):
-                if self._is_in_off_time(
-                    route.gateway, route.window, now, route.window.gateway_off_time_factor
-                ):
+                if route.gateway.schedule.breaks_off_time(route.frame, route.window.gateway_off_time_factor):
                     return []  # The server would schedule the frame, and the gateway would drop it.
-                channel = route.frame[2:]
-                for neighbour in route.gateway.neighbours:
-                    if neighbour.schedule.has_overlap(route.start, route.airtime_s, channel):
-                        route.success_probability *= _INTERFERED_SUCCESS_FACTOR
-                        break
+                if other := route.gateway.find_interference(route.frame):
+                    if other.is_multicast:
+                        return []
+                    route.success_probability *= _INTERFERED_SUCCESS_FACTOR
                 routes.append(route)
                 if self._tries_all_gateways:
                     break
@@ -157,18 +140,11 @@ class Router:
             for window in windows:
                 if gateway.get_free_frame_count(now + window.offset_s) < 1:
                     return False
-                if self.get_free_airtime_s(gateway, window, now) < window.compute_airtime_s(payload_bytes):
+                if self._gateways.get_free_airtime_s(
+                    gateway, window.sub_band, now
+                ) < window.compute_airtime_s(payload_bytes):
                     return False
         return True
-
-    def get_free_airtime_s(self, gateway: Gateway, window: Window, now: float) -> float:
-        return self._gateways.use_account(gateway, window.sub_band, now).get_free_s(now)
-
-    def _is_in_off_time(self, gateway: Gateway, window: Window, now: float, factor: float) -> bool:
-        if not factor:
-            return False
-        start, airtime_s = gateway.get_account(window.sub_band).last_frame
-        return now + window.offset_s < start + airtime_s * factor
 
     def _find_route(
         self, reception: Reception, windows: Sequence[Window], payload_bytes: int, now: float
@@ -177,7 +153,8 @@ class Router:
         if gateway.get_free_frame_count(now + windows[-1].offset_s) < 1:
             return None  # The usual case during a rollout. An earlier window has no more free frames.
         slot_counts = [
-            max(self.get_free_airtime_s(gateway, window, now), 0) // window.compute_airtime_s(payload_bytes)
+            max(self._gateways.get_free_airtime_s(gateway, window.sub_band, now), 0)
+            // window.compute_airtime_s(payload_bytes)
             for window in windows
         ]
         for window, slot_count in zip(windows, slot_counts, strict=True):
@@ -186,13 +163,12 @@ class Router:
             if (
                 min(frame_count, slot_count) >= 1
                 and payload_bytes <= window.payload_limit
-                and not self._is_in_off_time(gateway, window, now, window.off_time_factor)
-                and not gateway.schedule.has_overlap(start, airtime_s)
+                and not gateway.schedule.find_overlap(start, airtime_s)
             ):
                 free_slot_count = min(
                     frame_count, sum(slot_counts) if self._is_enforced else min(slot_counts)
                 )
-                return Route(
+                route = Route(
                     gateway,
                     window,
                     start,
@@ -201,4 +177,6 @@ class Router:
                     window.predict_success(reception),
                     free_slot_count,
                 )
+                if not gateway.schedule.breaks_off_time(route.frame, window.off_time_factor):
+                    return route
         return None

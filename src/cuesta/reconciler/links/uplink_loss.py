@@ -30,6 +30,8 @@ class RecentMean(Struct, gc=False):
 class LinkHistory(Struct, gc=False):
     signal_dbm: RecentMean = field(default_factory=RecentMean)  # At the best gateway.
     frame_gap: RecentMean = field(default_factory=RecentMean)
+    timestamp_age_s: float = 0.0  # Of the latest uplink on its arrival; 0 if the timestamp was plausible.
+    is_webhook_late: bool = False  # It arrived after the receive windows had closed.
 
 
 class UplinkLossModel:

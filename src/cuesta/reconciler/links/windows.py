@@ -60,18 +60,17 @@ def list_slowest_windows(settings: DeliverySettings) -> tuple[Window, ...]:
     return tuple(windows.values())
 
 
-def find_window(settings: DeliverySettings, event: DownlinkSent) -> Window | None:
+def find_reported_window(settings: DeliverySettings, event: DownlinkSent) -> Window | None:
     """Return the window that `event` names, if any."""
     if not (event.frequency_hz and event.spreading_factor and event.bandwidth_hz):
         return None
-    return _find_window(settings, event.frequency_hz, event.spreading_factor, event.bandwidth_hz)
+    data_rate = DataRate(event.spreading_factor, event.bandwidth_hz)
+    return find_window(settings, Channel(event.frequency_hz, data_rate))
 
 
 @lru_cache(maxsize=1024)
-def _find_window(
-    settings: DeliverySettings, frequency_hz: int, spreading_factor: int, bandwidth_hz: int
-) -> Window | None:
-    channel = Channel(frequency_hz, DataRate(spreading_factor, bandwidth_hz))
+def find_window(settings: DeliverySettings, channel: Channel) -> Window | None:
+    """Return None if the region has no such downlink channel."""
     is_rx2 = channel == REGIONS[settings.region].get_rx2_channel(settings.rx2_spreading_factor)
     return _build_window(settings, channel, RX2_OFFSET_S * is_rx2)
 
@@ -111,5 +110,5 @@ def _get_off_time_factors(settings: DeliverySettings, sub_band: SubBand) -> tupl
     if not settings.basics_station:
         return (settings.duty_cycle_model == "off_time") / sub_band.duty_cycle, 0.0
     station_factor = 1 / _STATION_DUTY_CYCLES.get(sub_band.min_frequency_hz, sub_band.duty_cycle)
-    # The Things Stack selects the window by the legal off time. ChirpStack lets the gateway try both.
-    return (1 / sub_band.duty_cycle if settings.network_server == "tts" else station_factor), station_factor
+    # A server that selects the window knows only the legal off time.
+    return (1 / sub_band.duty_cycle if settings.profile.selects_window else station_factor), station_factor

@@ -57,7 +57,7 @@ class AirtimeScheduler(Scheduler):
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
         delivery.withdraw_expected_uplinks()
-        if opportunity.is_delayed and opportunity.backlog_s > MINUTE_S:
+        if delivery.collar.link.is_webhook_late and opportunity.backlog_s > MINUTE_S:
             return False  # The item would leave with the next uplink, in a slot that was not reserved for it.
         priority = _compute_priority(opportunity)
         is_admitted = any(_may_use_route(opportunity, route, priority) for route in routes)

@@ -1,16 +1,17 @@
-"""Turns the uplinks of collars with fragments to receive into updates of their downlink queues."""
+"""Decides which uplinks are answered, and with which fragment."""
 
 from collections.abc import Sequence
 
-from msgspec import structs
-
-from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
+from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
-from cuesta.protocol.fragment import NO_HINT, TIMED_HINT_BYTES, remove_timing
+from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.downlinks.device_queues import QueueItem
-from cuesta.reconciler.downlinks.downlink_accounting import DownlinkAccounting
+from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
+from cuesta.reconciler.downlinks.answers import Answer, Answers
+from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.downlinks.tracker import DownlinkTracker
+from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, Router, list_candidates
 from cuesta.reconciler.links.uplink_loss import UplinkLossModel
 from cuesta.reconciler.links.windows import Window, compute_duty_cycle_rate, list_windows
 from cuesta.reconciler.scheduling.airtime_scheduler import AirtimeScheduler
@@ -26,44 +27,45 @@ _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
     SchedulerName.WINDOW: WindowScheduler,
 }
 
-
-# MAC commands take up to this much of a frame, and the network server then defers an item that no longer
-# fits.
+# MAC commands take up to this much of a frame, and the server then defers an item that no longer fits.
 _MAX_MAC_COMMAND_BYTES = 15
-_DISPLACED_ITEM_COUNT = 3  # A command that the collar answers displaces only one.
 _RATE_SAMPLE_LIMIT = 30
+_SPARE_SLOT_COUNT = 2  # Idle payloads leave these to an edit that is saved within the minute.
 
 
 class Dispatcher:
-    def __init__(self, settings: DeliverySettings, gateways: RanchGateways) -> None:
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
         self.gateways = gateways
         self.backlog = Backlog(gateways)
-        self.accounting = DownlinkAccounting(settings, gateways)
-        self.router = self.accounting.router
+        self.router = Router(settings, gateways, tracker.sent_events)
         self.loss_model = UplinkLossModel()
-        self._queues = self.accounting.queues
+        self.answers = Answers(settings, gateways, tracker)
+        self._tracker = tracker
         self._settings = settings
         self._scheduler = _SCHEDULERS[settings.scheduler]()
-        self._displaced_dev_euis: set[str] = set()  # Their fragments must leave room for MAC commands.
         self._has_uplinks = False
 
     def measure_link(self, collar: CollarState, frame_gap: int) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
         self._has_uplinks = True
-        self.accounting.record_uplink(collar)
+        _detect_late_webhook(collar)
+        self.gateways.record_receptions(collar.receptions, collar.last_seen_at)
+        self._tracker.record_uplink(collar.record.dev_eui, collar.uplink_timestamp, collar.uplink_at)
+        self.answers.record_receptions(collar, is_new_uplink=True)
         if collar.receptions:
             reception = collar.receptions[0]
             gateway = self.gateways.table[reception.gateway_id]
             self.loss_model.record_uplink(collar.link, gateway.frame_gap, reception.signal_dbm, frame_gap)
 
-    def update_target(self, collar: CollarState) -> QueueUpdate | None:
-        """Start, replace or end the collar's delivery. Return the removal of an obsolete fragment."""
+    def update_target(self, collar: CollarState) -> None:
+        """Start, replace or end the collar's delivery."""
         dev_eui = collar.record.dev_eui
         target = select_target(collar)
         delivery = self.backlog.by_collar.get(dev_eui)
         if target and delivery and target == delivery.assignment:
-            return None
-        removal = self.end_delivery(dev_eui)
+            return
+        if target or delivery:
+            self.end_delivery(dev_eui)
         if target:
             previous, delivery = delivery, Delivery(collar, target, self._settings.encoding)
             if previous:
@@ -71,101 +73,99 @@ class Dispatcher:
             self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
             if collar.last_seen_at and not self._has_uplinks:
-                self._queues.inherited_dev_euis.add(dev_eui)
-        return removal
+                self._tracker.inherit_queue(dev_eui, address="")
 
-    def end_delivery(self, dev_eui: str) -> QueueUpdate | None:
+    def end_delivery(self, dev_eui: str) -> None:
         self.backlog.remove_delivery(dev_eui)
-        self._displaced_dev_euis.discard(dev_eui)
-        del self._queues.unsent_counts[dev_eui]
-        return self._queues.flush(dev_eui, is_obsolete=True)
+        self._tracker.supersede_queue(dev_eui)
 
     def dispatch(
-        self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], previous_uplink_at: float
-    ) -> QueueUpdate | None:
-        """Answer a new uplink, which `collar` already reflects."""
-        now = uplink.received_at
-        removal = self.update_target(collar)
+        self,
+        collar: CollarState,
+        uplink: Uplink,
+        receptions: Sequence[Reception],
+        previous_timestamp: float,
+        arrived_at: float,
+    ) -> None:
+        """Answer a new uplink, which `collar` already reflects. `previous_timestamp` is its predecessor's."""
+        now = collar.uplink_at
+        self.update_target(collar)
         delivery = self.backlog.by_collar.get(uplink.dev_eui)
         if delivery is None:
-            return removal
-        delivery.apply_progress(
-            self._queues.get_sent_success_probability(uplink.dev_eui, previous_uplink_at), now
-        )
-        if now < delivery.retry_at:
-            return self._queues.flush(uplink.dev_eui)
-        update = self._offer_fragment(delivery, uplink, receptions)
-        if update and removal:
-            return structs.replace(update, may_be_queued=True, must_replace=True)
-        return update or removal
+            return
+        delivery.apply_progress(self._tracker.estimate_arrival(uplink.dev_eui, previous_timestamp), now)
+        if now >= delivery.retry_at:
+            self._offer_fragment(delivery, self._prepare_answer(collar, uplink, receptions, arrived_at))
 
-    def _offer_fragment(
-        self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception]
-    ) -> QueueUpdate | None:
-        settings, queues, dev_eui, now = self._settings, self._queues, uplink.dev_eui, uplink.received_at
-        windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
-        if windows:
-            self.limit_payload(delivery, windows)
-        plan = delivery.plan
-        missing_indices = delivery.list_missing_fragments(plan.transfer)
-        self.backlog.update_gateway_totals(delivery, len(missing_indices))
-        item = QueueItem(uplink.queue_address, uplink.port, (plan.transfer, missing_indices[0]), now)
-        if lifetime_s := self.accounting.get_item_lifetime_s(dev_eui):
-            item.expires_at = now + lifetime_s
-        item.has_waited = queues.must_wait(dev_eui, item)
-        if item.has_waited and lifetime_s:  # Its airtime is paid, and it is too late to remove it.
-            queues.record_loss(dev_eui)
+    def offer_idle_payload(self, collar: CollarState, uplink: Uplink, payload: bytes) -> Downlink | None:
+        """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway."""
+        if (
+            uplink.dev_eui in self.backlog.by_collar
+            or collar.link.is_webhook_late
+            or self._tracker.get_queue(uplink.dev_eui).carried_over
+        ):
             return None
-        hint = NO_HINT
-        # Without radio metadata there is nothing to schedule on, and the network server decides alone.
-        if windows and receptions:
-            opportunity = self._build_opportunity(delivery, item, receptions, windows)
-            if not (opportunity.candidates and self._scheduler.admit(opportunity)):
-                return queues.flush(dev_eui)
-            if settings.poll_hints:
-                hint = self._scheduler.choose_hint(opportunity)
-            payload_bytes = plan.payload_bytes + TIMED_HINT_BYTES * (hint != remove_timing(hint))
-            if not self.accounting.reserve_capacity(opportunity, payload_bytes, lifetime_s):
-                return queues.flush(dev_eui)
-            if opportunity.routes:
-                item.success_probability = opportunity.routes[0].success_probability
-        may_be_queued = queues.may_be_queued(dev_eui)
-        queues.record_offer(dev_eui, item)
-        if item.has_waited:
+        answer = self._prepare_answer(collar, uplink, collar.receptions, collar.uplink_at)
+        if not answer.windows or len(payload) > self._compute_payload_limit(collar, answer.windows):
             return None
-        payload = delivery.build_payload(missing_indices[0], hint)
-        delivery.collar.record_hint(hint)
-        expires_at = lifetime_s and delivery.collar.uplink_timestamp + lifetime_s
-        must_replace = dev_eui in self._displaced_dev_euis
-        return QueueUpdate(item.queue_address, item.port, payload, may_be_queued, expires_at, must_replace)
+        answer.routes = self.router.predict_routes(
+            answer.candidates, answer.windows, len(payload), collar.uplink_at, may_delay=False
+        )
+        is_idle = all(
+            route.free_slot_count > min(_SPARE_SLOT_COUNT, route.gateway.downlink_limit - 1)
+            and not route.gateway.pending_fragment_count
+            for route in answer.routes
+        )
+        return self.answers.add_downlink(answer, payload, payload) if answer.routes and is_idle else None
 
     def limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
-        settings, collar, dev_eui = self._settings, delivery.collar, delivery.collar.record.dev_eui
-        is_unlimited = settings.large_fragments and not (collar.status or collar.announced_capabilities)
+        collar = delivery.collar
+        is_unlimited = self._settings.large_fragments and not (collar.status or collar.announced_capabilities)
         limit = MAX_DOWNLINK_BYTES if is_unlimited else collar.capabilities.max_downlink_bytes
-        if self._queues.unsent_counts[dev_eui] >= _DISPLACED_ITEM_COUNT:
-            self._displaced_dev_euis.add(dev_eui)
-        if dev_eui in self._displaced_dev_euis:
-            # The Things Stack uses any window that fits. ChirpStack requires the first.
-            usable_windows = windows if settings.network_server == "tts" else windows[:1]
-            limit = min(
-                limit, max(window.payload_limit for window in usable_windows) - _MAX_MAC_COMMAND_BYTES
-            )
-        delivery.set_payload_limit(min(limit, windows[0].payload_limit))
+        delivery.set_payload_limit(min(limit, self._compute_payload_limit(collar, windows)))
 
-    def _build_opportunity(
-        self,
-        delivery: Delivery,
-        item: QueueItem,
-        receptions: Sequence[Reception],
-        windows: tuple[Window, ...],
-    ) -> Opportunity:
+    def _compute_payload_limit(self, collar: CollarState, windows: Sequence[Window]) -> int:
+        """An item that cannot be deleted must fit beside MAC commands, or they could block its queue."""
+        profile, limit = self._settings.profile, windows[0].payload_limit
+        if profile.can_delete_items and not self._tracker.get_queue(collar.record.dev_eui).is_displaced:
+            return limit
+        frame_limit = max(window.payload_limit for window in windows) if profile.selects_window else limit
+        return min(limit, frame_limit - _MAX_MAC_COMMAND_BYTES)
+
+    def _prepare_answer(
+        self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
+    ) -> Answer:
+        settings = self._settings
+        windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
+        candidates = list_candidates(settings, receptions, uplink.spreading_factor)
+        return Answer(collar, uplink.queue_address, arrived_at, windows, receptions, candidates)
+
+    def _offer_fragment(self, delivery: Delivery, answer: Answer) -> None:
+        if answer.windows:
+            self.limit_payload(delivery, answer.windows)
+        transfer, queue = delivery.plan.transfer, self._tracker.get_queue(delivery.collar.record.dev_eui)
+        missing_indices = delivery.list_missing_fragments(transfer)
+        self.backlog.update_gateway_totals(delivery, len(missing_indices))
+        content, hint = (transfer, missing_indices[0]), NO_HINT
+        if queue.carried_over and queue.carried_over.content == content:
+            return
+        # Without radio metadata there is nothing to schedule on, and the network server decides alone.
+        if answer.windows and answer.receptions:
+            is_prompt = answer.arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
+            may_delay = is_prompt and not queue.may_hold_content(content)
+            opportunity = self._build_opportunity(delivery, answer, may_delay)
+            if not (answer.candidates and self._scheduler.admit(opportunity)):
+                return
+            answer.routes = opportunity.routes
+            if self._settings.poll_hints:
+                hint = self._scheduler.choose_hint(opportunity)
+        if self.answers.add_downlink(answer, delivery.build_payload(missing_indices[0], hint), content):
+            delivery.collar.record_hint(hint)
+
+    def _build_opportunity(self, delivery: Delivery, answer: Answer, may_delay: bool) -> Opportunity:
         collar, payload_bytes = delivery.collar, delivery.plan.payload_bytes
-        candidates = self.router.list_candidates(receptions, collar.spreading_factor)
-        is_queue_empty = not self._queues.may_hold_fragment(collar.record.dev_eui, item.fragment_key)
-        routes = self.router.predict_routes(
-            candidates, windows, payload_bytes, collar.uplink_at, is_queue_empty
-        )
+        windows, receptions, candidates = answer.windows, answer.receptions, answer.candidates
+        routes = self.router.predict_routes(candidates, windows, payload_bytes, collar.uplink_at, may_delay)
         for route in routes:
             route.gateway.neighbours.update(self.gateways.table[item.gateway_id] for item in receptions)
         if (gateway := delivery.gateway) and (routes or not gateway.duty_cycle_interval_s.sample_count):
@@ -182,5 +182,11 @@ class Dispatcher:
             self.router,
             self.gateways.table,
             len(self.backlog.by_version[delivery.assignment.version]),
-            self.accounting.is_uplink_delayed,
         )
+
+
+def _detect_late_webhook(collar: CollarState) -> None:
+    """An old timestamp means a late webhook, unless the collar's last was as old: then a clock is wrong."""
+    link, age_s = collar.link, collar.uplink_at - collar.uplink_timestamp
+    increase_s, link.timestamp_age_s = age_s - link.timestamp_age_s, age_s
+    link.is_webhook_late = (abs(increase_s) if age_s > 0 else increase_s) > MAX_WEBHOOK_LATENCY_S

@@ -27,7 +27,6 @@ class Opportunity(Struct, frozen=True, gc=False):
     router: Router
     gateways: GatewayTable
     version_pending_count: int  # Collars that still await this version.
-    is_delayed: bool  # The webhook arrived after the windows had closed.
 
     @property
     def has_started(self) -> bool:

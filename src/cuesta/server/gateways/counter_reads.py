@@ -11,9 +11,9 @@ from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.server.network_server import NetworkServer
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks.downlinks import Downlinks
 
 
 class CounterReads:
@@ -21,13 +21,13 @@ class CounterReads:
         self,
         settings: DeliverySettings,
         ranches: Ranches,
-        downlinks: Downlinks,
+        server: NetworkServer,
         tasks: BackgroundTasks,
         clock: Clock,
     ) -> None:
         self._settings = settings
         self._ranches = ranches
-        self._downlinks = downlinks
+        self._server = server
         self._tasks = tasks
         self._clock = clock
         self._running: set[OtherDownlinks] = set()
@@ -71,5 +71,5 @@ class CounterReads:
     async def _read_counters(
         self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, now: float
     ) -> None:
-        if counters := await self._downlinks.fetch_counters(ranch_id, dev_eui):
+        if counters := await self._server.fetch_counters(ranch_id, dev_eui):
             downlinks.record_counters(dev_eui, counters, now)

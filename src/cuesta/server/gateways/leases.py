@@ -12,8 +12,8 @@ from cuesta.reconciler.airtime.ledger import (
     LEASE_DURATION_S,
     RESERVE_FRACTION,
     AirtimeAccount,
-    AirtimeClaim,
 )
+from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -37,22 +37,22 @@ class AirtimeLeases:
         self._clock = clock
         self._process_id = uuid4()
         self._exchange_lock = asyncio.Lock()  # An account must not have two reports in flight.
-        self._renewals: Batcher[tuple[str, AirtimeClaim], None] = Batcher(
+        self._renewals: Batcher[tuple[str, Reservation], None] = Batcher(
             self._renew_leases, tasks, min_interval_s=0.0
         )
         self._reserve_fraction = 0.0
         self._reserve_renewed_at = 0.0
 
-    async def pay_claim(self, ranch_id: str, claim: AirtimeClaim) -> bool:
-        """Obtain the leases that `claim` lacks, and return whether its item may be enqueued."""
+    async def pay_reservation(self, ranch_id: str, reservation: Reservation) -> bool:
+        """Obtain the leases that `reservation` lacks, and return whether its downlink may be written."""
         renewal = None
         if self._ranches.is_store_available:
-            renewal = self._renewals.submit(id(claim), (ranch_id, claim))
+            renewal = self._renewals.submit(id(reservation), (ranch_id, reservation))
         for timeout_s in _LEASE_TIMEOUTS_S:
             if renewal:
                 await asyncio.wait([renewal], timeout=timeout_s)
             has_reserve = time.time() < self._reserve_renewed_at + LEASE_DURATION_S
-            if claim.pay_airtime(self._clock.get_time(ranch_id), self._reserve_fraction * has_reserve):
+            if reservation.pay_airtime(self._clock.get_time(ranch_id), self._reserve_fraction * has_reserve):
                 return True
         return False
 
@@ -105,13 +105,13 @@ class AirtimeLeases:
         ):
             await release_reserve(self._database, self._process_id)
 
-    async def _renew_leases(self, claims: list[tuple[str, AirtimeClaim]]) -> Sequence[None]:
+    async def _renew_leases(self, reservations: list[tuple[str, Reservation]]) -> Sequence[None]:
         with suppress(StoreUnavailableError):
             due = {
                 account: ranch_id
-                for ranch_id, claim in claims
-                if not claim.is_released and not claim.pay_airtime(self._clock.get_time(ranch_id))
-                for account in claim.airtimes_s
+                for ranch_id, reservation in reservations
+                if not reservation.is_released and not reservation.pay_airtime(self._clock.get_time(ranch_id))
+                for account in reservation.airtimes_s
             }
             await self._exchange_batches(due, in_use=set(due))
         return ()

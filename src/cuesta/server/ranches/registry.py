@@ -16,7 +16,6 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from cuesta.lorawan.events import QueueUpdate
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
@@ -61,6 +60,7 @@ class LoadedRanch:
     def set_active(self, is_active: bool) -> None:
         if is_active != self.is_active:
             self.is_active = is_active
+            self.reconciler.downlinks.cancel_unwritten()
             self.invalidate()
 
     def has_collar(self, dev_eui: str) -> bool:
@@ -74,7 +74,7 @@ class Ranches:
         database: Database,
         ownership: Ownership,
         tasks: BackgroundTasks,
-        send_removals: Callable[[str, list[QueueUpdate]], None],
+        start_removals: Callable[[LoadedRanch], None],
     ) -> None:
         self.is_store_available = True
         self.load_count = 0  # In progress.
@@ -86,7 +86,7 @@ class Ranches:
         self._database = database
         self._ownership = ownership
         self._tasks = tasks
-        self._send_removals = send_removals
+        self._start_removals = start_removals
         self._ranches: dict[str, LoadedRanch] = {}
         self._load_slots = RanchSlots()
         database.add_change_listener(self._handle_notification)
@@ -119,8 +119,9 @@ class Ranches:
     def apply_records(self, ranch: LoadedRanch, dev_euis: list[str]) -> None:
         """Pass on the loaded records of `dev_euis`. An event must not find its collar missing or outdated."""
         records = [record for dev_eui in dev_euis if (record := ranch.unapplied_records.pop(dev_eui, None))]
-        if removals := list(filter(None, map(ranch.reconciler.update_collar, records))):
-            self._send_removals(ranch.ranch_id, removals)
+        for record in records:
+            ranch.reconciler.update_collar(record)
+        self._start_removals(ranch)
 
     def invalidate_all(self) -> None:
         for ranch in self._ranches.values():
@@ -232,15 +233,15 @@ class Ranches:
     ) -> None:
         if changes.is_complete:
             self.drain_contacts(ranch)
+            ranch.reconciler.downlinks.cancel_unwritten()
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.unapplied_records = {}
         ranch.revision = changes.revision
         ranch.unapplied_records |= records
         for dev_eui in changes.removed_dev_euis:
             ranch.unapplied_records.pop(dev_eui, None)
-        removals = list(filter(None, map(ranch.reconciler.remove_collar, changes.removed_dev_euis)))
-        if removals and ranch.is_active:
-            self._send_removals(ranch.ranch_id, removals)
+            ranch.reconciler.remove_collar(dev_eui)
+        self._start_removals(ranch)
 
     async def _apply_all_records(self, ranch: LoadedRanch) -> None:
         async for dev_euis in iterate_batches(list(ranch.unapplied_records) if ranch.is_active else []):

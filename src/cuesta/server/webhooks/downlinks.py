@@ -1,74 +1,98 @@
-"""Sends the reconciler's queue updates to the network server. The next uplink repairs a failed one."""
+"""Writes the reconcilers' downlinks to the network server, with one writer for each queue.
+
+A writer asks the ranch's tracker for the next request after every wait. A failed enqueue is not retried,
+because its receive windows close within seconds, and the collar's next uplink produces a newer downlink.
+"""
 
 import asyncio
+import time
 from collections.abc import Iterator
+from weakref import WeakValueDictionary
 
-from cuesta.integrations.dialect import Dialect
-from cuesta.integrations.errors import NetworkServerError
-from cuesta.integrations.queue_client import QueueClient
-from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
-from cuesta.server.observability.logs import ThrottledWarning
+from cuesta.domain.clock import Clock, Timer
+from cuesta.reconciler.downlinks.machine import Signal
+from cuesta.reconciler.downlinks.tracker import Wakeup
+from cuesta.server.gateways.leases import AirtimeLeases
+from cuesta.server.network_server import NetworkServer
 from cuesta.server.observability.metrics import Metrics
+from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import NodeSettings
 
-# Per request. With the recommended RX1 delay, an enqueue that takes longer has missed both receive windows.
-ENQUEUE_TIMEOUT_S = 5.5
 MAX_CONCURRENT_REMOVALS = 8  # Per edit, so that a redraw of a large herd leaves connections for enqueues.
-# The next uplink would be too late to repair a removal. A retry can remove a newer fragment, which is resent.
-_REMOVAL_RETRY_DELAYS_S = (1, 4, 15, 40, 60, 60, 60, 60)
+_REMOVAL_RETRY_DELAYS_S = (1, 4, 15, 40, 60, 60, 60, 60)  # The next uplink would be too late to repair one.
 
 
-class Downlinks:
-    def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
-        self.replacement_count = 0  # Updates in progress that may take several consecutive requests.
-        self._client = QueueClient(
-            Dialect(settings.delivery.network_server),
-            settings.network_server_url,
-            settings.network_server_urls,
-            settings.network_server_key,
-            ENQUEUE_TIMEOUT_S,
-        )
+class QueueWriters:
+    def __init__(
+        self,
+        server: NetworkServer,
+        leases: AirtimeLeases,
+        clock: Clock,
+        tasks: BackgroundTasks,
+        metrics: Metrics,
+    ) -> None:
+        self._server = server
+        self._leases = leases
+        self._clock = clock
         self._tasks = tasks
-        self._enqueued_counter = metrics.queue_updates.labels("enqueued")
-        self._removed_counter = metrics.queue_updates.labels("removed")
-        self._failed_counter = metrics.queue_updates.labels("failed")
-        self._failure_warning = ThrottledWarning("queue_update_failed")
+        self._metrics = metrics
+        # By ranch id and queue key. They outlive a reload of the ranch, and so does a request in flight.
+        self._locks: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
 
-    async def update_queue(self, ranch_id: str, update: QueueUpdate) -> bool:
-        """Return whether the network server accepted `update`."""
-        self.replacement_count += update.may_be_queued
-        try:
-            await self._client.update_queue(ranch_id, update)
-        except NetworkServerError as error:
-            self._failed_counter.inc()
-            self._failure_warning.log(ranch_id=ranch_id, reason=str(error))
-            return False
-        finally:
-            self.replacement_count -= update.may_be_queued
-        (self._removed_counter if update.payload is None else self._enqueued_counter).inc()
+    @property
+    def writer_count(self) -> int:
+        return len(self._locks)
+
+    def start_writes(self, ranch: LoadedRanch) -> asyncio.Task[None]:
+        """Return a task that ends once each new downlink of `ranch` is written, or its timer is set."""
+        return self._tasks.start(self._handle_wakeups(ranch, ranch.reconciler.downlinks.drain_wakeups()))
+
+    def start_removals(self, ranch: LoadedRanch) -> None:
+        """Remove the fragments that a change has superseded, in the background."""
+        queue_keys = [wakeup.queue_key for wakeup in ranch.reconciler.downlinks.drain_wakeups()]
+        iterator = iter(queue_keys)
+        for _ in range(min(len(queue_keys), MAX_CONCURRENT_REMOVALS)):
+            self._tasks.start(self._remove_items(ranch, iterator))
+
+    async def _remove_items(self, ranch: LoadedRanch, queue_keys: Iterator[str]) -> None:
+        failed_keys = [key for key in queue_keys if not await self._write_queue(ranch, key)]
+        for delay_s in _REMOVAL_RETRY_DELAYS_S:
+            if failed_keys:
+                await asyncio.sleep(delay_s)
+                failed_keys = [key for key in failed_keys if not await self._write_queue(ranch, key)]
+
+    async def _handle_wakeups(self, ranch: LoadedRanch, wakeups: list[Wakeup]) -> None:
+        for wakeup in wakeups:
+            if wakeup.due_at is not None:
+                timer = await self._clock.start_timer(ranch.ranch_id, wakeup.due_at)
+                self._tasks.start(self._write_when_due(ranch, wakeup, timer))
+        queue_keys = dict.fromkeys(wakeup.queue_key for wakeup in wakeups)
+        writes = [self._write_queue(ranch, queue_key) for queue_key in queue_keys]
+        await (writes[0] if len(writes) == 1 else asyncio.gather(*writes))
+
+    async def _write_when_due(self, ranch: LoadedRanch, wakeup: Wakeup, timer: Timer) -> None:
+        async with timer:
+            ranch.reconciler.downlinks.record_due(wakeup)
+            await self._write_queue(ranch, wakeup.queue_key)
+
+    async def _write_queue(self, ranch: LoadedRanch, queue_key: str) -> bool:
+        """Send requests until the queue needs none. Return False if a removal has failed."""
+        started_at, ranch_id = time.monotonic(), ranch.ranch_id
+        async with self._locks.setdefault((ranch_id, queue_key), asyncio.Lock()):
+            while ranch.is_active:
+                tracker, now = ranch.reconciler.downlinks, self._clock.get_time(ranch_id)
+                write = tracker.get_next_write(queue_key, now)
+                if write is None:
+                    break
+                if write.unpaid_reservation:
+                    if not await self._leases.pay_reservation(ranch_id, write.unpaid_reservation):
+                        tracker.record_write(write, Signal.WITHDRAWN, now, "no airtime could be leased")
+                    continue
+                tracker.record_write(write, Signal.WRITE_STARTED, now)
+                signal, error = await self._server.send_request(ranch_id, write.request)
+                tracker.record_write(write, signal, self._clock.get_time(ranch_id), error)
+                if signal is not Signal.WRITE_ACCEPTED and not write.downlink_id:
+                    return False
+                if signal is Signal.WRITE_ACCEPTED and write.request.payload:
+                    self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
         return True
-
-    async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters | None:
-        try:
-            return await self._client.fetch_counters(ranch_id, dev_eui)
-        except NetworkServerError as error:
-            self._tasks.record_failure("fetch_counters", error, ranch_id=ranch_id)
-            return None
-
-    def send_removals(self, ranch_id: str, removals: list[QueueUpdate]) -> None:
-        """Remove superseded fragments from their queues in the background."""
-
-        async def send_each(shared_removals: Iterator[QueueUpdate]) -> None:
-            failed = [each for each in shared_removals if not await self.update_queue(ranch_id, each)]
-            for delay_s in _REMOVAL_RETRY_DELAYS_S:
-                if failed:
-                    await asyncio.sleep(delay_s)
-                    failed = [each for each in failed if not await self.update_queue(ranch_id, each)]
-
-        iterator = iter(removals)
-        for _ in range(min(len(removals), MAX_CONCURRENT_REMOVALS)):
-            self._tasks.start(send_each(iterator))
-
-    async def aclose(self) -> None:
-        await self._client.aclose()

@@ -9,17 +9,14 @@ import time
 from collections.abc import Awaitable
 
 from cuesta.domain.clock import Clock
-from cuesta.lorawan.events import NetworkEvent, QueueUpdate, Uplink
+from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.reconciler.ranch import Commands
 from cuesta.server import overload
 from cuesta.server.gateways.counter_reads import CounterReads
-from cuesta.server.gateways.leases import AirtimeLeases
 from cuesta.server.membership.peers import Peers
-from cuesta.server.observability.metrics import Metrics
 from cuesta.server.ranches.registry import CATCH_UP_TIMEOUT_S, LoadedRanch, Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
-from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.webhooks.downlinks import Downlinks
+from cuesta.server.webhooks.downlinks import QueueWriters
 from cuesta.server.webhooks.pending import Deadlines, Outcome, PendingOutcome, build_store_error
 from cuesta.server.webhooks.receipts import Receipts
 
@@ -32,27 +29,20 @@ class Ingestion:
         self,
         ranches: Ranches,
         receipts: Receipts,
-        downlinks: Downlinks,
-        leases: AirtimeLeases,
+        queue_writers: QueueWriters,
         counter_reads: CounterReads,
         loop_monitor: LoopMonitor,
         peers: Peers,
-        metrics: Metrics,
         clock: Clock,
-        tasks: BackgroundTasks,
     ) -> None:
         self.counter_reads = counter_reads
         self._clock = clock
         self._ranches = ranches
         self._receipts = receipts
-        self._downlinks = downlinks
-        self._leases = leases
+        self._queue_writers = queue_writers
         self._loop_monitor = loop_monitor
         self._peers = peers
-        self._metrics = metrics
-        self._tasks = tasks
         self._deadlines = Deadlines()
-        self._queue_update_count = 0  # In flight.
 
     def ingest_event(self, ranch_id: str, event: NetworkEvent, is_late: bool) -> Attempt:
         started_at = time.monotonic()
@@ -95,50 +85,22 @@ class Ingestion:
         commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:
             self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)
-        if commands:
-            return self._execute_commands(ranch, event.dev_eui, commands, started_at)
+        if commands or ranch.reconciler.downlinks.wakeups:
+            return self._execute_commands(ranch, commands, started_at)
         return "handled"
 
-    def _execute_commands(
-        self, ranch: LoadedRanch, dev_eui: str, commands: Commands, started_at: float
-    ) -> Attempt:
-        commits, update = self._receipts.start_commits(ranch, commands), commands.queue_update
-        pending = PendingOutcome(ranch, commits, update is not None, started_at)
+    def _execute_commands(self, ranch: LoadedRanch, commands: Commands | None, started_at: float) -> Attempt:
+        commits = self._receipts.start_commits(ranch, commands) if commands else []
+        has_writes = bool(ranch.reconciler.downlinks.wakeups)
+        pending = PendingOutcome(ranch, commits, has_writes, started_at)
         self._deadlines.add_outcome(pending)
-        if update:
-            self._tasks.start(self._update_queue(ranch, dev_eui, update, commands, started_at, pending))
+        if has_writes:
+            self._queue_writers.start_writes(ranch).add_done_callback(
+                lambda _: pending.stop_awaiting_update()
+            )
+            if self._queue_writers.writer_count >= overload.MAX_AWAITED_QUEUE_UPDATES:
+                pending.stop_awaiting_update()
         return pending.future
-
-    async def _update_queue(
-        self,
-        ranch: LoadedRanch,
-        dev_eui: str,
-        update: QueueUpdate,
-        commands: Commands,
-        started_at: float,
-        pending: PendingOutcome,
-    ) -> None:
-        if commands.enqueue_at:
-            timer = await self._clock.start_timer(ranch.ranch_id, commands.enqueue_at)
-            pending.stop_awaiting_update()
-            async with timer:
-                if ranch.reconciler.has_queue_item(dev_eui):  # An edit may have superseded it.
-                    due = Commands(update, [], None)
-                    await self._update_queue(ranch, dev_eui, update, due, time.monotonic(), pending)
-            return
-        self._queue_update_count += 1
-        if self._queue_update_count > overload.MAX_AWAITED_QUEUE_UPDATES:
-            pending.stop_awaiting_update()
-        try:
-            claim = commands.airtime_claim
-            is_paid = claim is None or await self._leases.pay_claim(ranch.ranch_id, claim)
-            if is_paid and await self._downlinks.update_queue(ranch.ranch_id, update):
-                self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
-            else:
-                ranch.reconciler.handle_enqueue_failure(dev_eui, self._clock.get_time(ranch.ranch_id))
-        finally:
-            self._queue_update_count -= 1
-            pending.stop_awaiting_update()
 
 
 async def await_attempt(attempt: Attempt) -> Outcome | None:

@@ -1,0 +1,84 @@
+"""The capacity that one downlink holds. Only the downlink's state machine reserves and releases it."""
+
+from collections.abc import Sequence
+from typing import ClassVar
+
+from msgspec import Struct
+
+from cuesta.reconciler.airtime.gateways import Gateway
+from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, AirtimeAccount
+from cuesta.reconciler.airtime.transmit_schedule import Frame
+from cuesta.reconciler.links.windows import Window
+
+
+class Transmission(Struct, gc=False):
+    is_multicast: ClassVar[bool] = False
+    gateway: Gateway
+    window: Window
+    start: float  # Less the RX1 delay, so that a frame in RX1 has the time of its uplink.
+    airtime_s: float
+
+    @property
+    def frame(self) -> Frame:
+        window = self.window
+        channel = window.frequency_hz, window.data_rate.spreading_factor
+        return Frame(self.start, self.airtime_s, window.sub_band.min_frequency_hz, channel, self.is_multicast)
+
+    def charge_capacity(self) -> None:
+        self.gateway.get_account(self.window.sub_band).charge_frames(self.start, self.airtime_s)
+        self.gateway.schedule.add_frame(self.frame)
+
+
+class Reservation(Struct, gc=False):
+    transmissions: Sequence[Transmission]  # Each takes a slot of its gateway. Not empty.
+    airtimes_s: dict[AirtimeAccount, float]  # The most that the downlink can take from each account.
+    charged_until: float
+    candidates: Sequence[Gateway] = ()  # Those among which the server chooses. A group frame has none.
+    is_delayed: bool = False  # The write is delayed to select RX2.
+    covers_later_uplinks: bool = False
+    is_paid: bool = False
+    is_released: bool = False
+
+    @property
+    def is_charged(self) -> bool:
+        return self.is_paid and not self.is_released
+
+    def reserve_capacity(self, now: float) -> None:
+        """Take the slots, and pay the airtime if the leases suffice."""
+        self.pay_airtime(now)
+        for transmission in self.transmissions:
+            transmission.gateway.schedule.add_frame(transmission.frame)
+
+    def pay_airtime(self, now: float, reserve_fraction: float = 0.0) -> bool:
+        """Charge all accounts or none, and return whether the downlink may be written.
+
+        An account whose lease is too small pays from this node's `reserve_fraction` of its allowance.
+        """
+        if self.is_paid or self.is_released:
+            return not self.is_released
+        for account, airtime_s in self.airtimes_s.items():
+            account.unpaid_airtime_s = airtime_s
+        self.is_paid = all(
+            account.can_pay(airtime_s, now, reserve_fraction)
+            for account, airtime_s in self.airtimes_s.items()
+        )
+        if self.is_paid:
+            for account, airtime_s in self.airtimes_s.items():
+                account.pay_airtime(airtime_s, now, self.charged_until)
+        return self.is_paid
+
+    def release_capacity(self) -> None:
+        """Free the slots. The next lease makes the airtime usable again."""
+        if self.is_released:
+            return
+        self.is_released = True
+        for transmission in self.transmissions:
+            transmission.gateway.schedule.remove_frame(transmission.frame)
+        if self.is_paid:
+            for account, airtime_s in self.airtimes_s.items():
+                account.own.add_charge(self.charged_until, -airtime_s)
+
+
+def build_reservation(transmissions: Sequence[Transmission]) -> Reservation:
+    airtimes_s = {each.gateway.get_account(each.window.sub_band): each.airtime_s for each in transmissions}
+    return Reservation(transmissions, airtimes_s, transmissions[0].start + FRAME_CHARGE_DURATION_S)

@@ -1,0 +1,93 @@
+"""Reserves gateways for frames to groups, which have an absolute time.
+
+Capacity goes to whoever reserves it first. A collar's uplink can be answered only within seconds, so a frame
+that is reserved a minute ahead precedes all unicast.
+"""
+
+from collections.abc import Sequence
+
+from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.reservation import Transmission, build_reservation
+from cuesta.reconciler.downlinks.machine import Downlink, DownlinkState
+from cuesta.reconciler.downlinks.tracker import DownlinkTracker
+from cuesta.reconciler.links.windows import Window
+from cuesta.reconciler.settings import DeliverySettings
+
+_MAX_WRITE_DELAY_S = 0.5  # The part of MIN_LEAD_TIME_S that the network server does not need.
+
+
+class _GroupTransmission(Transmission):
+    is_multicast = True
+
+
+class GroupFrames:
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
+        self._rx1_delay_s = settings.rx1_delay_s or DeliverySettings.rx1_delay_s
+        self._gateways = gateways
+        self._tracker = tracker
+
+    def has_capacity(
+        self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int, now: float
+    ) -> bool:
+        frame = self._build_transmission(gateway_id, window, transmit_at, payload_bytes)
+        gateway, off_time_factor = frame.gateway, max(window.off_time_factor, window.gateway_off_time_factor)
+        return (
+            gateway.get_free_frame_count(frame.start) >= 1
+            and frame.airtime_s <= self._gateways.get_free_airtime_s(gateway, window.sub_band, now)
+            and not gateway.schedule.find_overlap(frame.start, frame.airtime_s)
+            and not gateway.schedule.breaks_off_time(frame.frame, off_time_factor)
+        )
+
+    def has_interference(
+        self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int
+    ) -> bool:
+        transmission = self._build_transmission(gateway_id, window, transmit_at, payload_bytes)
+        return transmission.gateway.find_interference(transmission.frame) is not None
+
+    def reserve_frame(
+        self,
+        queue_key: str,
+        gateway_ids: Sequence[str],
+        window: Window,
+        transmit_at: float,
+        payload_bytes: int,
+        now: float,
+    ) -> Downlink | None:
+        """Return None unless all gateways have capacity. A frame that is not submitted is released later."""
+        self._tracker.expire_downlinks(now)
+        if not all(self.has_capacity(each, window, transmit_at, payload_bytes, now) for each in gateway_ids):
+            return None
+        transmissions = [
+            self._build_transmission(each, window, transmit_at, payload_bytes) for each in gateway_ids
+        ]
+        downlink = Downlink(
+            queue_key,
+            decided_at=now,
+            timeout_at=transmit_at,
+            payload_bytes=payload_bytes,
+            reservation=build_reservation(transmissions),
+            write_deadline=transmit_at - MIN_LEAD_TIME_S + _MAX_WRITE_DELAY_S,
+            gateway_id=gateway_ids[0],
+        )
+        self._tracker.add_downlink(downlink)
+        return downlink
+
+    def submit_frame(self, downlink: Downlink, frame: MulticastFrame) -> None:
+        """Raise ValueError if `frame` needs more than was reserved. All of the reservation stays charged."""
+        if downlink.state is not DownlinkState.RESERVED or downlink.reservation is None:
+            return
+        reserved_ids = {each.gateway.gateway_id for each in downlink.reservation.transmissions}
+        if len(frame.payload) > downlink.payload_bytes or not reserved_ids.issuperset(frame.gateway_ids):
+            raise ValueError(
+                f"frame has {len(frame.payload)} bytes for {frame.gateway_ids}, but only "
+                f"{downlink.payload_bytes} bytes are reserved on {sorted(reserved_ids)}"
+            )
+        downlink.request = frame
+        self._tracker.schedule_write(downlink)
+
+    def _build_transmission(
+        self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int
+    ) -> Transmission:
+        gateway, airtime_s = self._gateways.table[gateway_id], window.compute_airtime_s(payload_bytes)
+        return _GroupTransmission(gateway, window, transmit_at - self._rx1_delay_s, airtime_s)

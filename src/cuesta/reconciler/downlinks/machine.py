@@ -1,0 +1,139 @@
+"""The states of a downlink, and the one table that moves it between them and accounts for its airtime.
+
+A downlink answers one uplink of a collar, or is one frame to a group. A signal that its state has no row for
+is late or repeated, and changes nothing. Airtime is released only if the frame was not sent, or if the frame
+is charged in its place, so a lost result or event leaves it reserved.
+"""
+
+from collections.abc import Hashable
+from enum import Enum, Flag, StrEnum, auto
+from math import inf
+
+from msgspec import Struct
+
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.multicast import MulticastFrame
+from cuesta.reconciler.airtime.reservation import Reservation, Transmission
+
+
+class DownlinkState(StrEnum):
+    NEW = auto()
+    RESERVED = auto()  # It waits for the time of its write, or for its payload.
+    READY = auto()  # It waits for its queue's writer.
+    WRITING = auto()
+    QUEUED = auto()
+    OVERDUE = auto()  # Its windows have passed without an event, so the next uplink probably takes it.
+    UNCERTAIN = auto()  # It may have been sent, and it may be queued.
+    UNREPORTED = auto()  # It may have been sent, and it is no longer queued.
+    SENT = auto()
+    FAILED = auto()  # The gateway did not transmit it.
+    REFUSED = auto()  # The server was unavailable, or limited the rate of requests.
+    REJECTED = auto()  # The server does not accept this item, this device or this API key.
+    CANCELLED = auto()  # It was never written.
+
+
+class Signal(Enum):
+    DECIDED = auto()
+    DUE = auto()
+    WITHDRAWN = auto()
+    WRITE_STARTED = auto()
+    WRITE_ACCEPTED = auto()
+    WRITE_REFUSED = auto()
+    WRITE_UNANSWERED = auto()
+    QUEUE_OCCUPIED = auto()  # An earlier item of the backend prevents the write.
+    QUEUE_CLEARED = auto()
+    NEXT_UPLINK = auto()
+    REJOINED = auto()  # The server may have flushed the queue.
+    TIMED_OUT = auto()
+    TIMED_OUT_UNSENT = auto()  # The missing sent event shows that nothing was sent.
+    SENT = auto()
+    SENT_UNRESERVED = auto()  # The reservation may be for another frame than the reported one.
+    FAILED = auto()  # A later uplink may still take the item.
+    FAILED_FINALLY = auto()
+    REJECTED = auto()
+    PROBABLY_REJECTED = auto()  # The event has no id, so it may concern an earlier item.
+
+
+class Effect(Flag):
+    NONE = 0
+    RESERVE = auto()
+    RELEASE = auto()
+    CHARGE = auto()
+
+
+_S = DownlinkState
+UNWRITTEN_STATES = _S.RESERVED, _S.READY
+AWAITED_STATES = _S.WRITING, _S.QUEUED
+POSSIBLY_QUEUED_STATES = *AWAITED_STATES, _S.OVERDUE, _S.UNCERTAIN, _S.FAILED
+# A proxy can answer with an error although the server has applied the request.
+POSSIBLY_SENT_STATES = *POSSIBLY_QUEUED_STATES, _S.UNREPORTED, _S.REFUSED, _S.REJECTED
+
+_ROWS = (
+    ([_S.NEW], Signal.DECIDED, _S.RESERVED, Effect.RESERVE),
+    ([_S.RESERVED], Signal.DUE, _S.READY, Effect.NONE),
+    (UNWRITTEN_STATES, Signal.WITHDRAWN, _S.CANCELLED, Effect.RELEASE),
+    (UNWRITTEN_STATES, Signal.NEXT_UPLINK, _S.CANCELLED, Effect.RELEASE),
+    (UNWRITTEN_STATES, Signal.TIMED_OUT, _S.CANCELLED, Effect.RELEASE),
+    ([_S.READY], Signal.WRITE_STARTED, _S.WRITING, Effect.NONE),
+    ([_S.READY], Signal.QUEUE_OCCUPIED, _S.CANCELLED, Effect.RELEASE),
+    ([_S.WRITING], Signal.QUEUE_OCCUPIED, _S.READY, Effect.NONE),
+    ([_S.WRITING], Signal.WRITE_ACCEPTED, _S.QUEUED, Effect.NONE),
+    ([_S.WRITING, _S.OVERDUE], Signal.WRITE_UNANSWERED, _S.UNCERTAIN, Effect.NONE),
+    ([_S.WRITING], Signal.WRITE_REFUSED, _S.REFUSED, Effect.NONE),
+    ([_S.READY, _S.OVERDUE], Signal.WRITE_REFUSED, _S.REFUSED, Effect.RELEASE),
+    ([_S.REFUSED], Signal.TIMED_OUT, _S.REFUSED, Effect.RELEASE),
+    (AWAITED_STATES, Signal.TIMED_OUT, _S.OVERDUE, Effect.NONE),
+    (AWAITED_STATES, Signal.TIMED_OUT_UNSENT, _S.OVERDUE, Effect.RELEASE),
+    ([_S.QUEUED, _S.OVERDUE], Signal.NEXT_UPLINK, _S.UNCERTAIN, Effect.NONE),
+    ([_S.QUEUED, _S.OVERDUE], Signal.REJOINED, _S.UNCERTAIN, Effect.NONE),
+    (POSSIBLY_QUEUED_STATES, Signal.QUEUE_CLEARED, _S.UNREPORTED, Effect.NONE),
+    (POSSIBLY_SENT_STATES, Signal.SENT, _S.SENT, Effect.RELEASE | Effect.CHARGE),
+    (POSSIBLY_SENT_STATES, Signal.SENT_UNRESERVED, _S.SENT, Effect.CHARGE),
+    (POSSIBLY_QUEUED_STATES, Signal.FAILED, _S.FAILED, Effect.NONE),
+    (POSSIBLY_QUEUED_STATES, Signal.FAILED_FINALLY, _S.FAILED, Effect.RELEASE),
+    ([_S.READY, *POSSIBLY_QUEUED_STATES], Signal.REJECTED, _S.REJECTED, Effect.RELEASE),
+    (POSSIBLY_QUEUED_STATES, Signal.PROBABLY_REJECTED, _S.REJECTED, Effect.NONE),
+)
+TRANSITIONS = {
+    (state, signal): (next_state, effect) for states, signal, next_state, effect in _ROWS for state in states
+}
+
+
+class Downlink(Struct, gc=False):
+    """A `timestamp` is on the network server's clock, and every other time on the backend's."""
+
+    queue_key: str  # The DevEUI, or the name of a group.
+    decided_at: float  # For an answer to an uplink, the time of that uplink.
+    timeout_at: float  # Any sent event should have come by then.
+    payload_bytes: int
+    reservation: Reservation | None = None  # None if no route was predicted.
+    request: QueueUpdate | MulticastFrame | None = None  # It is dropped once it cannot be written again.
+    content: Hashable = None  # Equal for downlinks that tell a collar the same.
+    success_probability: float = 0.0  # That the collar hears it on the predicted route.
+    uplink_timestamp: float = 0.0
+    lifetime_s: float = inf  # From the uplink. The server then discards the item.
+    write_deadline: float = inf
+    downlink_id: int = 0
+    state: DownlinkState = DownlinkState.NEW
+    may_retry_write: bool = True  # After the removal of an item that prevented it.
+    accepted_at: float = inf
+    sent_timestamp: float | None = None
+    gateway_id: str | None = None  # As predicted, unless its sent event names one.
+    error: str | None = None
+
+    def apply_signal(self, signal: Signal, transmission: Transmission | None = None) -> bool:
+        """Return whether `signal` applies to the present state. A sent signal needs its `transmission`."""
+        transition = TRANSITIONS.get((self.state, signal))
+        if transition is None:
+            return False
+        self.state, effect = transition
+        if self.reservation and Effect.RESERVE in effect:
+            self.reservation.reserve_capacity(self.decided_at)
+        if self.reservation and Effect.RELEASE in effect:
+            self.reservation.release_capacity()
+        if transmission and Effect.CHARGE in effect:
+            transmission.charge_capacity()
+            self.gateway_id, self.reservation = transmission.gateway.gateway_id, None
+        if self.state not in (*UNWRITTEN_STATES, DownlinkState.WRITING):
+            self.request = None
+        return True

@@ -1,0 +1,131 @@
+"""Finds the downlink and the frame that a sent or failed event reports, and signals its state machine.
+
+An event carries the downlink's id where the server and the webhook's filter allow it. Any other event belongs
+to the latest downlink that could be sent at its time, on the server's own clock.
+"""
+
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, Join
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
+from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.reservation import Reservation, Transmission
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.downlinks.machine import (
+    AWAITED_STATES,
+    POSSIBLY_SENT_STATES,
+    Downlink,
+    DownlinkState,
+    Signal,
+)
+from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
+from cuesta.reconciler.downlinks.tracker import DownlinkTracker
+from cuesta.reconciler.links.routes import list_candidates
+from cuesta.reconciler.links.windows import find_reported_window, list_windows
+from cuesta.reconciler.settings import DeliverySettings
+
+
+class ServerEvents:
+    def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
+        self._settings = settings
+        self._gateways = gateways
+        self._tracker = tracker
+        self._sent_events = tracker.sent_events
+
+    def record_sent(self, collar: CollarState, event: DownlinkSent, now: float) -> None:
+        self._sent_events.are_enabled = True
+        if not event.is_own(PORT):
+            # Where counters are read, OtherDownlinks charges the frame. The event omits its length.
+            if not self._settings.reads_downlink_counters and (
+                transmission := self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now)
+            ):
+                transmission.charge_capacity()
+            return
+        queue = self._tracker.get_queue(event.dev_eui)
+        downlink = self._find_downlink(event, event.sent_at)
+        if downlink is None or any(each.sent_timestamp == event.sent_at for each in queue.downlinks):
+            return
+        downlink.sent_timestamp, queue.unsent_count = event.sent_at, 0
+        reservation, elapsed_s = downlink.reservation, event.sent_at - downlink.uplink_timestamp
+        # A frame that left before the write was an earlier item's, and this one awaits the next uplink.
+        is_written = event.downlink_id is not None or downlink.accepted_at <= downlink.decided_at + elapsed_s
+        if event.downlink_id is None:
+            follows_unreported = any(each.state is DownlinkState.UNREPORTED for each in queue.downlinks[-2:])
+            queue.may_hold_unknown_item |= follows_unreported or not is_written
+        if reservation and elapsed_s < SENT_EVENT_TIMEOUT_S:
+            transmission = self._locate_reserved_frame(downlink, reservation, event)
+            is_reserved = is_written or not reservation.covers_later_uplinks
+        else:
+            transmission = self._locate_unreserved_frame(collar, event, downlink.payload_bytes, now)
+            is_reserved = bool(transmission and reservation and reservation.covers_later_uplinks)
+        downlink.apply_signal(Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmission)
+
+    def record_failure(self, event: DownlinkFailed) -> None:
+        # An expired item may have been sent, if the gateway's acknowledgement was lost.
+        if event.kind is FailureKind.EXPIRED or not event.is_own(PORT):
+            return
+        downlink = self._find_downlink(event, event.failed_at)
+        if downlink is None:
+            return
+        reservation, signal = downlink.reservation, Signal.FAILED
+        is_prompt = event.failed_at - downlink.uplink_timestamp < SENT_EVENT_TIMEOUT_S
+        if event.kind is FailureKind.ITEM:
+            signal = Signal.PROBABLY_REJECTED if event.downlink_id is None else Signal.REJECTED
+            self._tracker.get_queue(event.dev_eui).may_hold_unknown_item |= event.downlink_id is None
+        elif is_prompt and reservation and not reservation.covers_later_uplinks:
+            signal = Signal.FAILED_FINALLY
+            if downlink.state in AWAITED_STATES and not self._settings.profile.selects_window:
+                self._sent_events.learn_limits(reservation.candidates, downlink.decided_at, is_sent=False)
+        if downlink.apply_signal(signal):
+            downlink.error = event.reason
+
+    def record_join(self, event: Join) -> None:
+        for downlink in self._tracker.get_queue(event.dev_eui).downlinks:
+            downlink.apply_signal(Signal.REJOINED)
+
+    def _find_downlink(self, event: DownlinkSent | DownlinkFailed, timestamp: float) -> Downlink | None:
+        queue = self._tracker.get_queue(event.dev_eui)
+        if event.downlink_id is not None:
+            return queue.find_downlink(event.downlink_id)
+        for downlink in reversed(queue.downlinks):
+            max_elapsed_s = max(downlink.lifetime_s, SENT_EVENT_TIMEOUT_S)
+            if (
+                downlink.state in POSSIBLY_SENT_STATES
+                and 0 <= timestamp - downlink.uplink_timestamp < max_elapsed_s
+            ):
+                return downlink
+        return None
+
+    def _locate_reserved_frame(
+        self, downlink: Downlink, reservation: Reservation, event: DownlinkSent
+    ) -> Transmission:
+        """Return the frame of a downlink that answered its own uplink, and learn from it."""
+        routes = reservation.transmissions
+        gateway = self._gateways.table[event.gateway_id] if event.gateway_id else routes[0].gateway
+        window = next((route for route in routes if route.gateway is gateway), routes[0]).window
+        if not self._settings.basics_station:  # ChirpStack reports the first window for such a gateway.
+            window = find_reported_window(self._settings, event) or window
+        self._sent_events.record_windows(is_sent=True, is_delayed=reservation.is_delayed)
+        if downlink.state in AWAITED_STATES:
+            gateways = [gateway] if event.gateway_id else reservation.candidates
+            self._sent_events.learn_limits(gateways, routes[0].start, is_sent=True)
+        self._gateways.use_account(gateway, window.sub_band, downlink.decided_at)
+        airtime_s = window.compute_airtime_s(downlink.payload_bytes)
+        return Transmission(gateway, window, downlink.decided_at + window.offset_s, airtime_s)
+
+    def _locate_unreserved_frame(
+        self, collar: CollarState, event: DownlinkSent, payload_bytes: int, now: float
+    ) -> Transmission | None:
+        """Return a frame for which no route was predicted. The latest uplink shows what `event` omits."""
+        settings = self._settings
+        windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
+        window = find_reported_window(settings, event) or next(iter(windows), None)
+        candidates = list_candidates(settings, collar.receptions, collar.spreading_factor)
+        gateway_ids = [event.gateway_id] if event.gateway_id else [each.gateway_id for each in candidates]
+        if not (window and gateway_ids):
+            return None
+        start = min(collar.uplink_at + event.sent_at - collar.uplink_timestamp, now)
+        gateways = [self._gateways.table[gateway_id] for gateway_id in gateway_ids]
+        gateway = next((each for each in gateways if each.get_free_frame_count(start) >= 1), gateways[0])
+        if start >= collar.uplink_at:
+            self._sent_events.learn_limits(gateways, start, is_sent=True)
+        self._gateways.use_account(gateway, window.sub_band, now)
+        return Transmission(gateway, window, start, window.compute_airtime_s(payload_bytes))

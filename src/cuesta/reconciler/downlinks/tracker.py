@@ -1,0 +1,241 @@
+"""Follows the downlinks of a ranch's queues, and tells each queue's writer what to do next.
+
+A writer keeps no command across a wait. It asks `get_next_write` again, so that it never writes a downlink
+that has been superseded meanwhile, and it reports each result under the id of the downlink that caused it.
+"""
+
+from collections.abc import Hashable
+from heapq import heappop, heappush
+from math import inf
+from typing import NamedTuple
+
+from msgspec import Struct, structs
+
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.multicast import MulticastFrame
+from cuesta.protocol.fragment import PORT
+from cuesta.reconciler.airtime.reservation import Reservation
+from cuesta.reconciler.downlinks.machine import (
+    POSSIBLY_QUEUED_STATES,
+    UNWRITTEN_STATES,
+    Downlink,
+    DownlinkState,
+    Signal,
+)
+from cuesta.reconciler.downlinks.sent_events import SentEvents
+from cuesta.reconciler.settings import DeliverySettings
+
+HISTORY_LENGTH = 8
+_IDLE_HISTORY_LENGTH = 3  # Most collars are idle, so this one decides the memory.
+_PERSISTENT_FAILURE_COUNT = 3  # A rejoin, or a MAC command that the collar answers, costs only one item.
+_MAX_UNSENT_COUNT = 8  # Each further unsent item counts as a downlink that the collar did not hear.
+_UNACCEPTED_STATES = DownlinkState.REFUSED, DownlinkState.REJECTED
+
+
+class DownlinkQueue(Struct, gc=False):
+    address: str = ""  # Empty for a group, whose frames do not wait for each other.
+    downlinks: tuple[Downlink, ...] = ()  # The latest, oldest first.
+    may_hold_unknown_item: bool = False  # Another node may have written one.
+    needs_removal: bool = False  # Its item is superseded, and the server can delete it.
+    carried_over: Downlink | None = None  # An earlier downlink that probably answers the latest uplink.
+    unsent_count: int = 0  # Consecutive uplinks that should have taken the same content, and did not.
+    is_displaced: bool = False  # MAC commands seem to leave no room for its items.
+
+    @property
+    def misses_windows(self) -> bool:
+        return self.unsent_count >= _PERSISTENT_FAILURE_COUNT
+
+    @property
+    def is_rejected(self) -> bool:
+        states = [downlink.state for downlink in self.downlinks[-_PERSISTENT_FAILURE_COUNT:]]
+        return states.count(DownlinkState.REJECTED) == _PERSISTENT_FAILURE_COUNT
+
+    @property
+    def may_hold_item(self) -> bool:
+        return self.may_hold_unknown_item or any(
+            downlink.state in POSSIBLY_QUEUED_STATES for downlink in self.downlinks
+        )
+
+    def may_hold_content(self, content: Hashable) -> bool:
+        """Like `may_hold_item`, but a collar that now needs `content` has received any other."""
+        return self.may_hold_item and (not self.downlinks or self.downlinks[-1].content == content)
+
+    def find_downlink(self, downlink_id: int) -> Downlink | None:
+        return next((each for each in reversed(self.downlinks) if each.downlink_id == downlink_id), None)
+
+
+class Wakeup(NamedTuple):
+    """The queue's writer must run: at once, or after `record_due` at `due_at`."""
+
+    queue_key: str
+    downlink_id: int = 0  # 0 for a removal.
+    due_at: float | None = None
+
+
+class Write(NamedTuple):
+    queue_key: str
+    downlink_id: int  # 0 for a removal for which no downlink waits.
+    request: QueueUpdate | MulticastFrame
+    unpaid_reservation: Reservation | None = None  # It must be paid first.
+
+
+class DownlinkTracker:
+    def __init__(self, settings: DeliverySettings) -> None:
+        self.sent_events = SentEvents(settings)
+        self.wakeups: list[Wakeup] = []
+        self._can_delete_items = settings.profile.can_delete_items
+        self._queues: dict[str, DownlinkQueue] = {}
+        self._timeouts: list[tuple[float, int, Downlink]] = []  # A heap.
+        self._last_id = 0
+
+    def get_queue(self, queue_key: str) -> DownlinkQueue:
+        """A queue that has never been written takes no memory, so changes to it are not kept."""
+        return self._queues.get(queue_key) or DownlinkQueue()
+
+    def inherit_queue(self, queue_key: str, address: str) -> None:
+        """Record that an earlier owner may have left an item. `address` is empty if it is not known."""
+        self._queues.setdefault(queue_key, DownlinkQueue(address, may_hold_unknown_item=True))
+
+    def record_uplink(self, dev_eui: str, timestamp: float, now: float) -> None:
+        """Call for each new uplink, before deciding its answer.
+
+        An item that missed its windows leaves with this uplink, possibly before the webhook is handled.
+        Writing the same content again could send it twice, so the item gets this one uplink.
+        """
+        self.expire_downlinks(now)
+        queue = self._queues.get(dev_eui)
+        if not (queue and queue.downlinks):
+            return
+        last = queue.downlinks[-1]
+        if last.sent_timestamp is not None:
+            queue.carried_over = None
+            return
+        is_carried_over = (
+            last.state in (DownlinkState.QUEUED, DownlinkState.OVERDUE)
+            and (self.sent_events.are_enabled or last.lifetime_s < inf)
+            and timestamp < last.uplink_timestamp + last.lifetime_s
+        )
+        queue.carried_over = last if is_carried_over else None
+        queue.is_displaced |= queue.misses_windows and not is_carried_over
+        queue.unsent_count += is_carried_over and last.reservation is not None
+        last.apply_signal(Signal.NEXT_UPLINK)
+
+    def estimate_arrival(self, dev_eui: str, since_timestamp: float) -> float | None:
+        """Return the chance that the collar heard a downlink sent since then, or None if none was sent."""
+        queue = self.get_queue(dev_eui)
+        is_assumed_sent = not self.sent_events.are_enabled or queue.unsent_count > _MAX_UNSENT_COUNT
+        for downlink in reversed(queue.downlinks):
+            timestamp = downlink.sent_timestamp
+            if timestamp is None and is_assumed_sent and downlink.state not in _UNACCEPTED_STATES:
+                timestamp = downlink.uplink_timestamp
+            if timestamp is not None and timestamp >= since_timestamp:
+                return downlink.success_probability
+        return None
+
+    def add_downlink(self, downlink: Downlink) -> None:
+        """Give `downlink` its id, and reserve its capacity."""
+        # Microseconds make the ids of successive owners differ too.
+        self._last_id = downlink.downlink_id = max(self._last_id + 1, int(downlink.decided_at * 1e6))
+        queue = self._queues.setdefault(downlink.queue_key, DownlinkQueue())
+        if isinstance(downlink.request, QueueUpdate):
+            downlink.request = structs.replace(downlink.request, downlink_id=downlink.downlink_id)
+            queue.address = downlink.request.queue_address
+        if queue.downlinks and queue.downlinks[-1].content != downlink.content:
+            queue.unsent_count = 0
+        queue.unsent_count += downlink.reservation is not None
+        queue.downlinks = (*_trim_history(queue, HISTORY_LENGTH - 1), downlink)
+        downlink.apply_signal(Signal.DECIDED)
+        heappush(self._timeouts, (downlink.timeout_at, downlink.downlink_id, downlink))
+
+    def schedule_write(self, downlink: Downlink, due_at: float | None = None) -> None:
+        if due_at is None:
+            downlink.apply_signal(Signal.DUE)
+        self.wakeups.append(Wakeup(downlink.queue_key, downlink.downlink_id, due_at))
+
+    def cancel_downlink(self, downlink: Downlink, reason: str | None = None) -> None:
+        """Release the capacity of `downlink`, unless its write has begun."""
+        if downlink.apply_signal(Signal.WITHDRAWN):
+            downlink.error = reason
+
+    def supersede_queue(self, queue_key: str) -> None:
+        """Cancel the queue's unwritten downlinks, and remove its item if the server allows that."""
+        queue = self.get_queue(queue_key)
+        for downlink in queue.downlinks:
+            self.cancel_downlink(downlink, "superseded")
+            downlink.may_retry_write, downlink.content = False, None
+        queue.unsent_count, queue.is_displaced = 0, False
+        queue.downlinks = _trim_history(queue, _IDLE_HISTORY_LENGTH)
+        if self._can_delete_items and queue.address and queue.may_hold_item and not queue.needs_removal:
+            queue.needs_removal = True
+            self.wakeups.append(Wakeup(queue_key))
+
+    def cancel_unwritten(self) -> None:
+        for _, _, downlink in self._timeouts:
+            self.cancel_downlink(downlink, "the node has reloaded or handed over the ranch")
+
+    def expire_downlinks(self, now: float) -> None:
+        while self._timeouts and self._timeouts[0][0] <= now:
+            downlink = heappop(self._timeouts)[2]
+            downlink.apply_signal(self.sent_events.record_timeout(downlink))
+
+    def drain_wakeups(self) -> list[Wakeup]:
+        wakeups, self.wakeups = self.wakeups, []
+        return wakeups
+
+    def record_due(self, wakeup: Wakeup) -> None:
+        if downlink := self.get_queue(wakeup.queue_key).find_downlink(wakeup.downlink_id):
+            downlink.apply_signal(Signal.DUE)
+
+    def get_next_write(self, queue_key: str, now: float) -> Write | None:
+        """Return the next request that the queue needs. Record WRITE_STARTED before sending it."""
+        queue = self.get_queue(queue_key)
+        for downlink in queue.downlinks:
+            if downlink.state is not DownlinkState.READY or downlink.request is None:
+                continue
+            if now > downlink.write_deadline:
+                self.cancel_downlink(downlink, "the receive windows closed before the write")
+            elif queue.address and queue.may_hold_item:
+                return Write(queue_key, downlink.downlink_id, QueueUpdate(queue.address, PORT, None))
+            else:
+                queue.needs_removal = False
+                unpaid = (
+                    downlink.reservation
+                    if downlink.reservation and not downlink.reservation.is_paid
+                    else None
+                )
+                return Write(queue_key, downlink.downlink_id, downlink.request, unpaid)
+        return Write(queue_key, 0, QueueUpdate(queue.address, PORT, None)) if queue.needs_removal else None
+
+    def record_write(self, write: Write, signal: Signal, now: float, error: str | None = None) -> None:
+        """Record the start, the result or the withdrawal of `write`."""
+        queue = self.get_queue(write.queue_key)
+        if write.request.payload is None:
+            if signal is Signal.WRITE_ACCEPTED:
+                queue.needs_removal = queue.may_hold_unknown_item = False
+                for earlier in queue.downlinks:
+                    earlier.apply_signal(Signal.QUEUE_CLEARED)
+            if signal in (Signal.WRITE_STARTED, Signal.WRITE_ACCEPTED):
+                return
+            if signal is Signal.WRITE_UNANSWERED:
+                signal = Signal.WRITE_REFUSED  # The downlink that waits for the removal was not written.
+        queue.may_hold_unknown_item |= signal is Signal.QUEUE_OCCUPIED
+        downlink = queue.find_downlink(write.downlink_id)
+        if downlink is None:
+            return
+        if signal is Signal.QUEUE_OCCUPIED and downlink.state is DownlinkState.WRITING:
+            # ChirpStack reports an occupied queue as an internal error, which can have other causes.
+            signal = signal if downlink.may_retry_write else Signal.REJECTED
+            downlink.may_retry_write = False
+        if downlink.apply_signal(signal):
+            downlink.error = error
+        if signal is Signal.WRITE_ACCEPTED:
+            downlink.accepted_at = now
+        elif signal not in (Signal.WRITE_STARTED, Signal.QUEUE_OCCUPIED):
+            queue.unsent_count = 0
+
+
+def _trim_history(queue: DownlinkQueue, length: int) -> tuple[Downlink, ...]:
+    """Return the queue's last `length` downlinks, and any older one that is still to be written."""
+    older = queue.downlinks[:-length]
+    queue.may_hold_unknown_item |= any(each.state in POSSIBLY_QUEUED_STATES for each in older)
+    return (*(each for each in older if each.state in UNWRITTEN_STATES), *queue.downlinks[-length:])

@@ -1,0 +1,85 @@
+"""A node's calls to the network server's API, with their metrics and logs."""
+
+from cuesta.integrations.dialect import Dialect
+from cuesta.integrations.errors import (
+    NetworkServerError,
+    NetworkServerUnavailableError,
+    QueueOccupiedError,
+    RateLimitedError,
+    ServiceRefusedError,
+)
+from cuesta.integrations.multicast_client import MulticastClient
+from cuesta.integrations.queue_client import QueueClient
+from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
+from cuesta.lorawan.multicast import MulticastFrame
+from cuesta.reconciler.downlinks.machine import Signal
+from cuesta.server.observability.logs import ThrottledWarning
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.settings import NodeSettings
+
+# Per request. With the recommended RX1 delay, an enqueue that takes longer has missed both receive windows.
+ENQUEUE_TIMEOUT_S = 5.5
+
+
+def _convert_error(error: NetworkServerError) -> Signal:
+    if isinstance(error, QueueOccupiedError):
+        return Signal.QUEUE_OCCUPIED
+    if isinstance(error, ServiceRefusedError | RateLimitedError):
+        return Signal.WRITE_REFUSED
+    return Signal.WRITE_UNANSWERED if isinstance(error, NetworkServerUnavailableError) else Signal.REJECTED
+
+
+class NetworkServer:
+    def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
+        self.removal_count = 0  # In flight. An enqueue may wait for each.
+        dialect, key = Dialect(settings.delivery.network_server), settings.network_server_key
+        url, ranch_urls = settings.network_server_url, settings.network_server_urls
+        self.multicast = MulticastClient(
+            dialect,
+            url,
+            ranch_urls,
+            key,
+            ENQUEUE_TIMEOUT_S,
+            region=settings.delivery.region,
+            broker_url=settings.gateway_broker_url,
+            ranch_broker_urls=settings.gateway_broker_urls,
+        )
+        self._queues = QueueClient(dialect, url, ranch_urls, key, ENQUEUE_TIMEOUT_S)
+        self._tasks = tasks
+        self._enqueued_counter = metrics.queue_updates.labels("enqueued")
+        self._removed_counter = metrics.queue_updates.labels("removed")
+        self._failed_counter = metrics.queue_updates.labels("failed")
+        self._failure_warning = ThrottledWarning("queue_update_failed")
+
+    async def send_request(
+        self, ranch_id: str, request: QueueUpdate | MulticastFrame
+    ) -> tuple[Signal, str | None]:
+        """Return the result as a signal for the downlink, and any error message."""
+        is_removal = request.payload is None
+        self.removal_count += is_removal
+        try:
+            if isinstance(request, QueueUpdate):
+                await self._queues.update_queue(ranch_id, request)
+            else:
+                await self.multicast.send_frame(ranch_id, request)
+        except NetworkServerError as error:
+            if not (is_removal and isinstance(error, QueueOccupiedError)):
+                self._failed_counter.inc()
+                self._failure_warning.log(ranch_id=ranch_id, reason=str(error))
+            return _convert_error(error), str(error)
+        finally:
+            self.removal_count -= is_removal
+        (self._removed_counter if is_removal else self._enqueued_counter).inc()
+        return Signal.WRITE_ACCEPTED, None
+
+    async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters | None:
+        try:
+            return await self._queues.fetch_counters(ranch_id, dev_eui)
+        except NetworkServerError as error:
+            self._tasks.record_failure("fetch_counters", error, ranch_id=ranch_id)
+            return None
+
+    async def aclose(self) -> None:
+        await self._queues.aclose()
+        await self.multicast.aclose()
