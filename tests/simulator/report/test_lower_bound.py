@@ -46,6 +46,29 @@ def test_each_lost_first_fragment_costs_a_report_interval():
     assert selected + 300 < routed
 
 
+def test_collars_with_groups_share_downlinks_and_the_luck_of_their_burst_time():
+    def compute_bound_s(herd_count):
+        assignments = [
+            AssignmentResult(str(index), True, 0, 0, 0, 2, 0, 7, has_groups=True) for index in range(100)
+        ]
+        edits = [
+            EditResult(
+                PlannedEdit(index, 0, "north", str(index), index, (), False, None, True),
+                0,
+                None,
+                0,
+                assignments,
+            )
+            for index in range(herd_count)
+        ]
+        links = {each.dev_eui: LinkResult([NEAR_DB], 7) for each in assignments}
+        cell = CellResult(0, edits, [], TrafficCounts(), links=links)
+        return compute_lower_bound(load_scenario("dawn"), [cell]).p99_s
+
+    assert 280 < compute_bound_s(herd_count=300) < 310
+    assert compute_bound_s(herd_count=1) == 0
+
+
 class InformedDriver(CellDriver):
     """Knows the true links, and spends no downlink through a gateway that is not the collar's best."""
 

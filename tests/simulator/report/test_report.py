@@ -23,6 +23,7 @@ from cuesta.simulator.world.results import (
     GatewayResult,
     LinkResult,
     PredictedTimes,
+    RadioUse,
     TrafficCounts,
 )
 from tests.support.world import create_driver
@@ -195,3 +196,11 @@ def test_failed_run_writes_null_and_keeps_text_as_text(tmp_path):
 def test_run_without_confirmations_still_has_a_report(tmp_path, edits):
     document, _ = render_report(summarize_edits(*edits), tmp_path)
     assert document["latency_s"]["p50"] is document["downlinks_per_confirmation"] is None
+
+
+def test_radio_use_is_scaled_to_one_collar_and_day():
+    use = RadioUse(collar_s=43_200, transmit_s=18, receive_s=36)
+    cell = replace(create_cell(create_edit([create_assignment("a")])), radio_use=use)
+    report = build_report(DAWN, [cell], wall_time_s=1.0, settings={})
+    assert (report.transmit_s_per_collar_day, report.receive_s_per_collar_day) == (36, 72)
+    assert report.radio_mah_per_collar_day == pytest.approx(0.255 + 0.092)

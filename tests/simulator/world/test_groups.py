@@ -126,6 +126,14 @@ def test_the_things_stack_refuses_a_short_lead_time_and_a_repeated_counter():
     assert list(map(group.cell.send_multicast_frame, frames)) == [False, True, False]
 
 
+def test_the_things_stack_drops_a_frame_within_a_second_of_the_previous_one():
+    group = SimulatedGroup(schedule=replace(SCHEDULE, window_spacing_ms=800))
+    first_window, second_window = group.advance_to_windows()
+    group.cell.send_multicast_frame(group.build_frame(first_window, member_bitmap=1))
+    assert group.cell.send_multicast_frame(group.build_frame(second_window))
+    assert group.list_enforced_versions() == [1]
+
+
 def test_the_things_stack_estimates_the_time_of_a_gateway_without_gps_from_recent_downlinks():
     group = SimulatedGroup("network_server.gateway_gps_fraction=0")
     assert not group.driver.select_events(Uplink)[0].receptions[0].has_gps_time

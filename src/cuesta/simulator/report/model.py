@@ -39,10 +39,12 @@ class Handovers(Struct, frozen=True):
     extra_fixes_per_handover: float | None
 
 
-class GroupTraffic(Struct, frozen=True):
+class GroupDelivery(Struct, frozen=True):
     frame_count: int
     received_fragment_count: int
     received_unicast_fragment_count: int
+    capable_latency_s: Percentiles
+    other_latency_s: Percentiles
 
 
 class EstimateAccuracy(Struct, frozen=True):
@@ -87,7 +89,7 @@ class Report(Struct, frozen=True):
     receive_s_per_collar_day: float | None
     transmit_s_per_collar_day: float | None
     radio_mah_per_collar_day: float | None
-    groups: GroupTraffic
+    groups: GroupDelivery
     max_downlink_payload_bytes: int
     refused_edit_count: int
     unfenced_animal_s: float

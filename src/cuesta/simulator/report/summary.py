@@ -1,7 +1,7 @@
 """Computes the report from the cells' measurements. Figures cover measured edits and reachable collars."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain
 from math import inf
 from typing import Any
@@ -12,7 +12,7 @@ from cuesta.simulator.report.ideal import compute_ideal_latencies
 from cuesta.simulator.report.lower_bound.search import compute_lower_bound
 from cuesta.simulator.report.model import (
     FaultResult,
-    GroupTraffic,
+    GroupDelivery,
     Handovers,
     RanchSummary,
     Report,
@@ -21,7 +21,7 @@ from cuesta.simulator.report.model import (
 from cuesta.simulator.report.percentiles import compute_percentiles, compute_quantiles, compute_ratio
 from cuesta.simulator.report.timeline import build_timeline
 from cuesta.simulator.scenario import Scenario
-from cuesta.simulator.world.results import CellResult, EditResult, HandoverCounts
+from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult, HandoverCounts
 
 # An SX1262 at 14 dBm. A collar that transmits with more power spends a smaller share on receiving.
 TRANSMIT_CURRENT_MA = 25.5
@@ -84,10 +84,12 @@ def build_report(
         receive_s_per_collar_day=compute_ratio(receive_s, collar_days),
         transmit_s_per_collar_day=compute_ratio(transmit_s, collar_days),
         radio_mah_per_collar_day=compute_ratio(radio_mah, collar_days),
-        groups=GroupTraffic(
+        groups=GroupDelivery(
             frame_count=sum(cell.radio_use.group_frame_count for cell in cells),
             received_fragment_count=sum(cell.radio_use.group_fragment_count for cell in cells),
             received_unicast_fragment_count=sum(cell.radio_use.unicast_fragment_count for cell in cells),
+            capable_latency_s=compute_percentiles(_list_latencies(edits, lambda each: each.has_groups)),
+            other_latency_s=compute_percentiles(_list_latencies(edits, lambda each: not each.has_groups)),
         ),
         max_downlink_payload_bytes=max(counts.max_downlink_payload_bytes for counts in traffic),
         refused_edit_count=sum(result.refusal_count for cell in cells for result in cell.edits),
@@ -102,12 +104,7 @@ def build_report(
         duty_cycle_violation_count=sum(
             gateway.duty_cycle_violation_count for cell in cells for gateway in cell.gateways
         ),
-        protocol_1_latency_s=compute_percentiles(
-            assignment.confirmed_at_s - result.edit.at_s
-            for result in edits
-            for assignment in result.reachable_assignments
-            if assignment.is_protocol_1
-        ),
+        protocol_1_latency_s=compute_percentiles(_list_latencies(edits, lambda each: each.is_protocol_1)),
         handovers=_summarize_handovers([cell.handovers for cell in cells]),
         scheduled_moves=_summarize_scheduled_moves(edits),
         completion_estimates=summarize_estimates(cells),
@@ -120,11 +117,13 @@ def build_report(
     )
 
 
-def _list_latencies(edits: Iterable[EditResult]) -> list[float]:
+def _list_latencies(
+    edits: Iterable[EditResult], is_selected: Callable[[AssignmentResult], bool] | None = None
+) -> list[float]:
     return [
         assignment.confirmed_at_s - result.edit.at_s
         for result in edits
-        for assignment in result.reachable_assignments
+        for assignment in filter(is_selected, result.reachable_assignments)
     ]
 
 

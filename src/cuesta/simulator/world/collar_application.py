@@ -35,7 +35,11 @@ class CollarApplication:
         self._dev_eui = layout.dev_eui
         self._stream = stream
         self.firmware = layout.firmware or create_firmware(context.scenario, layout, context.fleet_key)
-        context.rollout.record_protocol(layout.dev_eui, is_protocol_1=not self.firmware.is_protocol_2)
+        context.rollout.record_protocol(
+            layout.dev_eui,
+            is_protocol_1=not self.firmware.is_protocol_2,
+            has_groups=self.firmware.capabilities.groups,
+        )
         self._enforced = self.firmware.flash.active
         self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
         self._activation_event_id: int | None = None

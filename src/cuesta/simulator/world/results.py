@@ -24,6 +24,7 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     first_uplink_s: float  # The phase of the collar's idle reports.
     spreading_factor: int  # At the start of the run.
     is_protocol_1: bool = False
+    has_groups: bool = False  # The firmware's capability, whether or not the collar is a member.
 
 
 class PredictedTimes(NamedTuple):

@@ -58,6 +58,7 @@ class _CollarProgress:
     # It enforces a version above that of a move which is not yet due, so that move will come under another.
     awaits_reissued_move: bool = False
     is_protocol_1: bool = False
+    has_groups: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -159,9 +160,10 @@ class RolloutTracker:
         self._awaited_dev_euis.discard(dev_eui)
         self._update_pending(collar)
 
-    def record_protocol(self, dev_eui: str, is_protocol_1: bool) -> None:
+    def record_protocol(self, dev_eui: str, *, is_protocol_1: bool, has_groups: bool) -> None:
         if collar := self._collars.get(dev_eui):
             collar.is_protocol_1 = is_protocol_1
+            collar.has_groups = has_groups
 
     def record_fragment(self, dev_eui: str, version: int, fragment_count: int) -> None:
         self._collars[dev_eui].fragment_counts[version] = fragment_count
@@ -271,4 +273,5 @@ def _build_assignment_result(
         first_uplink_s=collar.layout.first_uplink_s,
         spreading_factor=spreading_factor,
         is_protocol_1=collar.is_protocol_1,
+        has_groups=collar.has_groups,
     )

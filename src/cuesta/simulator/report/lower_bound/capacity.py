@@ -33,8 +33,9 @@ def compute_max_confirmations(
     finish_times: dict[tuple[int, int], highs_var] = {}
     free_count = 0.0
     for demand, limit in zip(demands, limits, strict=True):
-        # A later edit's transfer confirms this one too, and a scheduled move shares its transfer.
-        if demand.superseded_after_s < latency_s or demand.min_latency_s:
+        # A later edit's transfer confirms this one too, and a scheduled move shares its transfer. So do the
+        # members of a group.
+        if demand.superseded_after_s < latency_s or demand.min_latency_s or demand.has_groups:
             free_count += limit
             continue
         window_s = max(latency_s - demand.poll_interval_s, 0)  # The acknowledgement needs an uplink.

@@ -23,7 +23,7 @@ MAX_TRANSFER_S = 7200.0
 
 @dataclass(frozen=True, eq=False)
 class Demand:
-    """The collars of one edit that have the same fragment count, spreading factor and protocol."""
+    """The collars of one edit that have the same fragment count, spreading factor and firmware."""
 
     start_s: float
     min_latency_s: float  # The wait for a scheduled move's activation; otherwise 0.
@@ -34,6 +34,7 @@ class Demand:
     min_fragment_count: int  # Of this and the herd's later edits, any of which confirms it.
     spreading_factor: int
     poll_interval_s: float  # The shortest time between two uplinks.
+    has_groups: bool
     # By collar and gateway: the mean power above the receiver's sensitivity, and the probabilities that a
     # frame is above it.
     uplink_margins_db: Floats
@@ -66,11 +67,13 @@ def _list_edit_demands(
 ) -> list[Demand]:
     result, *later_results = herd_results[index:]
     edit, herd_fragment_count = result.edit, _find_min_fragment_count(result)
-    groups: dict[tuple[int, int, float], list[AssignmentResult]] = defaultdict(list)
+    groups: dict[tuple[int, int, float, bool], list[AssignmentResult]] = defaultdict(list)
     for each in result.reachable_assignments:
         interval_s = _compute_poll_interval_s(scenario, each.is_protocol_1)
         spreading_factor = cell.links[each.dev_eui].spreading_factor
-        groups[each.fragment_count or herd_fragment_count, spreading_factor, interval_s].append(each)
+        groups[
+            each.fragment_count or herd_fragment_count, spreading_factor, interval_s, each.has_groups
+        ].append(each)
     later_count = min(
         (
             _find_min_fragment_count(later)
@@ -90,13 +93,14 @@ def _list_edit_demands(
             int(min(fragment_count, later_count)),
             spreading_factor,
             interval_s,
+            has_groups,
             *_compute_link_probabilities(
                 scenario.radio,
                 spreading_factor,
                 np.array([cell.links[each.dev_eui].losses_db for each in group]),
             ),
         )
-        for (fragment_count, spreading_factor, interval_s), group in groups.items()
+        for (fragment_count, spreading_factor, interval_s, has_groups), group in groups.items()
     ]
 
 

@@ -1,11 +1,13 @@
 """The latency that a collar's own links and report interval impose, however idle the gateways are.
 
 Each sample follows one collar that has the air to itself. Every uplink that a gateway hears is answered.
-After the first fragment the collar transmits as often as its protocol allows.
+After the first fragment the collar transmits as often as its protocol allows. A collar with groups gets a
+fragment after every uplink, heard or not, because any gateway can try in each of its windows.
 """
 
 import numpy as np
 
+from cuesta.protocol.bursts import CYCLE_MS
 from cuesta.simulator.report.lower_bound.demands import Demand, Floats
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.network_server.chirpstack import PREFERRED_GATEWAY_MARGIN_DB
@@ -37,6 +39,8 @@ def sample_latencies(
     downlink_risks = np.minimum(uplink_risks, entry_probability if demand.has_earlier_edit else 1)
     missing_counts = np.full(len(reach), demand.min_fragment_count)
     idle_interval_s = demand.poll_interval_s if demand.follows_transfer else scenario.collar.idle_interval_s
+    if demand.has_groups:
+        idle_interval_s = min(idle_interval_s, CYCLE_MS / 1000)
     latencies_s = generator.uniform(0, idle_interval_s, len(reach))
     rows = np.arange(len(reach))
     for _ in range(MAX_UPLINK_COUNT):
@@ -56,7 +60,10 @@ def sample_latencies(
         burst_draws, fading_draws = generator.random((2, len(links[0])))
         is_lost = burst_draws < downlink_risks[links]
         downlink_risks[links] = np.where(is_lost, persistence_probability, entry_probability)
-        missing_counts[links[0]] -= ~is_lost & (fading_draws < reach[links])
+        if demand.has_groups:
+            missing_counts[rows[~is_complete]] -= 1
+        else:
+            missing_counts[links[0]] -= ~is_lost & (fading_draws < reach[links])
         if not len(rows := rows[~(has_gateway & is_complete)]):
             break
         latencies_s[rows] += np.where(

@@ -1,6 +1,7 @@
 """Finds the lowest latency within which 99% of the fleet's assignments can be confirmed."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from math import ceil, inf, sqrt
 
@@ -41,7 +42,9 @@ def compute_lower_bound(
     }
     late_count = 0.01 * assignment_count
     if can_select_gateway:
-        late_count = (sqrt(late_count + 1) + 1.65) ** 2  # A Poisson count falls that far once in 1,000 runs.
+        # A Poisson count of late batches falls that far once in 1,000 runs.
+        batch_size = max(map(_count_correlated_collars, cell_demands))
+        late_count = batch_size * (sqrt(late_count / batch_size + 1) + 1.65) ** 2
     required_count = assignment_count - late_count
     uncongested_from_s = [inf] * len(cells)  # From this latency on, a cell needs no linear program.
 
@@ -65,6 +68,15 @@ def compute_lower_bound(
     links_p99_s = _find_highest_insufficient(do_links_suffice, 0, scenario.max_duration_s)
     p99_s = _find_highest_insufficient(does_capacity_suffice, links_p99_s, scenario.max_duration_s)
     return LowerBound(links_p99_s, p99_s)
+
+
+def _count_correlated_collars(demands: Sequence[Demand]) -> int:
+    """Collars with groups that are edited together can report together, so all are early or all late."""
+    counts: dict[float, int] = defaultdict(int)  # By the time of the edit.
+    for demand in demands:
+        if demand.has_groups:
+            counts[demand.start_s] += demand.collar_count
+    return max(counts.values(), default=1)
 
 
 def _find_highest_insufficient(is_sufficient: Callable[[float], bool], low_s: int, max_s: float) -> int:

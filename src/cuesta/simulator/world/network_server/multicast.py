@@ -1,6 +1,9 @@
 """How a multicast frame with an absolute time reaches a gateway (journal/timed-multicast.md)."""
 
 from abc import ABC, abstractmethod
+from collections import defaultdict
+from dataclasses import dataclass
+from math import inf
 
 from cuesta.lorawan.airtime import compute_airtime_s
 from cuesta.lorawan.regions import Channel
@@ -14,9 +17,16 @@ from cuesta.simulator.world.randomness import draw_event
 
 _TTS_MIN_LEAD_TIME_S = 2.5
 _TTS_SCHEDULING_LEAD_TIME_S = 5.2  # The frame is passed to the gateway this long before its time.
+_TTS_MIN_FRAME_INTERVAL_S = 1.0  # A frame that follows its session's previous one sooner is dropped.
 # Without GPS, the server needs this many round trips of downlinks within this period to estimate the time.
 _TTS_MIN_ROUND_TRIP_COUNT = 5
 _TTS_ROUND_TRIP_PERIOD_S = 1800.0
+
+
+@dataclass(slots=True)
+class _Session:
+    last_counter: int = -1
+    last_transmit_at: float = -inf
 
 
 class MulticastScheduler(ABC):
@@ -56,7 +66,8 @@ class TtsMulticastScheduler(MulticastScheduler):
 
     def __init__(self, context: CellContext, radio: RadioNetwork, queue_service: QueueService) -> None:
         super().__init__(context, radio, queue_service)
-        self._last_counters: dict[tuple[int, Channel], int] = {}  # By the session's address and channel.
+        # By address and channel.
+        self._sessions: defaultdict[tuple[int, Channel], _Session] = defaultdict(_Session)
 
     def handle_request(self, request: MulticastRequest) -> QueueResponse:
         response = self._queue_service.admit_push(request.application_id)
@@ -65,30 +76,34 @@ class TtsMulticastScheduler(MulticastScheduler):
         assert request.nonce is not None
         time_s = self._events.time_s + response.delay_s
         lead_time_s = request.transmit_at - self._context.get_server_time(time_s)
-        session = request.nonce.address, request.channel
-        if lead_time_s < _TTS_MIN_LEAD_TIME_S or request.nonce.frame_counter <= self._last_counters.get(
-            session, -1
-        ):
+        session = self._sessions[request.nonce.address, request.channel]
+        if lead_time_s < _TTS_MIN_LEAD_TIME_S or request.nonce.frame_counter <= session.last_counter:
             return QueueResponse(400, response.delay_s)
-        self._last_counters[session] = request.nonce.frame_counter
+        session.last_counter = request.nonce.frame_counter
         delay_s = max(TASK_DELAY_S, lead_time_s - _TTS_SCHEDULING_LEAD_TIME_S)
-        self._events.schedule(time_s + delay_s, self._schedule_frame, request)
+        self._events.schedule(time_s + delay_s, self._schedule_frame, session, request)
         return response
 
-    def _schedule_frame(self, request: MulticastRequest) -> None:
-        if not self._queue_service.is_online:
+    def _schedule_frame(self, session: _Session, request: MulticastRequest) -> None:
+        is_too_soon = request.transmit_at < session.last_transmit_at + _TTS_MIN_FRAME_INTERVAL_S
+        if is_too_soon or not self._queue_service.is_online:
             return
         for gateway in map(self._radio.gateways.get, request.gateway_ids):
             if gateway is None or not gateway.is_online or gateway.role not in ("own", "prefer_other"):
                 continue
-            if gateway.layout.has_gps:
-                self._transmit_frame(gateway, request, request.transmit_at - self._context.epoch)
-            elif self._has_round_trip_estimate(gateway):
-                time_s = self._events.time_s
-                start_s = time_s + request.transmit_at - self._context.get_server_time(time_s)
-                self._transmit_frame(
-                    gateway, request, self._stream.gauss(start_s, self._settings.backhaul_jitter_s)
-                )
+            start_s = self._draw_start_time(gateway, request.transmit_at)
+            if start_s is not None and self._transmit_frame(gateway, request, start_s) == "OK":
+                session.last_transmit_at = request.transmit_at
+
+    def _draw_start_time(self, gateway: Gateway, transmit_at: float) -> float | None:
+        """Return when the frame really starts, or None if the server cannot time it on this gateway."""
+        if gateway.layout.has_gps:
+            return transmit_at - self._context.epoch
+        if not self._has_round_trip_estimate(gateway):
+            return None
+        time_s = self._events.time_s
+        estimate_s = time_s + transmit_at - self._context.get_server_time(time_s)
+        return self._stream.gauss(estimate_s, self._settings.backhaul_jitter_s)
 
     def _has_round_trip_estimate(self, gateway: Gateway) -> bool:
         frames = gateway.result.frames
