@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import psutil
 
-from cuesta.conformance import capability_cases, fence_cases, handover_cases, limit_cases
+from cuesta.conformance import capability_cases, fence_cases, group_cases, handover_cases, limit_cases
 from cuesta.conformance.random_case import check_random_traffic
 from cuesta.conformance.script import Script
 from cuesta.protocol.capabilities import CAPABILITY_BITS, Capabilities
@@ -32,6 +32,8 @@ async def run_cases(command: Sequence[str], seed: int, timeout_s: float) -> Asyn
         if capabilities
         else []
     )
+    if capabilities and capabilities.groups:
+        protocol_2_cases += group_cases.CASES
     for case in [*fence_cases.CASES, *limit_cases.CASES, *protocol_2_cases, check_random_traffic]:
         name = case.__name__.removeprefix("check_")
         case(script := Script(capabilities, Random(f"{name} {seed}")))

@@ -1,8 +1,10 @@
 """The reference collar behind the line protocol that an implementation under test speaks."""
 
+from cuesta.protocol.bursts import Burst
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import HALF_TURN, MAX_LATITUDE, Point
+from cuesta.protocol.group import Group
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
 from cuesta.protocol.slots import SLOT_DURATIONS_MS, find_slot_start_ms
 from cuesta.protocol.tags import KEY_BYTES
@@ -73,7 +75,33 @@ class CollarShell:
                     int(unix_ms), _parse_integer("SPREADING_FACTOR", spreading_factor)
                 )
                 return str(start_ms) if collar.uses_slots else unix_ms
+        return self._execute_group_command(words)
+
+    def _execute_group_command(self, words: list[str]) -> str:
+        match words:
+            case ["frame", payload]:
+                is_named = self.collar.receive_group_frame(bytes.fromhex(payload.strip("-")), self._timer_s)
+                return "named" if is_named else "ignored"
+            case ["group"]:
+                membership = self.collar.flash.membership
+                return _format_session(membership.group) if membership else "-"
+            case ["burst", unix_ms]:
+                burst = self.collar.plan_burst(int(unix_ms))
+                return _format_burst(burst) if burst else "-"
         raise ValueError(f"unknown command {' '.join(words)!r}")
+
+
+def _format_session(group: Group) -> str:
+    network_key, application_key = group.derive_session_keys()
+    return (
+        f"{group.address:08x} {network_key.hex()} {application_key.hex()} "
+        f"{group.frequency_hz} {group.spreading_factor} {group.tolerance_ms}"
+    )
+
+
+def _format_burst(burst: Burst) -> str:
+    windows = " ".join(f"{window.start_ms} {window.frame_counters.start}" for window in burst.windows)
+    return f"{burst.uplink_at_ms} {burst.channel_number} {windows}"
 
 
 def _parse_position(words: list[str]) -> Point | None:

@@ -12,7 +12,7 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.conformance.runner import CaseResult, ImplementationError, run_cases
 from cuesta.conformance.shell import CollarShell
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES
 from cuesta.protocol.report import decode_report
 
 app = typer.Typer()
@@ -53,9 +53,17 @@ def test_collar(
 
 
 @app.command("reference")
-def run_reference(protocol: Annotated[int, typer.Option(min=1, max=2, help="1 or 2.")] = 2) -> None:
+def run_reference(
+    protocol: Annotated[int, typer.Option(min=1, max=2, help="1 or 2.")] = 2,
+    groups: Annotated[
+        bool, typer.Option("--groups", help="Add the groups and corrections capabilities.")
+    ] = False,
+) -> None:
     """Run the reference collar on standard input and output."""
-    shell = CollarShell(REFERENCE_CAPABILITIES if protocol == 2 else None)
+    if groups and protocol == 1:
+        raise CommandError("--groups needs --protocol 2")
+    capabilities = GROUP_CAPABILITIES if groups else REFERENCE_CAPABILITIES
+    shell = CollarShell(capabilities if protocol == 2 else None)
     for line in filter(str.strip, sys.stdin):
         try:
             print(shell.execute_command(line), flush=True)
