@@ -3,6 +3,7 @@
 Run from the repository root: python -m benchmarks.geometry
 """
 
+import json
 import random
 import statistics
 import timeit
@@ -11,7 +12,7 @@ from functools import partial
 from cuesta.geometry.files.collars.items import import_collar_list
 from cuesta.geometry.files.maps.items import MapOptions, import_map
 from cuesta.geometry.geojson import parse_fence
-from cuesta.geometry.landmarks import Landmark
+from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.transit import build_transit_fence
 from cuesta.geometry.warnings import find_warnings
 from tests.support.paddock_files import make_gpx, make_kml, make_placemark
@@ -37,12 +38,16 @@ def list_cases(generator):
         str(index): convert_offset(generator.gauss(0, 300), generator.gauss(0, 300)) for index in range(1000)
     }
     hazards = [
-        Landmark(str(index), "hazard", make_polygon(make_star(generator, 200, 50, centre=(200 * index, 0))))
+        json.dumps(make_polygon(make_star(generator, 200, 50, centre=(200 * index, 0))))
         for index in range(100)
     ]
+    names = [str(index) for index in range(len(hazards))]
     yield "validate 32 corners", partial(parse_fence, geometry)
     yield "warnings, 1,000 collars", partial(find_warnings, fence, positions, [])
-    yield "the same, 100 hazards of 200 corners", partial(find_warnings, fence, positions, hazards)
+    yield (
+        "load and search 100 hazards of 200 corners",
+        lambda: HazardIndex(names, hazards).find_near_fence(fence),
+    )
     destination = make_fence(make_star(generator, 32, 500, centre=(1500, 0)))
     yield "transit fence", partial(build_transit_fence, fence, destination)
     for paddock_count, corner_count in [(1, 8), (2000, 32), (100, 500)]:

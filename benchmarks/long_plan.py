@@ -1,5 +1,7 @@
 """Times requests on a herd of 1,000 collars with 365 different moves, after 100 edits that kept them.
 
+The ranch has 1,000 hazards within 3 km, of which about 30 meet each fence. The collars have confirmed an
+edit before each measured one.
 It runs through the load balancer on the replicated store. Each node's first edit follows a restart.
 
 Usage, in the repository root: python -m benchmarks.long_plan [SAMPLE_COUNT]
@@ -7,6 +9,7 @@ Usage, in the repository root: python -m benchmarks.long_plan [SAMPLE_COUNT]
 
 import asyncio
 import gc
+import json
 import sys
 import tempfile
 import time
@@ -17,6 +20,7 @@ from pathlib import Path
 from benchmarks.edit_api import generate_polygon, generator, measure_time, print_durations
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.local import ClusterConfig, LocalCluster
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.herds import HerdCreation, HerdMerge, PlanMove, PlanRequest
@@ -29,7 +33,18 @@ from tests.support.storage import build_contact
 RANCH_ID, HERD_ID = "measured", "cows"
 DEV_EUIS = [generator.randbytes(8).hex().upper() for _ in range(1000)]
 MOVE_COUNT = 365
+HAZARD_COUNT = 1000
 EARLIER_EDIT_COUNT = 100
+
+# Stands in for the acknowledgements of the due fence and of the next move.
+CONFIRM_DUE_VERSION = """
+    WITH confirmed AS (
+        UPDATE collars c SET confirmed_version = versions[1], stored_version = versions[2], queued_at = NULL
+        FROM cohorts WHERE cohorts.cohort_id = c.cohort_id RETURNING dev_eui, confirmed_version
+    )
+    UPDATE contacts SET reported_version = confirmed_version
+    FROM confirmed WHERE confirmed.dev_eui = contacts.dev_eui
+"""
 
 
 @asynccontextmanager
@@ -44,25 +59,41 @@ async def start_cluster(directory):
 async def keep_plan(ranch, name):
     request = EditRequest(herd_id=HERD_ID, geometry=generate_polygon(), scheduled_moves="keep")
     with measure_time(name):
-        assert (await ranch.save_edit(request)).collar_count == len(DEV_EUIS)
+        edit = await ranch.save_edit(request)
+    assert (edit.collar_count, edit.warnings[0].code) == (len(DEV_EUIS), "hazard_overlap")
 
 
-async def create_plan(cluster, ranch):
+def generate_hazard(index):
+    """Return a winding line of 20 positions."""
+    longitude, latitude = generator.uniform(-0.03, 0.03), generator.uniform(-0.03, 0.03)
+    line = [[longitude + step * 5e-5, latitude + generator.uniform(0, 1e-4)] for step in range(20)]
+    geometry = {"type": "LineString", "coordinates": line}
+    return {"type": "Feature", "properties": {"name": f"Road {index}"}, "geometry": geometry}
+
+
+async def confirm_due_fence(database):
+    async with database.write() as connection:
+        await connection.execute(CONFIRM_DUE_VERSION)
+
+
+async def create_plan(database, ranch):
     await ranch.put_ranch(RanchRequest())
+    hazards = {"type": "FeatureCollection", "features": list(map(generate_hazard, range(HAZARD_COUNT)))}
+    imported = await ranch.import_paddocks("map.geojson", json.dumps(hazards).encode(), default_kind="hazard")
+    assert len(imported.features) == HAZARD_COUNT
     await ranch.register_collars(
         CollarRegistration(dev_eui=dev_eui, herd_id=HERD_ID, animal_id=f"ES {index}")
         for index, dev_eui in enumerate(DEV_EUIS)
     )
-    async with Database(cluster.database.url) as database:
-        await write_contacts(
-            database, [build_contact(each, time.time(), position=(1, 2)) for each in DEV_EUIS]
-        )
+    fields = {"position": (1, 2), "capabilities": REFERENCE_CAPABILITIES.to_int()}
+    await write_contacts(database, [build_contact(each, time.time(), **fields) for each in DEV_EUIS])
     times = [datetime.now(UTC) + timedelta(day + 1) for day in range(MOVE_COUNT)]
     request = PlanRequest(moves=[PlanMove(geometry=generate_polygon(), activate_at=each) for each in times])
     with measure_time("save the whole plan"):
         await ranch.put_plan(HERD_ID, request)
     for _ in range(EARLIER_EDIT_COUNT):
         await keep_plan(ranch, "earlier edits")
+        await confirm_due_fence(database)
 
 
 async def measure_other_operations(ranch):
@@ -90,11 +121,15 @@ async def measure_other_operations(ranch):
 
 async def main():
     with tempfile.TemporaryDirectory() as directory:
-        async with start_cluster(Path(directory)) as (cluster, ranch):
-            await create_plan(cluster, ranch)
+        async with (
+            start_cluster(Path(directory)) as (cluster, ranch),
+            Database(cluster.database.url) as database,
+        ):
+            await create_plan(database, ranch)
             gc.freeze()  # A collection in this client would count as latency.
             for _ in range(int(sys.argv[1]) if len(sys.argv) > 1 else 300):
                 await keep_plan(ranch, "edit that keeps the plan")
+                await confirm_due_fence(database)
                 for name, move_limit in [("list herds", None), ("list herds, move_limit=1", 1)]:
                     with measure_time(name):
                         [herd] = [herd async for herd in ranch.list_herds(move_limit=move_limit)]

@@ -124,7 +124,9 @@ async def test_an_unavailable_store_gives_503_with_retry_after():
     assert "127.0.0.1" not in reply.text
 
 
-@pytest.mark.parametrize(("method", "path"), [("POST", "/release?dryrun"), ("DELETE", "/paddocks/a?dry_run")])
+@pytest.mark.parametrize(
+    ("method", "path"), [("POST", "/release?dryrun"), ("DELETE", "/paddocks/a?expected_changes")]
+)
 async def test_a_write_with_an_unknown_query_parameter_is_refused(ranch, method, path):
     reply = await ranch.send_request(method, f"{path}=true")
     assert_problem(reply, 422, "invalid_request", path.partition("?")[2])

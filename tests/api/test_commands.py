@@ -3,7 +3,6 @@
 import asyncio
 import io
 import json
-import shlex
 import stat
 import subprocess
 import sys
@@ -12,43 +11,9 @@ from pathlib import Path
 import pytest
 
 from cuesta.cli.common.logins import get_logins_path
-from cuesta.cli.main import main
 from cuesta.schema.edits import SavedEdit
 from cuesta.storage.ranches.event_log import NewEvent, append_events
-from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, WEST_PADDOCK, allocate_dev_euis
-from tests.support.paddock_files import make_geojson, make_kml, make_placemark
-
-
-@pytest.fixture
-def run_command(monkeypatch, tmp_path, capsys):
-    """Run a command line in an empty directory. Return its output, or its error output if it is to fail."""
-    monkeypatch.chdir(tmp_path)
-    for variable in ("HOME", "XDG_CONFIG_HOME"):
-        monkeypatch.setenv(variable, str(tmp_path))
-    Path("west.json").write_bytes(make_geojson({"West": WEST_PADDOCK}))
-    Path("farm.kml").write_bytes(make_kml(make_placemark("[bold]East", EAST_PADDOCK["coordinates"][0])))
-
-    def call_main():
-        with pytest.raises(SystemExit) as caught:
-            main()
-        return caught.value.code
-
-    async def run(command_line, expected_status=0):
-        monkeypatch.setattr(sys, "argv", ["cuesta", *shlex.split(command_line)])
-        status = await asyncio.to_thread(call_main)
-        output = capsys.readouterr()
-        assert status == expected_status, output
-        if expected_status:
-            return output.err
-        return json.loads(output.out) if "--json" in command_line else output.out
-
-    return run
-
-
-@pytest.fixture
-async def run_as_farmer(run_command, server, ranch):
-    await run_command(f"login --url {server.url} --token {ranch.token}")
-    return run_command
+from tests.support.api import ADMIN_TOKEN, EAST_PADDOCK, allocate_dev_euis
 
 
 @pytest.fixture
@@ -237,7 +202,7 @@ async def test_one_list_creates_ranches_with_their_collars_on_approval(run_comma
 
 
 async def test_import_on_a_terminal_saves_only_after_a_yes(run_as_farmer, monkeypatch):
-    monkeypatch.setattr("cuesta.cli.imports.flow._has_terminal", lambda: True)
+    monkeypatch.setattr("cuesta.cli.imports.flow.has_terminal", lambda: True)
     for answer, status, expected_names in [("n", 1, []), ("y", 0, ["West"])]:
         monkeypatch.setattr(sys, "stdin", io.StringIO(answer))
         await run_as_farmer("hazards import west.json", status)

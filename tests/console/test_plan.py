@@ -72,3 +72,43 @@ def test_cancelling_a_move_keeps_one_that_a_colleague_added_meanwhile(ranch, pho
     expect(phone.get_by_text("Luis changed this herd")).to_be_visible()
     save_plan(phone)
     assert ranch.list_moves("cows") == [("River", get_dawn(9))]
+
+
+def test_unsaved_changes_survive_a_postponement_by_a_colleague(ranch, phone):
+    open_plan(ranch, phone, "Hill", "Home")
+    click_button(phone, "Cancel move")
+    moves = ranch.call_api("GET", "/herds/cows/plan")["moves"]
+    postponed = [
+        {"id": move["id"], "activate_at": get_dawn(day).isoformat()} for day, move in enumerate(moves, 7)
+    ]
+    ranch.call_api("PUT", "/herds/cows/plan", moves=postponed)
+    click_button(phone, "Review plan")
+    expect(phone.get_by_text("changed this herd")).to_be_visible()
+    save_plan(phone)
+    assert ranch.list_moves("cows") == [("Hill", get_dawn(7))]
+
+
+def test_going_back_discards_a_postponement_and_a_plan_can_be_stopped(ranch, phone):
+    open_plan(ranch, phone, "Hill", "Home")
+    for button_name in ("Postpone all by a day", "Go back", "Postpone all by a day"):
+        click_button(phone, button_name)
+    save_plan(phone)
+    assert ranch.list_moves("cows") == [("Hill", get_dawn(3)), ("Home", get_dawn(4))]
+    follow_link(phone, "Plan moves")
+    click_button(phone, "Stop the plan")
+    click_button(phone, "Save plan")
+    expect(phone.get_by_role("link", name="Move herd")).to_be_visible()
+    assert ranch.list_moves("cows") == []
+
+
+def test_times_follow_the_offsets_of_the_server_and_not_of_the_browser(ranch, phone):
+    def add_an_hour(route):
+        detail = route.fetch().json()
+        for period in detail["utc_offsets"]:
+            period["offset_s"] += 3600
+        route.fulfill(json=detail)
+
+    phone.route(f"**/v1/ranches/{ranch.id}", add_an_hour)
+    open_plan(ranch, phone, "Hill")
+    expect(phone.get_by_role("listitem").filter(has_text="Hill")).to_contain_text("07:00")
+    phone.unroute_all(behavior="ignoreErrors")

@@ -1,4 +1,5 @@
 import contextlib
+import json
 import math
 import random
 
@@ -9,7 +10,8 @@ from hypothesis import strategies as st
 
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.geojson import format_fence, measure_area_ha, parse_fence
-from cuesta.geometry.landmarks import Landmark, parse_landmark_geometry
+from cuesta.geometry.hazards import HazardIndex
+from cuesta.geometry.landmarks import parse_landmark_geometry
 from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE, snap_point
 from tests.support.shapes import close_rings, make_fence, make_polygon, make_rectangle, make_star
@@ -155,5 +157,5 @@ def test_arbitrary_input_raises_only_input_errors(geometry_type, coordinates):
     with contextlib.suppress(InputError):
         find_warnings(parse_fence(geometry), {"A": (0, 0)}, [])
     with contextlib.suppress(InputError):
-        hazard = Landmark("Hazard", "hazard", parse_landmark_geometry(geometry))
-        find_warnings(make_fence(OUTER_RING, origin=(0, 0)), {}, [hazard])
+        hazards = HazardIndex(["Hazard"], [json.dumps(parse_landmark_geometry(geometry))])
+        hazards.find_near_fence(make_fence(OUTER_RING, origin=(0, 0)))

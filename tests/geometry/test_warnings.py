@@ -1,9 +1,9 @@
 import pytest
 
-from cuesta.geometry.landmarks import Landmark, parse_landmark_geometry
+from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE
-from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
+from tests.support.shapes import convert_offset, make_fence, make_rectangle
 
 PADDOCK = make_rectangle(0, 0, 400, 300)
 POND = make_rectangle(150, 100, 250, 200)
@@ -15,30 +15,14 @@ def collect_warnings(fence, positions=None, landmarks=()):
 
 
 def make_trough(east_m, north_m):
-    return Landmark("Trough", "water", {"type": "Point", "coordinates": convert_offset(east_m, north_m)})
-
-
-def make_road(name, north_m, origin=ORIGIN):
-    coordinates = [convert_offset(east_m, north_m, origin) for east_m in (-1000, 1000)]
-    return Landmark(
-        name, "hazard", parse_landmark_geometry({"type": "LineString", "coordinates": coordinates})
-    )
+    return Landmark("Trough", {"type": "Point", "coordinates": convert_offset(east_m, north_m)})
 
 
 def test_ordinary_paddock_and_removal_have_no_warnings():
     positions = {"A": convert_offset(50, 50)}
-    landmarks = [make_trough(20, 20), make_road("Highway", 340)]
+    landmarks = [make_trough(20, 20)]
     assert collect_warnings(make_fence(PADDOCK, POND), positions, landmarks) == {}
     assert collect_warnings(NO_FENCE, positions, landmarks) == {}
-
-
-@pytest.mark.parametrize("origin", [ORIGIN, (179.999, 65), (0, 0)])
-def test_animals_outside_include_those_in_an_exclusion_zone(origin):
-    offsets = {"inside": (350, 50), "pond": (200, 150), "beyond": (450, 50)}
-    positions = {name: convert_offset(*offset, origin) for name, offset in offsets.items()}
-    warnings = collect_warnings(make_fence(PADDOCK, POND, origin=origin), positions)
-    assert list(warnings) == ["animals_outside"]
-    assert warnings["animals_outside"].dev_euis == ["beyond", "pond"]
 
 
 def test_swapped_axes_are_far_from_the_herd():
@@ -84,25 +68,6 @@ def test_narrow_corridor(rings, expected):
     assert expected in collect_warnings(make_fence(*rings))["narrow_corridor"].message
 
 
-@pytest.mark.parametrize("origin", [ORIGIN, (-179.999, -16)])
-def test_hazards_within_the_margin_are_named(origin):
-    roads = [make_road(name, north_m, origin) for name, north_m in [("Lane", 50), ("SH1", 303), ("Far", 350)]]
-    warning = collect_warnings(make_fence(PADDOCK, origin=origin), landmarks=roads)["hazard_overlap"]
-    assert warning.message.endswith(": Lane, SH1.")
-
-
-def test_hazard_within_the_tolerance_of_a_handover_has_its_own_warning():
-    roads = [make_road(name, north_m) for name, north_m in [("SH1", 303), ("Lane", 328), ("Far", 336)]]
-    assert collect_warnings(make_fence(PADDOCK), landmarks=roads)["hazard_nearby"].message.endswith(": Lane.")
-
-
-def test_hazard_area_across_the_antimeridian():
-    origin = (179.998, -16.8)
-    bog = Landmark("Bog", "hazard", parse_landmark_geometry(make_polygon(PADDOCK, POND, origin=origin)))
-    assert "hazard_overlap" in collect_warnings(make_fence(PADDOCK, origin=origin), landmarks=[bog])
-
-
-def test_landmarks_in_an_exclusion_zone_are_out_of_reach():
-    bog = Landmark("Bog", "hazard", make_polygon(make_rectangle(170, 120, 230, 180)))
-    warnings = collect_warnings(make_fence(PADDOCK, POND), landmarks=[bog, make_trough(200, 150)])
+def test_water_points_in_an_exclusion_zone_are_out_of_reach():
+    warnings = collect_warnings(make_fence(PADDOCK, POND), landmarks=[make_trough(200, 150)])
     assert list(warnings) == ["no_water"]

@@ -61,7 +61,7 @@ async def test_collars_without_the_handover_are_named(farmer, collars, day):
         await farmer.ranch.report_contact(dev_eui, capabilities=REFERENCE_CAPABILITIES.to_int())
     await farmer.move("C", collars[1:2])
     edit = await farmer.move("AB", collars, day=day)
-    assert (edit["warnings"][-1]["code"], edit["warnings"][-1]["dev_euis"]) == ("no_handover", collars[:2])
+    assert (edit["warnings"][0]["code"], edit["warnings"][0]["dev_euis"]) == ("no_handover", collars[:2])
     assert (await farmer.get(f"/edits/{edit['id']}"))["warnings"] == edit["warnings"]
 
 

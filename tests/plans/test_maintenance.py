@@ -85,7 +85,8 @@ async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, coll
     await farmer.deliver()
     await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
     await farmer.deliver()
-    warning = (await farmer.move("C", scheduled_moves="cancel"))["warnings"][-1]
+    warnings = (await farmer.move("C", scheduled_moves="cancel"))["warnings"]
+    [warning] = [each for each in warnings if each["code"] == "restores_fences"]
     assert (warning["code"], warning["dev_euis"]) == ("restores_fences", collars[:1])
 
 

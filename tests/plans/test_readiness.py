@@ -23,7 +23,7 @@ async def test_a_healthy_herd_with_a_plan_reads_as_healthy(farmer):
     moves = [await farmer.move(paddock, day=day) for day, paddock in enumerate("BCD", 1)]
     await farmer.deliver()
     assert (await farmer.get("/collars", unconfirmed="true"))["items"] == []
-    assert [move["warnings"] for move in moves] == [[]] * 3
+    assert [[each["code"] for each in move["warnings"]] for move in moves] == [["unfenced_walk"]] * 3
     assert (await farmer.get(""))["queue_length"] == 0
     herd = await farmer.get_herd()
     assert (herd["readiness"], herd["ready_count"]) == ("ready", 3)

@@ -98,3 +98,27 @@ async def test_a_herd_that_was_fenced_during_a_release_keeps_that_fence(farmer, 
     assert (await farmer.get("/release"))["herd_ids"] == [HERD_ID]
     await farmer.post("/release/undo")
     assert await farmer.deliver() == ["D", "A", "A"]
+
+
+async def test_repeated_undo_of_a_herd_goes_further_back(farmer):
+    path = "/herds/heifers/undo"
+    edits = [await farmer.move("B"), await farmer.move("C"), await farmer.move("D", day=1)]
+    for edit, expected in zip(reversed(edits), "CBA", strict=True):
+        undo = await farmer.post(path)
+        assert undo["reverted_change"]["id"] == edit["changes"]["id"]
+        assert await farmer.get_herd_plan() == [expected]
+    await farmer.undo(undo)
+    assert await farmer.get_herd_plan() == ["B"]
+    for expected in ("A", None):
+        await farmer.post(path)
+        assert await farmer.get_herd_plan() == [expected]
+    await farmer.post(path, refusal="nothing_to_undo")
+
+
+async def test_undo_of_a_herd_leaves_the_other_herds_released(farmer, collars):
+    await farmer.post("/herds", {"id": "calves", "dev_euis": collars[:1]})
+    await farmer.post("/release")
+    await farmer.post("/herds/heifers/undo")
+    assert await farmer.deliver() == [None, "A", "A"]
+    await farmer.post("/herds/calves/undo")
+    assert await farmer.deliver() == ["A", "A", "A"]

@@ -41,13 +41,18 @@ from tests.support.storage import (
 
 async def test_edit_is_stored_as_submitted_and_as_snapped(database, ranch):
     geometry = {"type": "Polygon", "coordinates": [[[0.1234567890123456, -1e-9]]], "note": "\0"}
-    draft = EditDraft(kind="fence", fence=FENCE_A, submitted_geometry=geometry, warnings=[{"code": "narrow"}])
+    draft = EditDraft(
+        kind="fence",
+        fence=FENCE_A,
+        submitted_geometry=geometry,
+        warnings=[{"code": "no_water", "message": "Dry."}],
+    )
     [edit] = (await ranch.run(save_edit, Target(herd_id="cows"), draft)).edits
 
     status = await ranch.read(fetch_edit_status, edit.edit_id)
     [[stored_geometry]] = await database.fetch("SELECT submitted_geometry FROM edits")
     assert replace(status.edit, submitted_geometry=stored_geometry) == edit
-    assert (edit.submitted_geometry, edit.fence, edit.warnings) == (geometry, FENCE_A, [{"code": "narrow"}])
+    assert (edit.submitted_geometry, edit.fence, edit.warnings[0]["message"]) == (geometry, FENCE_A, "Dry.")
     assert (edit.author, edit.version, status.progress.counts) == ("farmer", 1, {"pending": 3})
     assert (await ranch.get_collar(COW_1)).status == "pending"
     assert (await ranch.get_collar(BULL_1)).status == "unassigned"

@@ -53,7 +53,15 @@ def check_screen(page, name):
 
 
 def click_button(page, name):
-    page.get_by_role("button", name=name).last.click()
+    """First accept the risks of a form that the button sends."""
+    button = page.get_by_role("button", name=name).last
+    if button.evaluate("button => button.type === 'submit' && Boolean(button.form?.elements.consent)"):
+        accept_risks(button.locator("xpath=ancestor::form"))
+    button.click()
+
+
+def accept_risks(page):
+    page.get_by_label("I accept th").check()
 
 
 def confirm_dialog(page, button_name):

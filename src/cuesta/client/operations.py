@@ -1,4 +1,4 @@
-"""The operations that change a ranch's plans. Each result has ``changes``. A DevEUI may be an ear tag."""
+"""The operations that change a ranch's plans or map. Each has ``warnings``. A DevEUI may be an ear tag."""
 
 from collections.abc import Iterable
 
@@ -26,7 +26,9 @@ from cuesta.schema.edits import (
     TransitMove,
     TransitMoveRequest,
 )
+from cuesta.schema.features import COLLECTION_PATHS, FeatureKind, FeatureRequest, SavedFeature
 from cuesta.schema.herds import HerdCreation, HerdJoin, HerdMerge, HerdRename, PlanRequest, SavedPlan
+from cuesta.schema.warnings import AssessedResult
 
 
 class PlanOperations:
@@ -63,6 +65,10 @@ class PlanOperations:
 
     async def undo_change(self, change_id: str) -> Reversal:
         return await (self._root / "changes" / change_id / "undo").write("POST", None, Reversal)
+
+    async def undo_herd_change(self, herd_id: str) -> Reversal:
+        """Revert, for this herd alone, its latest change that has not been undone."""
+        return await (self._root / "herds" / herd_id / "undo").write("POST", None, Reversal)
 
     async def rejoin_herds(self, dev_euis: Iterable[str]) -> Reversal:
         return await (self._root / "rejoin").write("POST", RejoinRequest(dev_euis=list(dev_euis)), Reversal)
@@ -111,6 +117,15 @@ class PlanOperations:
     async def transfer_collar(self, dev_eui: str, transfer: CollarTransfer) -> TransferredCollar:
         resource = await self._locate_collar(dev_eui) / "transfer"
         return await resource.write("POST", transfer, TransferredCollar)
+
+    async def retire_collar(self, dev_eui: str) -> AssessedResult:
+        return await (await self._locate_collar(dev_eui)).delete_with_warnings()
+
+    async def put_feature(self, kind: FeatureKind, feature_id: str, request: FeatureRequest) -> SavedFeature:
+        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write("PUT", request, SavedFeature)
+
+    async def delete_feature(self, kind: FeatureKind, feature_id: str) -> AssessedResult:
+        return await (self._root / COLLECTION_PATHS[kind] / feature_id).delete_with_warnings()
 
     async def _locate_collar(self, name: str) -> Resource:
         collars = self._root / "collars"

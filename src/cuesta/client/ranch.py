@@ -28,8 +28,6 @@ from cuesta.schema.features import (
     ExportFormat,
     Feature,
     FeatureKind,
-    FeatureRequest,
-    SavedFeature,
 )
 from cuesta.schema.gateways import GatewayLoad
 from cuesta.schema.herds import CollarPlan, Herd, Plan, Release
@@ -128,9 +126,6 @@ class RanchClient(PlanOperations):
             limit=MAX_PAGE_SIZE,
         )
 
-    async def retire_collar(self, dev_eui: str) -> None:
-        await (await self._locate_collar(dev_eui)).delete()
-
     def list_collar_keys(self) -> AsyncIterator[CollarKey]:
         return (self._root / "collar-keys").iterate(Page[CollarKey], limit=MAX_PAGE_SIZE)
 
@@ -187,17 +182,11 @@ class RanchClient(PlanOperations):
 
     # Paddocks, hazards and water points
 
-    async def put_feature(self, kind: FeatureKind, feature_id: str, request: FeatureRequest) -> SavedFeature:
-        return await (self._root / COLLECTION_PATHS[kind] / feature_id).write("PUT", request, SavedFeature)
-
     async def cut_strips(self, paddock_id: str, request: StripRequest) -> list[Strip]:
         return (await (self._root / "paddocks" / paddock_id / "strips").write("POST", request, Strips)).strips
 
     def list_features(self, kind: FeatureKind) -> AsyncIterator[Feature]:
         return (self._root / COLLECTION_PATHS[kind]).iterate(Page[Feature], limit=MAX_PAGE_SIZE)
-
-    async def delete_feature(self, kind: FeatureKind, feature_id: str) -> None:
-        await (self._root / COLLECTION_PATHS[kind] / feature_id).delete()
 
     async def import_paddocks(self, filename: str, content: bytes, **options: object) -> ImportResult:
         """Preview or save a map. ``options`` are the fields of MapImportOptions."""

@@ -9,6 +9,7 @@ import msgspec
 
 from cuesta.client.transport import InvalidArgumentError, Request, Transport
 from cuesta.schema.base import ItemT, Page, RequestModel, ResponseModel
+from cuesta.schema.warnings import AssessedResult
 
 ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 
@@ -59,6 +60,13 @@ class Resource:
     async def upload(self, content: bytes, response_type: type[ResponseT], **query: object) -> ResponseT:
         request = Request("POST", self.path, _encode_query(query), content, "application/octet-stream")
         return response_type.model_validate_json(await self.transport.send_request(request))
+
+    async def delete_with_warnings(self) -> AssessedResult:
+        """The response has no body if there are no warnings."""
+        content = await self.transport.send_request(
+            Request("DELETE", self.path, _encode_query(self.write_query))
+        )
+        return AssessedResult.model_validate_json(content) if content else AssessedResult()
 
     async def delete(self) -> None:
         await self.transport.send_request(Request("DELETE", self.path))

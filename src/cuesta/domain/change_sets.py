@@ -80,9 +80,9 @@ def compare_states(before: PlanState, after: PlanState) -> ChangeSet:
         lost = _list_missing_steps(old_herd, old_pending, new_pending)
         added.update(dict.fromkeys(gained, len(dev_euis)))
         dropped.update(dict.fromkeys(lost, len(dev_euis)))
-        if old.move.key != new.move.key:
-            herd_id = new_herd.herd_id or old_herd.herd_id
-            fence_groups[herd_id, old.move.edit_id, new.move.edit_id].append(subject)
+        # A collar that leaves service is sent nothing, so it keeps its fence.
+        if old.move.key != new.move.key and new_herd.key:
+            fence_groups[new_herd.herd_id, old.move.edit_id, new.move.edit_id].append(subject)
         if gained or lost or old.move.key != new.move.key or old_herd.herd_id != new_herd.herd_id:
             herd_keys |= {old_herd.key, new_herd.key} - {""}
         if old.is_individual and not new.is_individual:

@@ -8,14 +8,12 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise
 from typing import NamedTuple
 
 from cuesta.domain.errors import InvalidInputError
 from cuesta.domain.holdings import Holding, is_corrected, is_handover_requested
 from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Route
 from cuesta.domain.openings import MIN_OPENING_WIDTH_M, has_walkable_opening
-from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, Fence
 
 
@@ -152,14 +150,3 @@ def _check_requested_handover(new: VersionFence, preceding: VersionFence | None)
             paddock_name=new.paddock_name,
             width_m=MIN_OPENING_WIDTH_M,
         )
-
-
-def find_preceding_digests(before: PlanState, after: PlanState, edit_id: str) -> dict[str, str]:
-    """Return, by DevEUI, the digest of the different fence from which `edit_id` moves each collar."""
-    digests: dict[str, str] = {}
-    for cohort in after.cohorts:
-        steps = [before.list_steps(before.get_origin(cohort))[0], *after.list_steps(cohort)]
-        for preceding, move in pairwise(step.move for step in steps):
-            if move.edit_id == edit_id and preceding.fence_digest not in ("", move.fence_digest):
-                digests |= dict.fromkeys(cohort.dev_euis, preceding.fence_digest)
-    return digests

@@ -11,10 +11,12 @@ from cuesta.domain.patches import Patch, TimelinePatch
 from cuesta.domain.regrouping import copy_moves
 from cuesta.domain.state import Cohort, EditDraft, NewEdit, PlanState
 from cuesta.domain.timelines import (
+    Move,
     Timeline,
     drop_ended_moves,
     get_due_move,
     list_live_keys,
+    list_live_moves,
     list_pending_moves,
     sort_moves,
 )
@@ -95,6 +97,36 @@ def find_release_id(state: PlanState) -> str | None:
     """Return the latest release that is the due move of a herd."""
     moves = [get_due_move(herd.moves, state.now) for herd in state.herds.values()]
     return max(((move.key, move.release_id) for move in moves if move.release_id), default=(0, None))[1]
+
+
+def list_release_ids(state: PlanState) -> set[str]:
+    """Return the releases whose patches `revert_releases` can need. There are none if no herd is released."""
+    if not find_release_id(state):
+        return set()
+    return {move.release_id for herd in state.herds.values() for move in herd.moves if move.release_id}
+
+
+def list_suspended_moves(state: PlanState, patches: Mapping[str, Patch]) -> dict[str, list[Move]]:
+    """Return, by herd key, the pending moves and the pens that `revert_releases` would bring back."""
+    resumed = revert_releases(state, patches)
+    source_edit_ids = {copy.edit_id: copy.source_edit_id for copy in resumed.edit_copies}
+
+    def collect_moves(plans: PlanState, herd_key: str) -> dict[int, Move]:
+        moves = list(list_pending_moves(plans.herds[herd_key].moves, plans.now))
+        for cohort in plans.cohorts:
+            if cohort.herd_key == herd_key:
+                moves += list_live_moves(cohort.individual_moves, plans.now)
+        return {move.key: move for move in moves if move.key}
+
+    suspended = {}
+    for herd_key in state.herds:
+        present_moves = collect_moves(state, herd_key)
+        suspended[herd_key] = [
+            structs.replace(move, edit_id=source_edit_ids.get(move.edit_id, move.edit_id))
+            for move in sort_moves(collect_moves(resumed, herd_key).values())
+            if move.key not in present_moves
+        ]
+    return suspended
 
 
 def revert_releases(state: PlanState, patches: Mapping[str, Patch]) -> PlanState:

@@ -24,6 +24,7 @@ class EditDraft:
     handover: bool | None = None  # None selects the default.
     warnings: Sequence[Any] = ()  # JSON.
     paddock_name: str | None = None
+    paddock_id: str | None = None  # The paddock whose outline the fence copied.
     reverted_edit_id: str | None = None
 
 

@@ -1,7 +1,7 @@
 """A ranch's hazard areas and water points, which the warnings compare with a new fence."""
 
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any
 
 import shapely
 from shapely import LineString, Point
@@ -23,7 +23,6 @@ from cuesta.geometry.projection import unwrap_longitudes
 @dataclass(frozen=True, slots=True)
 class Landmark:
     name: str
-    kind: Literal["hazard", "water"]
     geometry: dict[str, Any]  # As returned by parse_landmark_geometry.
 
     def build_shape(self) -> BaseGeometry:

@@ -8,7 +8,7 @@ from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.corner_reduction import reduce_corners
 from cuesta.geometry.errors import InputError
-from cuesta.geometry.landmarks import Landmark
+from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.polygons import build_fence_polygon, select_largest_polygon, snap_polygon
 from cuesta.geometry.projection import LocalProjection
 from cuesta.geometry.simplification import SNAP_MARGIN_M
@@ -44,20 +44,14 @@ def build_transit_fence(origin: Fence, destination: Fence) -> Fence:
     )
 
 
-def check_transit_hazards(transit: Fence, paddocks: Sequence[Fence], landmarks: Sequence[Landmark]) -> None:
+def check_transit_hazards(transit: Fence, paddocks: Sequence[Fence], hazards: HazardIndex) -> None:
     """Refuse a transit fence that opens a part of a hazard which lies in none of `paddocks`."""
     degrees = build_fence_polygon(transit)
     projection = LocalProjection(degrees)
     added_land = projection.project_geometry(degrees) - shapely.union_all(
         [projection.project_geometry(build_fence_polygon(paddock)) for paddock in paddocks]
     )
-    names = [
-        landmark.name
-        for landmark in landmarks
-        if landmark.kind == "hazard"
-        and added_land.intersects(projection.project_geometry(landmark.build_shape()))
-    ]
-    if names:
+    if names := [hit.name for hit in hazards.find_in_area(added_land, projection)]:
         message = f"the transit fence would cross {', '.join(names)}; that requires confirm_hazard_crossing"
         raise InputError("transit_crosses_hazard", message, names=names)
 

@@ -1,14 +1,12 @@
-"""Reasons to look again at a valid fence before it is saved. Each code appears at most once."""
+"""Reasons to look again at the drawing of a valid fence. Each code appears at most once."""
 
-import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, TypeAlias
 
 import numpy as np
 import shapely
 from shapely import Point, Polygon
-from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.coordinates import get_ring_name
 from cuesta.geometry.landmarks import Landmark
@@ -17,22 +15,12 @@ from cuesta.geometry.polygons import build_fence_polygon
 from cuesta.geometry.projection import LocalProjection, Position, measure_distances_m
 from cuesta.protocol.fence import Fence
 
-WarningCode: TypeAlias = Literal[
-    "far_from_herd",
-    "animals_outside",
-    "hazard_overlap",
-    "hazard_nearby",
-    "no_water",
-    "acute_corner",
-    "narrow_corridor",
-]
+WarningCode: TypeAlias = Literal["far_from_herd", "no_water", "acute_corner", "narrow_corridor"]
 
 # In a sharp corner or a narrow corridor, an animal that turns away from one boundary meets the next.
 # The angle is below 90 degrees so that roughly rectangular paddocks pass.
 MIN_CORNER_ANGLE_DEG = 60
 MIN_CORRIDOR_WIDTH_M = 25
-HAZARD_MARGIN_M = 5  # About a collar's position error.
-HANDOVER_HAZARD_MARGIN_M = 32  # The largest tolerance for GPS error, in a handover into or out of the fence.
 # Beyond a morning's walk, and far below the displacement that swapped axes usually cause.
 MAX_HERD_DISTANCE_M = 10_000
 MAX_LISTED_ITEM_COUNT = 5
@@ -43,14 +31,13 @@ class FenceWarning:
     code: WarningCode
     message: str
     locations: list[Position] = field(default_factory=list)
-    dev_euis: list[str] = field(default_factory=list)
     parameters: dict[str, object] = field(default_factory=dict)
 
 
 def find_warnings(
     fence: Fence,
     positions: Mapping[str, Position],
-    landmarks: Sequence[Landmark],
+    water_points: Sequence[Landmark],
 ) -> list[FenceWarning]:
     """Return the warnings for `fence`, most serious first.
 
@@ -64,21 +51,11 @@ def find_warnings(
     shapely.prepare(polygon)
     warnings = [
         _check_herd_distance(polygon, projection, positions),
-        _check_containment(polygon, projection, positions),
-        *_check_hazards(polygon, projection, landmarks),
-        _check_water(polygon, projection, landmarks),
+        _check_water(polygon, projection, water_points),
         _check_corners(polygon, projection),
         _check_corridors(polygon, projection),
     ]
     return [warning for warning in warnings if warning is not None]
-
-
-def list_nearby_hazards(fence: Fence, landmarks: Sequence[Landmark]) -> list[str]:
-    """Return the names of the hazards for which `fence` gets the warning `hazard_overlap`."""
-    degrees = build_fence_polygon(fence)
-    projection = LocalProjection(degrees)
-    reach = projection.project_geometry(degrees).buffer(HAZARD_MARGIN_M)
-    return [name for name, _ in _locate_hazards(reach, projection, landmarks)]
 
 
 def _check_herd_distance(
@@ -104,63 +81,10 @@ def _check_herd_distance(
     )
 
 
-def _check_containment(
-    polygon: Polygon, projection: LocalProjection, positions: Mapping[str, Position]
-) -> FenceWarning | None:
-    if not positions:
-        return None
-    metres = projection.project_coordinates(np.array(list(positions.values())))
-    is_inside = shapely.intersects_xy(polygon, metres[:, 0], metres[:, 1])
-    dev_euis = sorted(itertools.compress(positions, ~is_inside))
-    if not dev_euis:
-        return None
-    return FenceWarning(
-        "animals_outside",
-        f"Animals last seen outside this fence: {len(dev_euis)} of {len(positions)}. "
-        "A collar enforces a fence only after its animal has entered it.",
-        dev_euis=dev_euis,
-    )
-
-
-def _locate_hazards(
-    reach: BaseGeometry, projection: LocalProjection, landmarks: Sequence[Landmark]
-) -> list[tuple[str, Position]]:
-    found = []
-    for hazard in (landmark for landmark in landmarks if landmark.kind == "hazard"):
-        overlap = reach.intersection(projection.project_geometry(hazard.build_shape()))
-        if not overlap.is_empty:
-            found.append((hazard.name, projection.unproject_point(overlap.representative_point())))
-    return found
-
-
-def _check_hazards(
-    polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
-) -> Iterator[FenceWarning]:
-    shell = Polygon(polygon.exterior).buffer(0)
-    overlapping = _locate_hazards(polygon.buffer(HAZARD_MARGIN_M), projection, landmarks)
-    overlapping_names = {name for name, _ in overlapping}
-    others = [landmark for landmark in landmarks if landmark.name not in overlapping_names]
-    if overlapping:
-        message = f"The fence overlaps or comes within {HAZARD_MARGIN_M:g} m of a hazard"
-        yield _build_hazard_warning("hazard_overlap", message, overlapping)
-    if others and (
-        nearby := _locate_hazards(shell.buffer(HANDOVER_HAZARD_MARGIN_M) - shell, projection, others)
-    ):
-        message = "During a handover with poor GPS, an animal can reach a hazard just outside the fence"
-        yield _build_hazard_warning("hazard_nearby", message, nearby)
-
-
-def _build_hazard_warning(
-    code: WarningCode, message: str, hazards: list[tuple[str, Position]]
-) -> FenceWarning:
-    names, locations = [name for name, _ in hazards], [location for _, location in hazards]
-    return FenceWarning(code, f"{message}: {_join_items(names)}.", locations, parameters={"names": names})
-
-
 def _check_water(
-    polygon: Polygon, projection: LocalProjection, landmarks: Sequence[Landmark]
+    polygon: Polygon, projection: LocalProjection, water_points: Sequence[Landmark]
 ) -> FenceWarning | None:
-    shapes = [landmark.build_shape() for landmark in landmarks if landmark.kind == "water"]
+    shapes = [each.build_shape() for each in water_points]
     # A ranch that has recorded no water points would otherwise get this warning on every edit.
     if not shapes or any(polygon.intersects(projection.project_geometry(shape)) for shape in shapes):
         return None
@@ -206,10 +130,10 @@ def _describe_corners(values: Mapping[Corner, float], unit: str) -> str:
     for corner, value in values.items():
         ring = f" of {get_ring_name(corner.ring_index)}" if corner.ring_index else ""
         descriptions.append(f"corner {corner.corner_index + 1}{ring} ({int(value)}{unit})")
-    return _join_items(descriptions)
+    return join_items(descriptions)
 
 
-def _join_items(items: Sequence[str]) -> str:
+def join_items(items: Sequence[str]) -> str:
     omitted_count = len(items) - MAX_LISTED_ITEM_COUNT
     return ", ".join(items[:MAX_LISTED_ITEM_COUNT]) + (
         f" and {omitted_count} more" if omitted_count > 0 else ""

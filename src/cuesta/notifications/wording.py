@@ -11,6 +11,7 @@ from zoneinfo import ZoneInfo
 
 from cuesta.event_types import EventType
 from cuesta.notifications.model import Notification, NotifiedEvent
+from cuesta.time_zones import load_time_zone
 
 MAX_LINES_PER_SECTION = 20
 
@@ -45,7 +46,7 @@ def compose_message(
 
     Unless the service shows plain text, the characters of markup in users' text are replaced.
     """
-    phrases, time_zone = _load_phrases()[language], ZoneInfo(notification.time_zone)
+    phrases, time_zone = _load_phrases()[language], load_time_zone(notification.time_zone)
     replacements = {} if is_plain_text else _INERT_CHARACTERS
     sections = {}
     for event_type in get_args(EventType):

@@ -4,7 +4,6 @@ import tomllib
 from datetime import datetime
 from functools import lru_cache
 from importlib.resources import files
-from zoneinfo import ZoneInfo
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
@@ -12,6 +11,7 @@ from cuesta.proof.maps import MapDrawer
 from cuesta.protocol.fence import Point, convert_to_degrees
 from cuesta.schema.notifications import Language
 from cuesta.schema.proof import Proof
+from cuesta.time_zones import load_time_zone
 
 PHRASES = tomllib.loads((files("cuesta.proof") / "phrases.toml").read_text(encoding="utf-8"))
 
@@ -26,7 +26,7 @@ _environment = Environment(
 
 def render_page(proof: Proof, language: Language = "en") -> str:
     statement = proof.statement
-    time_zone = ZoneInfo(statement.time_zone)
+    time_zone = load_time_zone(statement.time_zone)
     origin = next((edit.rings[0][0] for edit in statement.edits if edit.rings), None)
 
     @lru_cache(maxsize=4096)

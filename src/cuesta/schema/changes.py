@@ -5,6 +5,7 @@ from datetime import datetime
 from pydantic import Field
 
 from cuesta.schema.base import Geometry, ResponseModel
+from cuesta.schema.warnings import AssessedResult
 
 
 class FenceSummary(ResponseModel):
@@ -65,5 +66,9 @@ class ChangeSet(Change):
     created_herds: list[CreatedHerd]
 
 
-class ChangeResult(ResponseModel):
+class RecordedChange(ChangeSet, AssessedResult):
+    """A change in a ranch's history, with the warnings that were given."""
+
+
+class ChangeResult(AssessedResult):
     changes: ChangeSet

@@ -16,8 +16,9 @@ from cuesta.schema.base import (
     ResourceId,
     ResponseModel,
 )
-from cuesta.schema.changes import ChangeResult, ChangeSet
+from cuesta.schema.changes import Change, ChangeResult, ChangeSet
 from cuesta.schema.collars import CollarContact
+from cuesta.schema.warnings import RiskWarning
 
 Instant = Annotated[AwareDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
 LocalTime = Annotated[NaiveDatetime, REQUIRE_DATE_TIME_TEXT, REQUIRE_SUPPORTED_YEAR]
@@ -121,14 +122,6 @@ class RejoinRequest(RequestModel):
     dev_euis: CollarNames
 
 
-class EditWarning(ResponseModel):
-    code: str
-    message: str
-    parameters: dict[str, Any] = Field(default={}, description="Values for a client's own text for `code`.")
-    dev_euis: list[str] = Field(default=[], description="The collars that the warning is about.")
-    locations: list[tuple[float, float]] = Field(default=[], description="(longitude, latitude) to mark.")
-
-
 class Estimate(ResponseModel):
     """Seconds from now until the collars that respond should hold the fence."""
 
@@ -148,7 +141,9 @@ class EditPreview(ResponseModel):
     area_ha: float | None
     activate_at: datetime | None
     collar_count: int
-    warnings: list[EditWarning]
+    warnings: list[RiskWarning] = Field(
+        description="As given on saving. Inside a herd or its plan, the risks that the move has now."
+    )
     estimate: Estimate | None = Field(
         exclude_if=lambda value: value is None,  # The response to saving has only fields that never change.
         default=None,
@@ -177,6 +172,7 @@ class Reversal(SavedEdit):
     """An undo, a cancellation or a rejoining: the fence that is now due, assigned again."""
 
     additional_edits: list[SavedEdit] = Field(description="For collars that return to a different fence.")
+    reverted_change: Change | None = Field(default=None, description="The change that an undo reverts.")
 
 
 class Progress(ResponseModel):

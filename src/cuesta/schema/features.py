@@ -8,6 +8,7 @@ from pydantic import Field
 
 from cuesta.schema.base import EXAMPLE_POLYGON, MAX_ID_LENGTH, Geometry, Name, RequestModel, ResponseModel
 from cuesta.schema.changes import HazardConflict
+from cuesta.schema.warnings import AssessedResult
 
 FeatureKind = Literal["paddock", "hazard", "water_point"]
 ExportFormat = Literal["geojson", "kml"]
@@ -41,5 +42,5 @@ class Feature(ResponseModel):
     revision: str = Field(description="Changes with the name or the geometry.")
 
 
-class SavedFeature(Feature):
+class SavedFeature(Feature, AssessedResult):
     conflicting_moves: list[HazardConflict] = Field(description="Due and pending fences that a hazard meets.")

@@ -9,8 +9,11 @@ from cuesta.schema.base import CollarNames, Geometry, Name, RequestModel, Resour
 from cuesta.schema.changes import Change, ChangeResult
 from cuesta.schema.collars import HerdChoice, RemovalConsent
 from cuesta.schema.edits import Edit, HandoverChoice, Instant, LocalTime, SavedEdit, Version
+from cuesta.schema.warnings import MoveReference, RiskWarning
 
 MAX_PLAN_MOVES = 1000
+_STANDING_WARNINGS = "The risks that the herd has now or at a pending move, the worst first."
+_SUSPENDED_MOVES = "The moves and pens that the undo of the emergency release would resume."
 _STORED_UNTIL = "The time of the last move up to which all collars have stored the plan."
 
 
@@ -24,8 +27,10 @@ class Herd(ResponseModel):
     synced_count: int = Field(description="Collars that have confirmed the last move of their plan.")
     penned_count: int
     escaped_count: int
-    may_still_switch_count: int = Field(description="Collars known to store a move that was dropped.")
+    may_still_switch_count: int = Field(description="Collars that may store a move that was dropped.")
+    warnings: list[RiskWarning] = Field(default=[], description=_STANDING_WARNINGS)
     is_released: bool
+    suspended_moves: list[MoveReference] = Field(default=[], description=_SUSPENDED_MOVES)
     version: int = Field(description="The next `expected_version`; 0 before the first edit.")
     last_change: Change | None = Field(description="The latest change that can be undone.")
     current_edit: Edit | None = Field(description="The edit whose fence the herd should enforce now.")
@@ -56,10 +61,12 @@ class Plan(ResponseModel):
     version: int
     current_edit: Edit | None
     moves: list[Edit]
+    warnings: list[RiskWarning] = Field(default=[], description=_STANDING_WARNINGS)
+    suspended_moves: list[MoveReference] = Field(default=[], description=_SUSPENDED_MOVES)
     stored_until: datetime | None = Field(description=_STORED_UNTIL)
 
 
-class SavedPlan(Plan, ChangeResult):
+class SavedPlan(ChangeResult, Plan):
     pass
 
 

@@ -14,6 +14,7 @@ from cuesta.schema.base import (
 )
 from cuesta.schema.features import FeatureKind
 from cuesta.schema.ranches import TimeZoneName
+from cuesta.schema.warnings import AssessedResult
 
 ImportKind = FeatureKind | Literal["exclusion_zone"]
 
@@ -97,7 +98,7 @@ class ImportItem(ResponseModel):
     notes: list[ImportNote]
 
 
-class ImportPreview(ResponseModel):
+class ImportPreview(AssessedResult):
     columns: list[ImportColumn]
     file_notes: list[ImportNote]
     digest: str = Field(description="Identifies this result; see `expected_changes`.")

@@ -1,20 +1,17 @@
 """Ranches, tokens, events and the cooperative view."""
 
 from datetime import datetime
-from functools import cache
 from typing import Annotated, Any
-from zoneinfo import available_timezones
 
 from pydantic import AfterValidator, Field
 
 from cuesta.event_types import EventType
 from cuesta.schema.base import Name, RequestModel, ResponseModel
-
-_get_time_zone_names = cache(available_timezones)
+from cuesta.time_zones import list_time_zone_names
 
 
 def _require_known_time_zone(name: str) -> str:
-    if name not in _get_time_zone_names():
+    if name not in list_time_zone_names():
         raise ValueError(f"{name!r} is not an IANA time zone such as 'Europe/Madrid'")
     return name
 
@@ -41,7 +38,17 @@ class Ranch(ResponseModel):
     unreachable_count: int
 
 
+class UtcOffset(ResponseModel):
+    starts_at: datetime
+    ends_at: datetime
+    offset_s: int
+    abbreviation: str
+
+
 class RanchDetail(Ranch):
+    utc_offsets: list[UtcOffset] = Field(
+        default=[], description="The rules by which the backend reads local times, for the years around now."
+    )
     time: datetime = Field(description="The backend's clock, which decides what is due.")
     owner: str | None = Field(description="The node that delivers the ranch's fences, if it answered.")
 

@@ -31,8 +31,8 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
         print("  ".join(map(set_cell_size, line, widths)).rstrip())
 
 
-def print_warning(message: str) -> None:
-    stderr.print(f"warning: {message}", style="yellow", soft_wrap=True)
+def print_warning(message: str, style: str = "yellow") -> None:
+    stderr.print(f"warning: {message}", style=style, soft_wrap=True)
 
 
 def create_progress() -> Progress:

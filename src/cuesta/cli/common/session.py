@@ -5,11 +5,10 @@ import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import UTC, datetime, tzinfo
 from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
-from zoneinfo import ZoneInfo
 
 import typer
 from msgspec import DecodeError
@@ -18,6 +17,7 @@ from pydantic import ValidationError
 from cuesta.cli.common.errors import EXIT_BAD_INPUT, EXIT_FAILURE, CommandError
 from cuesta.cli.common.logins import Login, load_logins, read_cluster_login
 from cuesta.cli.common.output import JsonOption, print_json, print_table, print_warning
+from cuesta.cli.common.time_zones import RanchTimeZone
 from cuesta.client.api import CuestaClient
 from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError, Attempt, InvalidArgumentError, RetryPolicy, UnavailableError
@@ -63,14 +63,17 @@ class Session:
             print(summary)
 
     async def print_items(
-        self, iterator: AsyncIterator[ItemT], columns: Columns[ItemT], ranch: RanchClient | None = None
+        self,
+        source: AsyncIterator[ItemT] | list[ItemT],
+        columns: Columns[ItemT],
+        ranch: RanchClient | None = None,
     ) -> None:
         """Print a list as JSON, or as a table with times in the time zone of ``ranch``."""
-        items = [item async for item in iterator]
+        items = source if isinstance(source, list) else [item async for item in source]
         if self.as_json:
             print_json(items)
             return
-        time_zone = await get_time_zone(ranch) if ranch else ZoneInfo("UTC")
+        time_zone = await get_time_zone(ranch) if ranch else UTC
         getters = columns.values()
         print_table(
             list(columns), ([format_value(get(item), time_zone) for get in getters] for item in items)
@@ -104,11 +107,11 @@ def build_time_field(name: str, text: str | None) -> dict[str, datetime]:
     return {name if time.tzinfo else f"{name}_local": time} if time else {}
 
 
-async def get_time_zone(ranch: RanchClient) -> ZoneInfo:
-    return ZoneInfo((await ranch.get_ranch()).time_zone)
+async def get_time_zone(ranch: RanchClient) -> tzinfo:
+    return RanchTimeZone(await ranch.get_ranch())
 
 
-def format_value(value: object, time_zone: ZoneInfo) -> object:
+def format_value(value: object, time_zone: tzinfo) -> object:
     if isinstance(value, datetime):
         return f"{value.astimezone(time_zone):%Y-%m-%d %H:%M %Z}"
     if isinstance(value, bool):

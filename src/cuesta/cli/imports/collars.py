@@ -46,10 +46,11 @@ async def import_collars(
     """Register collars, or regroup animals by ear tag, after a preview. Missing herds are created."""
     if time_zone and not all_ranches:
         raise CommandError("--time-zone requires --all-ranches")
+    ranch = None if all_ranches else await session.select_ranch()
     upload_file = partial(
         partial(session.client.import_collars, time_zone=time_zone)
-        if all_ranches
-        else (await session.select_ranch()).import_collars,
+        if ranch is None
+        else ranch.import_collars,
         read_upload(file),
         herd_id=herd,
         skip=skip,
@@ -62,7 +63,9 @@ async def import_collars(
         confirm_fence_removal=confirm_fence_removal,
         copy_plan_from=copy_plan_from,
     )
-    await flow.ImportFlow(upload_file, _print_rows, session.as_json).run(dry_run, yes, expected_changes)
+    await flow.ImportFlow(upload_file, _print_rows, session.as_json, ranch).run(
+        dry_run, yes, expected_changes
+    )
 
 
 def _print_rows(result: CollarImportResult) -> None:

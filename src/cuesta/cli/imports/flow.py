@@ -1,6 +1,5 @@
 """What every import command does: preview, get approval, and save what was previewed."""
 
-import sys
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -10,6 +9,8 @@ import typer
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.output import print_json, print_warning
+from cuesta.cli.common.warnings import has_terminal, print_warnings
+from cuesta.client.ranch import RanchClient
 from cuesta.client.transport import ApiError
 from cuesta.schema.imports import ImportItem, ImportPreview
 
@@ -31,23 +32,24 @@ class ImportFlow(Generic[ResultT]):
     upload_file: Callable[..., Awaitable[ResultT]]  # Takes `dry_run` or `expected_changes`.
     print_items: Callable[[ResultT], None]
     as_json: bool
+    ranch: RanchClient | None  # None for an import into several ranches.
 
     async def run(self, dry_run: bool, yes: bool, expected_changes: str | None) -> None:
         if dry_run:
             preview = await self.upload_file(dry_run=True)
-            self._print_result(
+            await self._print_result(
                 preview, f"Nothing was saved. To save this: --expected-changes {preview.digest}"
             )
-        elif expected_changes is None and not yes and not self.as_json and _has_terminal():
+        elif expected_changes is None and not yes and not self.as_json and has_terminal():
             preview = await self.upload_file(dry_run=True)
-            self._print_result(preview, "Skipped and unusable entries are left out.")
+            await self._print_result(preview, "Skipped and unusable entries are left out.")
             typer.confirm("Save this?", abort=True)
             await self.upload_file(expected_changes=preview.digest)
             print("Saved.")
         else:
             if yes and expected_changes is None:
                 expected_changes = (await self.upload_file(dry_run=True)).digest
-            self._print_result(await self._save_file(expected_changes), "Saved.")
+            await self._print_result(await self._save_file(expected_changes), "Saved.")
 
     async def _save_file(self, expected_changes: str | None) -> ResultT:
         try:
@@ -58,7 +60,7 @@ class ImportFlow(Generic[ResultT]):
                 raise CommandError(f"{error}\n{advice}") from None
             raise
 
-    def _print_result(self, result: ResultT, conclusion: str) -> None:
+    async def _print_result(self, result: ResultT, conclusion: str) -> None:
         if self.as_json:
             print_json(result)
             return
@@ -69,11 +71,9 @@ class ImportFlow(Generic[ResultT]):
             print(f"Columns ignored: {', '.join(ignored)}")
         for note in result.file_notes:
             print_warning(note.message)
+        # A list can fill many screens, so the warnings stand next to the question.
+        await print_warnings(self.ranch, result.warnings)
         print(conclusion)
-
-
-def _has_terminal() -> bool:
-    return sys.stdin.isatty() and sys.stdout.isatty()
 
 
 def format_notes(item: ImportItem) -> str:

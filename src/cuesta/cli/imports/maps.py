@@ -49,9 +49,9 @@ def create_import_command(kind: FeatureKind) -> Callable[..., None]:
             approve_simplification=approve_simplification,
             replace=replace,
         )
-        await flow.ImportFlow(upload_file, _print_features, session.as_json).run(
-            dry_run, yes, expected_changes
-        )
+        await flow.ImportFlow(
+            upload_file, _print_features, session.as_json, await session.select_ranch()
+        ).run(dry_run, yes, expected_changes)
 
     return api_command(import_map)
 

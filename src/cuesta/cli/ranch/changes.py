@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.common.session import Columns, Session, api_command, take_items
-from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review
+from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review, YesOption
 from cuesta.cli.ranch.rollout import TimeoutOption, WaitOption, WaitOptions, run_edit
 from cuesta.schema.changes import ChangeSet
 
@@ -40,10 +40,11 @@ async def undo_change(
     session: Session,
     change_id: str,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Remove the moves that a change added, and restore those that it dropped."""
-    review, options = Review(dry_run, digest), WaitOptions(wait, timeout_s)
+    review, options = Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
     await run_edit(session, lambda ranch: ranch.undo_change(change_id), review, options)

@@ -10,7 +10,14 @@ from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import print_json, print_table
 from cuesta.cli.common.session import Columns, Session, api_command, format_value, get_time_zone
 from cuesta.cli.imports.collars import import_collars
-from cuesta.cli.ranch.review import CollarsArgument, ConfirmRemovalOption, DryRunOption, Review, run_change
+from cuesta.cli.ranch.review import (
+    CollarsArgument,
+    ConfirmRemovalOption,
+    DryRunOption,
+    Review,
+    YesOption,
+    run_change,
+)
 from cuesta.cli.ranch.rollout import TimeoutOption, WaitOption, WaitOptions, run_edit
 from cuesta.schema.collars import Collar, CollarReplacement, CollarTransfer, CollarUpdate
 
@@ -86,6 +93,7 @@ async def update_collar(
     clock_repaired: Annotated[bool, typer.Option("--clock-repaired", help="Clear wrong_clock.")] = False,
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
 ) -> None:
     """Change a collar's herd, ear tag or key."""
     texts = {"herd_id": herd, "animal_id": ear_tag, "key": key}
@@ -93,7 +101,9 @@ async def update_collar(
     values |= {"confirm_fence_removal": confirm, "wrong_clock": False if clock_repaired else None}
     update = CollarUpdate.model_validate(values | {"confirm_key_change": confirm_key_change})
     summary = f"Updated collar {dev_eui}."
-    await run_change(session, lambda ranch: ranch.update_collar(dev_eui, update), Review(dry_run), summary)
+    await run_change(
+        session, lambda ranch: ranch.update_collar(dev_eui, update), Review(dry_run, yes), summary
+    )
 
 
 @app.command("rejoin")
@@ -102,21 +112,24 @@ async def rejoin_herds(
     session: Session,
     collars: CollarsArgument,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Return penned animals to their herd's fence and plan. `cuesta move --collar` pens one."""
     await run_edit(
-        session, lambda ranch: ranch.rejoin_herds(collars), Review(dry_run), WaitOptions(wait, timeout_s)
+        session, lambda ranch: ranch.rejoin_herds(collars), Review(dry_run, yes), WaitOptions(wait, timeout_s)
     )
 
 
 @app.command("retire")
 @api_command
-async def retire_collar(session: Session, dev_eui: CollarArgument) -> None:
-    """Stop delivering to a collar. Its receipts are kept."""
-    await (await session.select_ranch()).retire_collar(dev_eui)
-    session.print_result({"retired": dev_eui}, f"Retired collar {dev_eui}.")
+async def retire_collar(
+    session: Session, dev_eui: CollarArgument, dry_run: DryRunOption = False, yes: YesOption = False
+) -> None:
+    """Stop delivering to a collar. It keeps its fence, and its receipts are kept."""
+    review, summary = Review(dry_run, yes), f"Retired collar {dev_eui}."
+    await run_change(session, lambda ranch: ranch.retire_collar(dev_eui), review, summary, retired=dev_eui)
 
 
 @app.command("replace")
@@ -128,12 +141,13 @@ async def replace_collar(
     key: KeyOption = None,
     confirm_key_change: ConfirmKeyOption = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
 ) -> None:
     """Retire a collar, and give its herd, ear tag and fences to a new one."""
     replacement = CollarReplacement(dev_eui=new_dev_eui, key=key, confirm_key_change=confirm_key_change)
     summary = f"Collar {replacement.dev_eui} replaces {dev_eui}."
     await run_change(
-        session, lambda ranch: ranch.replace_collar(dev_eui, replacement), Review(dry_run), summary
+        session, lambda ranch: ranch.replace_collar(dev_eui, replacement), Review(dry_run, yes), summary
     )
 
 
@@ -146,6 +160,7 @@ async def transfer_collar(
     new_herd_id: str,
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
 ) -> None:
     """Move a collar to another ranch. Requires the administrator.
 
@@ -154,7 +169,7 @@ async def transfer_collar(
     transfer = CollarTransfer(ranch_id=new_ranch_id, herd_id=new_herd_id, confirm_fence_removal=confirm)
     summary = f"Collar {dev_eui} belongs to ranch {new_ranch_id}."
     await run_change(
-        session, lambda ranch: ranch.transfer_collar(dev_eui, transfer), Review(dry_run), summary
+        session, lambda ranch: ranch.transfer_collar(dev_eui, transfer), Review(dry_run, yes), summary
     )
 
 

@@ -5,7 +5,8 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.common.session import Columns, Session, api_command, take_items
-from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review
+from cuesta.cli.common.warnings import print_warnings
+from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review, YesOption
 from cuesta.cli.ranch.rollout import (
     ScheduledMovesOption,
     TimeoutOption,
@@ -60,7 +61,10 @@ async def show_edit(
 ) -> None:
     """Show an edit's warnings, progress and completion estimate."""
     ranch = await session.select_ranch()
-    await report_rollout(session, ranch, await ranch.get_edit(edit_id), WaitOptions(wait, timeout_s))
+    edit = await ranch.get_edit(edit_id)
+    if not session.as_json:
+        await print_warnings(ranch, edit.warnings)
+    await report_rollout(session, ranch, edit, WaitOptions(wait, timeout_s))
 
 
 @app.command("collars")
@@ -78,6 +82,7 @@ async def undo_edit(
     edit_id: str,
     scheduled_moves: ScheduledMovesOption = None,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
@@ -86,7 +91,7 @@ async def undo_edit(
     await run_edit(
         session,
         lambda ranch: ranch.undo_edit(edit_id, scheduled_moves=scheduled_moves),
-        Review(dry_run, digest),
+        Review(dry_run, yes, digest),
         WaitOptions(wait, timeout_s),
     )
 
@@ -97,10 +102,11 @@ async def cancel_edit(
     session: Session,
     edit_id: str,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Cancel a scheduled move. A collar that stores it still switches unless the cancellation arrives."""
-    review, options = Review(dry_run, digest), WaitOptions(wait, timeout_s)
+    review, options = Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
     await run_edit(session, lambda ranch: ranch.cancel_edit(edit_id), review, options)

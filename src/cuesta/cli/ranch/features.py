@@ -8,9 +8,9 @@ import typer
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import read_geometry, write_output
-from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.imports.maps import create_import_command
+from cuesta.cli.ranch.review import DryRunOption, Review, YesOption, run_change
 from cuesta.client.ranch import RanchClient
 from cuesta.schema.features import (
     ExportFormat,
@@ -57,26 +57,37 @@ def _create_app(kind: FeatureKind) -> typer.Typer:
     @app.command("save", help=f"Create or replace a {noun}. No collar's fence changes.")
     @api_command
     async def save_feature(
-        session: Session, name: str, file: Annotated[Path, typer.Argument(help="A GeoJSON geometry.")]
+        session: Session,
+        name: str,
+        file: Annotated[Path, typer.Argument(help="A GeoJSON geometry.")],
+        dry_run: DryRunOption = False,
+        yes: YesOption = False,
     ) -> None:
         request = FeatureRequest(name=name, geometry=read_geometry(file))
         ranch = await session.select_ranch()
         existing = await find_feature(ranch, kind, name)
-        feature = await ranch.put_feature(kind, existing.id if existing else derive_feature_id(name), request)
-        session.print_result(feature, f"Saved {noun} {name}.")
-        for move in feature.conflicting_moves:
-            time = f"from {move.activate_at:%Y-%m-%d %H:%M %Z}" if move.activate_at else "now"
-            print_warning(
-                f"it meets {move.paddock_name or 'the fence'}, which herd {move.herd_id} has {time}"
-            )
+        feature_id = existing.id if existing else derive_feature_id(name)
+        await run_change(
+            session,
+            lambda operations: operations.put_feature(kind, feature_id, request),
+            Review(dry_run, yes),
+            f"Saved {noun} {name}.",
+        )
 
     @app.command("delete", help=f"Delete a {noun}. No collar's fence changes.")
     @api_command
-    async def delete_feature(session: Session, name: str) -> None:
+    async def delete_feature(
+        session: Session, name: str, dry_run: DryRunOption = False, yes: YesOption = False
+    ) -> None:
         ranch = await session.select_ranch()
         feature_id = await get_feature_id(ranch, kind, name)
-        await ranch.delete_feature(kind, feature_id)
-        session.print_result({"deleted": feature_id}, f"Deleted {noun} {name}.")
+        await run_change(
+            session,
+            lambda operations: operations.delete_feature(kind, feature_id),
+            Review(dry_run, yes),
+            f"Deleted {noun} {name}.",
+            deleted=feature_id,
+        )
 
     app.command("import", help=f"Import the {noun}s of a map, after a preview.")(create_import_command(kind))
 

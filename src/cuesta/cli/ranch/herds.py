@@ -4,18 +4,20 @@ from typing import Annotated
 
 import typer
 
-from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.common.warnings import print_warnings
 from cuesta.cli.ranch.review import (
     CollarsArgument,
     ConfirmRemovalOption,
     DigestOption,
     DryRunOption,
     Review,
+    YesOption,
     run_change,
 )
 from cuesta.cli.ranch.rollout import TimeoutOption, WaitOption, WaitOptions, run_edit
 from cuesta.schema.herds import Herd, HerdCreation, HerdJoin, HerdMerge
+from cuesta.schema.warnings import SEVERITIES
 
 app = typer.Typer()
 
@@ -37,9 +39,11 @@ _HERD_COLUMNS: Columns[Herd] = {
 async def list_herds(session: Session) -> None:
     """List the herds with their readiness, their current fence and their next scheduled move."""
     ranch = await session.select_ranch()
-    await session.print_items(
-        ranch.list_herds(move_limit=None if session.as_json else 1), _HERD_COLUMNS, ranch
-    )
+    herds = [herd async for herd in ranch.list_herds(move_limit=None if session.as_json else 1)]
+    if not session.as_json:
+        warnings = [warning for herd in herds for warning in herd.warnings]
+        await print_warnings(ranch, sorted(warnings, key=lambda warning: SEVERITIES.index(warning.severity)))
+    await session.print_items(herds, _HERD_COLUMNS, ranch)
 
 
 @app.command("create")
@@ -54,13 +58,14 @@ async def create_herd(
     ] = None,
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
 ) -> None:
     """Create a herd. Collars that form it keep their fence and plan."""
     request = HerdCreation(
         id=herd, dev_euis=collars or None, copy_plan_from=copy_plan_from, confirm_fence_removal=confirm
     )
-    await run_change(session, lambda ranch: ranch.create_herd(request), Review(dry_run, digest))
+    await run_change(session, lambda ranch: ranch.create_herd(request), Review(dry_run, yes, digest))
 
 
 @app.command("add")
@@ -71,11 +76,12 @@ async def join_herd(
     collars: CollarsArgument,
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
 ) -> None:
     """Move collars into an existing herd, whose fence and plan they get."""
     request = HerdJoin(dev_euis=collars, confirm_fence_removal=confirm)
-    await run_change(session, lambda ranch: ranch.join_herd(herd, request), Review(dry_run, digest))
+    await run_change(session, lambda ranch: ranch.join_herd(herd, request), Review(dry_run, yes, digest))
 
 
 @app.command("merge")
@@ -86,11 +92,12 @@ async def merge_herds(
     others: Annotated[list[str], typer.Argument(help="The herds that join it.")],
     confirm: ConfirmRemovalOption = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
 ) -> None:
     """Move all collars of other herds into a herd, and delete those herds."""
     request = HerdMerge(herd_ids=others, confirm_fence_removal=confirm)
-    await run_change(session, lambda ranch: ranch.merge_herds(herd, request), Review(dry_run, digest))
+    await run_change(session, lambda ranch: ranch.merge_herds(herd, request), Review(dry_run, yes, digest))
 
 
 @app.command("rename")
@@ -98,14 +105,23 @@ async def merge_herds(
 async def rename_herd(session: Session, herd: str, new_id: str) -> None:
     """Give a herd another id. Its fence, plan and history stay."""
     summary = f"Renamed herd {herd} to {new_id}."
-    await run_change(session, lambda ranch: ranch.rename_herd(herd, new_id), Review(False), summary)
+    await run_change(
+        session,
+        lambda ranch: ranch.rename_herd(herd, new_id),
+        Review(is_dry_run=False, accepts_risks=True),
+        summary,
+    )
 
 
 @app.command("delete")
 @api_command
-async def delete_herd(session: Session, herd: str, dry_run: DryRunOption = False) -> None:
+async def delete_herd(
+    session: Session, herd: str, dry_run: DryRunOption = False, yes: YesOption = False
+) -> None:
     """Delete a herd that has no active collars."""
-    await run_change(session, lambda ranch: ranch.delete_herd(herd), Review(dry_run), f"Deleted herd {herd}.")
+    await run_change(
+        session, lambda ranch: ranch.delete_herd(herd), Review(dry_run, yes), f"Deleted herd {herd}."
+    )
 
 
 @app.command("undo")
@@ -114,13 +130,11 @@ async def undo_last_change(
     session: Session,
     herd: str,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
 ) -> None:
-    """Undo the latest change to a herd's fences and moves."""
-    change = (await (await session.select_ranch()).get_herd(herd)).last_change
-    if change is None:
-        raise CommandError(f"herd {herd} has no change to undo")
-    review, options = Review(dry_run, digest), WaitOptions(wait, timeout_s)
-    await run_edit(session, lambda ranch: ranch.undo_change(change.id), review, options)
+    """Undo the herd's latest change, for this herd alone. Repeat it to undo earlier ones."""
+    review, options = Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
+    await run_edit(session, lambda ranch: ranch.undo_herd_change(herd), review, options)

@@ -9,8 +9,9 @@ from cuesta.cli.common.errors import CommandError
 from cuesta.cli.common.files import read_geometry
 from cuesta.cli.common.output import print_json
 from cuesta.cli.common.session import Session, api_command, build_time_field
+from cuesta.cli.common.warnings import print_warnings
 from cuesta.cli.ranch.features import get_feature_id
-from cuesta.cli.ranch.review import DigestOption, DryRunOption
+from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review, YesOption
 from cuesta.cli.ranch.rollout import (
     ProofOption,
     ScheduledMovesOption,
@@ -21,7 +22,7 @@ from cuesta.cli.ranch.rollout import (
     report_rollout,
 )
 from cuesta.client.ranch import RanchClient
-from cuesta.schema.edits import EditRequest, TransitMoveRequest
+from cuesta.schema.edits import EditPreview, EditRequest, TransitMovePreview, TransitMoveRequest
 
 
 @api_command
@@ -67,6 +68,7 @@ async def move_animals(
         bool, typer.Option("--confirm-hazard-crossing", help="Accept a transit fence across a hazard.")
     ] = False,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
@@ -100,7 +102,8 @@ async def move_animals(
     if dry_run:
         await _preview_move(session, ranch, request)
     else:
-        await _save_move(session, ranch, request, digest, WaitOptions(wait, timeout_s, proof_path))
+        review = Review(dry_run, yes, digest)
+        await _save_move(session, ranch, request, review, WaitOptions(wait, timeout_s, proof_path))
 
 
 async def _resolve_fence(ranch: RanchClient, paddock: str | None, geometry: Path | None) -> dict[str, object]:
@@ -110,7 +113,7 @@ async def _resolve_fence(ranch: RanchClient, paddock: str | None, geometry: Path
 
 
 async def _preview_move(session: Session, ranch: RanchClient, request: EditRequest) -> None:
-    result: object
+    result: TransitMovePreview | EditPreview
     if isinstance(request, TransitMoveRequest):
         result = move = await ranch.preview_transit_move(request)
         previews = [move.transit, move.destination.model_copy(update={"changes": move.changes})]
@@ -120,19 +123,20 @@ async def _preview_move(session: Session, ranch: RanchClient, request: EditReque
     if session.as_json:
         print_json(result)
         return
+    await print_warnings(ranch, result.warnings)
     for preview in previews:
         await print_summary(ranch, preview)
 
 
 async def _save_move(
-    session: Session, ranch: RanchClient, request: EditRequest, digest: str | None, options: WaitOptions
+    session: Session, ranch: RanchClient, request: EditRequest, review: Review, options: WaitOptions
 ) -> None:
     if isinstance(request, TransitMoveRequest):
-        move = await ranch.expect_changes(digest).save_transit_move(request)
+        move = await review.run(session, lambda operations: operations.save_transit_move(request))
         if not session.as_json:
             await print_summary(ranch, move.destination)
         # The herd can start to move once it has the transit fence.
         edit = move.transit.model_copy(update={"changes": move.changes})
     else:
-        edit = await ranch.expect_changes(digest).save_edit(request)
+        edit = await review.run(session, lambda operations: operations.save_edit(request))
     await report_rollout(session, ranch, edit, options)

@@ -3,7 +3,7 @@
 import typer
 
 from cuesta.cli.common.session import Session, api_command
-from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review
+from cuesta.cli.ranch.review import DigestOption, DryRunOption, Review, YesOption
 from cuesta.cli.ranch.rollout import TimeoutOption, WaitOption, WaitOptions, describe_progress, run_edit
 from cuesta.client.operations import PlanOperations
 
@@ -16,7 +16,8 @@ async def release_ranch(
     session: Session, dry_run: DryRunOption = False, wait: WaitOption = False, timeout_s: TimeoutOption = None
 ) -> None:
     """Remove every fence of the ranch urgently, and suspend every plan. This is the default."""
-    await run_edit(session, PlanOperations.release_ranch, Review(dry_run), WaitOptions(wait, timeout_s))
+    review = Review(dry_run, accepts_risks=True)  # No question delays an emergency.
+    await run_edit(session, PlanOperations.release_ranch, review, WaitOptions(wait, timeout_s))
 
 
 @app.command("show")
@@ -33,11 +34,12 @@ async def show_release(session: Session) -> None:
 async def undo_release(
     session: Session,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     digest: DigestOption = None,
     wait: WaitOption = False,
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Resume the plans of the herds that are still released."""
     await run_edit(
-        session, PlanOperations.undo_release, Review(dry_run, digest), WaitOptions(wait, timeout_s)
+        session, PlanOperations.undo_release, Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
     )

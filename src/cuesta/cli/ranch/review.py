@@ -1,19 +1,22 @@
-"""Dry runs of the commands that change plans, and the printing of change sets."""
+"""Dry runs and confirmation of the commands that change plans, and the printing of change sets."""
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import typer
 
 from cuesta.cli.common.output import print_json
 from cuesta.cli.common.session import Session, format_value, get_time_zone
+from cuesta.cli.common.warnings import has_terminal, needs_confirmation, print_warnings
 from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
 from cuesta.schema.changes import ChangeResult, ChangeSet, FenceSummary
 from cuesta.schema.edits import EditPreview
+from cuesta.schema.warnings import AssessedResult, RiskWarning
 
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Show the result and save nothing.")]
+YesOption = Annotated[bool, typer.Option("--yes", help="At a terminal, accept new risks without a question.")]
 DigestOption = Annotated[
     str | None, typer.Option("--expected-changes", metavar="DIGEST", help="Save only a dry run's result.")
 ]
@@ -23,30 +26,57 @@ ConfirmRemovalOption = Annotated[
 CollarsArgument = Annotated[list[str], typer.Argument(help="DevEUIs or ear tags.")]
 
 
+Result = AssessedResult | EditPreview
+ResultT = TypeVar("ResultT", bound=Result)
+
+
 @dataclass(frozen=True)
 class Review:
     is_dry_run: bool
+    accepts_risks: bool
     digest: str | None = None
 
-    def select_operations(self, ranch: RanchClient) -> PlanOperations:
-        return ranch.select_dry_run() if self.is_dry_run else ranch.expect_changes(self.digest)
+    async def run(self, session: Session, operate: Callable[[PlanOperations], Awaitable[ResultT]]) -> ResultT:
+        """Call `operate`, and print its warnings. At a terminal, first ask before a new risk."""
+        ranch, digest = await session.select_ranch(), self.digest
+        accepted_warnings: list[RiskWarning] = []
+        if has_terminal() and not (self.is_dry_run or self.accepts_risks or digest or session.as_json):
+            preview = await operate(ranch.select_dry_run())
+            if needs_confirmation(preview.warnings):
+                await print_warnings(ranch, preview.warnings)
+                if changes := _get_changes(preview):
+                    await print_changes(ranch, changes, is_dry_run=False)
+                    digest = changes.digest
+                typer.confirm("Accept these risks and save?", abort=True)
+                accepted_warnings = preview.warnings
+        result = await operate(ranch.select_dry_run() if self.is_dry_run else ranch.expect_changes(digest))
+        if not session.as_json:
+            await print_warnings(ranch, [each for each in result.warnings if each not in accepted_warnings])
+        return result
 
 
 async def run_change(
     session: Session,
-    operate: Callable[[PlanOperations], Awaitable[ChangeResult | EditPreview]],
+    operate: Callable[[PlanOperations], Awaitable[Result]],
     review: Review,
     summary: str = "Saved.",
+    **json_fields: str,
 ) -> None:
-    """Call `operate`, and print what it changes."""
-    ranch = await session.select_ranch()
-    result = await operate(review.select_operations(ranch))
-    if session.as_json or result.changes is None:
-        print_json(result)
+    """Call `operate`, and print what it changes. `json_fields` are added to the output of --json."""
+    result = await review.run(session, operate)
+    if session.as_json:
+        print_json(json_fields | result.model_dump() if json_fields else result)
         return
     if not review.is_dry_run:
         print(summary)
-    await print_changes(ranch, result.changes, is_dry_run=review.is_dry_run)
+    if changes := _get_changes(result):
+        await print_changes(await session.select_ranch(), changes, is_dry_run=review.is_dry_run)
+    elif review.is_dry_run:
+        print("Nothing was saved.")
+
+
+def _get_changes(result: Result) -> ChangeSet | None:
+    return result.changes if isinstance(result, ChangeResult | EditPreview) else None
 
 
 async def print_changes(ranch: RanchClient, changes: ChangeSet, *, is_dry_run: bool) -> None:

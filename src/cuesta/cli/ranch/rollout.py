@@ -11,7 +11,7 @@ import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.files import write_output
-from cuesta.cli.common.output import create_progress, print_json, print_warning
+from cuesta.cli.common.output import create_progress, print_json
 from cuesta.cli.common.session import Session, format_value, get_time_zone
 from cuesta.cli.ranch.review import Review, print_changes, run_change
 from cuesta.client.operations import PlanOperations
@@ -60,8 +60,6 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
     print(f"{subject}: {fence} for {edit.collar_count} collars{activation}.", flush=True)
     if edit.previous_geometry is not None:
         print("Protocol 2 collars keep the previous fence open until their animal has entered.", flush=True)
-    for warning in edit.warnings:
-        print_warning(warning.message)
     if edit.changes is not None and not isinstance(edit, Edit):
         await print_changes(ranch, edit.changes, is_dry_run=not isinstance(edit, SavedEdit))
 
@@ -77,7 +75,7 @@ async def run_edit(
         await run_change(session, operate, review)
     else:
         ranch = await session.select_ranch()
-        await report_rollout(session, ranch, await operate(review.select_operations(ranch)), options)
+        await report_rollout(session, ranch, await review.run(session, operate), options)
 
 
 async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, options: WaitOptions) -> None:

@@ -1,5 +1,6 @@
 """Converts stored changes to their public form."""
 
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import Any
 
@@ -8,8 +9,18 @@ from cuesta.domain.timelines import Move
 from cuesta.geometry.geojson import format_fence, measure_area_ha
 from cuesta.protocol.fence import Fence
 from cuesta.schema.changes import ChangeSet
+from cuesta.schema.warnings import RiskWarning
 from cuesta.storage.edits.edit_records import decode_fence
 from cuesta.storage.plans.change_records import ChangeRecord
+
+
+def describe_result(change: ChangeRecord) -> dict[str, Any]:
+    """Return the fields of a `ChangeResult`."""
+    return {"changes": convert_change(change), "warnings": convert_warnings(change.summary.warnings)}
+
+
+def convert_warnings(warnings: Iterable[object]) -> list[RiskWarning]:
+    return [RiskWarning.model_validate(warning) for warning in warnings]
 
 
 def convert_change(change: ChangeRecord) -> ChangeSet:

@@ -8,11 +8,11 @@ from fastapi import Query
 
 from cuesta.domain.timelines import get_due_move
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, MAX_EDIT_PAGE_SIZE, Page, RanchId, ResourceId
-from cuesta.schema.changes import ChangeSet
+from cuesta.schema.changes import RecordedChange
 from cuesta.schema.edits import RejoinRequest, Reversal, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.herds import Release, ReleaseRequest
 from cuesta.server.api.attempts import IdempotencyKey
-from cuesta.server.api.change_views import convert_change
+from cuesta.server.api.change_views import convert_change, convert_warnings
 from cuesta.server.api.context import Context
 from cuesta.server.api.edit_views import convert_edit, convert_reversal, convert_saved_edit, fetch_estimates
 from cuesta.server.api.operations import Operation, PlanOperation
@@ -69,12 +69,12 @@ async def list_changes(
     herd_id: ResourceId | None = None,
     cursor: Annotated[int | None, Query(ge=-(2**63), lt=2**63)] = None,
     limit: Limit = DEFAULT_PAGE_SIZE,
-) -> Page[ChangeSet]:
+) -> Page[RecordedChange]:
     """List the ranch's changes, newest first."""
     limit = min(limit, MAX_EDIT_PAGE_SIZE)
     async with context.read_ranch(ranch_id) as ranch:
         records = await change_records.list_changes(ranch, herd_id=herd_id, after=cursor, limit=limit + 1)
-    items = await asyncio.to_thread(lambda: [convert_change(record) for record in records[:limit]])
+    items = await asyncio.to_thread(lambda: [_convert_record(record) for record in records[:limit]])
     return Page(items=items, next_cursor=str(records[limit - 1].revision) if records[limit:] else None)
 
 
@@ -82,6 +82,12 @@ async def list_changes(
 async def undo_change(operation: Operation, change_id: ResourceId) -> Reversal:
     """Revert a change. Pending moves that it did not add are kept."""
     return convert_reversal(await operation.run(reverting.undo_change, change_id))
+
+
+@router.post("/herds/{herd_id}/undo", **_REVERSAL)
+async def undo_herd_change(operation: Operation, herd_id: ResourceId) -> Reversal:
+    """Revert, for this herd alone, its latest change that is not undone. Repeat it to go further back."""
+    return convert_reversal(await operation.run(reverting.undo_herd_change, herd_id))
 
 
 @router.post("/release", status_code=201, responses={200: {"model": SavedEdit}})
@@ -115,3 +121,7 @@ async def get_release(context: Context, ranch_id: RanchId) -> Release:
 
 def _prioritize_release(operation: PlanOperation) -> PlanOperation:
     return replace(operation.set_urgency(True), timeout_s=BULK_TIMEOUT_S)
+
+
+def _convert_record(record: change_records.ChangeRecord) -> RecordedChange:
+    return RecordedChange(**dict(convert_change(record)), warnings=convert_warnings(record.summary.warnings))

@@ -4,22 +4,23 @@ import asyncio
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass, field, replace
-from datetime import datetime
-from typing import Any, get_args
+from datetime import UTC, datetime
+from typing import Any
 from zoneinfo import ZoneInfo
 
 from cuesta.domain.state import EditDraft
 from cuesta.domain.transits import TransitBasis, choose_transit_start, get_transit_origin
 from cuesta.geometry.geojson import parse_fence
+from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.projection import Position
 from cuesta.geometry.transit import build_transit_fence, check_transit_hazards
-from cuesta.geometry.warnings import WarningCode, find_warnings
+from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
 from cuesta.schema.edits import EditRequest, TransitMoveRequest
 from cuesta.schema.herds import PlanMove, PlanRequest
 from cuesta.server.api.context import ApiContext
-from cuesta.server.api.local_times import localize_time
+from cuesta.server.api.local_times import is_clock_change, localize_time
 from cuesta.server.api.problems import ProblemError
 from cuesta.storage.collars.collar_states import list_positions
 from cuesta.storage.collars.ear_tags import resolve_collars
@@ -27,11 +28,16 @@ from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.plans.editing import Target
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.features import FeatureRecord, fetch_edit_features
+from cuesta.storage.ranches.ranch_maps import load_ranch_map
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 from cuesta.storage.ranches.transactions import RanchSnapshot
+from cuesta.time_zones import load_time_zone
 
 # Allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd now.
 _MAX_ACTIVATION_LAG_S = 300
+_DRAWING_CODES = ("no_water", "acute_corner", "narrow_corridor")
+# The warnings of a draft that stay on its move.
+LASTING_DRAFT_CODES = (*_DRAWING_CODES, "clock_change")
 
 
 @dataclass(frozen=True)
@@ -41,7 +47,8 @@ class Drafter:
     now: float
     time_zone: ZoneInfo
     positions: Mapping[str, Position]
-    landmarks: Sequence[Landmark]
+    water_points: Sequence[Landmark]
+    hazards: HazardIndex
     paddocks: Mapping[str, FeatureRecord]
     accepts_far_fence: bool
     _warning_cache: dict[Fence, list[dict[str, Any]]] = field(default_factory=dict)
@@ -67,6 +74,9 @@ class Drafter:
             fence = source.fence
         if source and source.fence == fence and "paddock_name" not in request.model_fields_set:
             paddock_name = paddock_name or source.paddock_name
+        paddock_id = request.paddock_id
+        if source and source.fence == fence:
+            paddock_id = paddock_id or source.paddock_id
         draft = EditDraft(
             kind="fence" if fence.rings else "removal",
             fence=fence,
@@ -75,6 +85,7 @@ class Drafter:
             urgent=request.urgent,
             handover=request.handover,
             paddock_name=paddock_name,
+            paddock_id=paddock_id,
         )
         if source and source.fence == fence and (source.activate_at or 0) > self.now:
             # The move is kept or rescheduled.
@@ -82,22 +93,31 @@ class Drafter:
             inherited = {name: getattr(source, name) for name in {"urgent", "handover"} - given}
             return replace(
                 draft,
-                warnings=[each for each in source.warnings if each["code"] in get_args(WarningCode)],
+                warnings=[each for each in source.warnings if each["code"] in _DRAWING_CODES],
                 **inherited,
             )
         return self.add_warnings(draft)
 
+    def build_plan_draft(self, move: PlanMove, source: Edit | None) -> EditDraft:
+        """Accept a local time that a clock change skips or repeats, which one day of a rotation can have."""
+        local_time = move.activate_at_local
+        if local_time is None or not is_clock_change(local_time, self.time_zone):
+            return self.build_draft(move, source)
+        # With the offset from before the change, a daily move comes 24 hours after the previous one.
+        time = local_time.replace(tzinfo=self.time_zone).astimezone(UTC).astimezone(self.time_zone)
+        draft = self.build_draft(move.model_copy(update={"activate_at": time}), source)
+        message = f"A clock change skips or repeats {local_time:%H:%M}, so this move is at {time:%H:%M %Z}."
+        return replace(draft, warnings=[*draft.warnings, {"code": "clock_change", "message": message}])
+
     def add_warnings(self, draft: EditDraft) -> EditDraft:
         if draft.fence not in self._warning_cache:
-            found = find_warnings(draft.fence, self.positions, self.landmarks)
+            found = find_warnings(draft.fence, self.positions, self.water_points)
             self._warning_cache[draft.fence] = [asdict(warning) for warning in found]
         warnings = self._warning_cache[draft.fence]
         for each in warnings:
             if each["code"] == "far_from_herd" and not self.accepts_far_fence:
                 detail = f"{each['message']} Saving it requires confirm_far_fence."
                 raise ProblemError(422, "far_from_herd", detail, parameters=each["parameters"])
-        if (draft.activate_at or 0) > self.now:  # Where the animals are now says nothing about a later move.
-            warnings = [each for each in warnings if each["code"] != "animals_outside"]
         return replace(draft, warnings=warnings)
 
 
@@ -127,7 +147,7 @@ async def prepare_transit_move(
         destination = drafter.build_draft(request)
         fence = build_transit_fence(origin, destination.fence)
         if not request.confirm_hazard_crossing:
-            check_transit_hazards(fence, [origin, destination.fence], drafter.landmarks)
+            check_transit_hazards(fence, [origin, destination.fence], drafter.hazards)
         transit = EditDraft(kind="transit", fence=fence, activate_at=starts_at, urgent=request.urgent)
         return [drafter.add_warnings(transit), destination]
 
@@ -145,7 +165,7 @@ async def prepare_plan(
     def build_draft(move: PlanMove) -> EditDraft:
         if move.id is not None and move.id not in sources:
             raise ProblemError(422, "invalid_request", f"ranch {ranch_id!r} has no edit {move.id!r}")
-        return drafter.build_draft(move, sources.get(move.id or ""))
+        return drafter.build_plan_draft(move, sources.get(move.id or ""))
 
     return await asyncio.to_thread(lambda: [build_draft(move) for move in request.moves])
 
@@ -173,13 +193,11 @@ async def load_drafter(
     records = await fetch_edit_features(ranch.connection, ranch.ranch_id, paddock_ids)
     return Drafter(
         now=ranch.plan_time,
-        time_zone=ZoneInfo((await fetch_ranch(ranch.connection, ranch.ranch_id)).time_zone),
+        time_zone=load_time_zone((await fetch_ranch(ranch.connection, ranch.ranch_id)).time_zone),
         positions={dev_eui: convert_to_degrees(point) for dev_eui, point in points.items()},
-        landmarks=[
-            Landmark(record.name, "hazard" if record.kind == "hazard" else "water", record.geometry)
-            for record in records
-            if record.kind != "paddock"
-        ],
+        water_points=[Landmark(each.name, each.geometry) for each in records if each.kind == "water_point"],
+        # This also loads a changed map before the operation takes the ranch's lock.
+        hazards=(await load_ranch_map(ranch)).hazards,
         paddocks={record.id: record for record in records if record.kind == "paddock"},
         accepts_far_fence=request.confirm_far_fence,
     )

@@ -11,6 +11,7 @@ from typing import Any, get_args
 from msgspec import Raw
 from pydantic_core import to_json
 
+from cuesta.schema.changes import Change
 from cuesta.schema.edits import AssignmentState, Edit, Reversal, Rollout, SavedEdit
 from cuesta.server.api.change_views import convert_change, describe_fence
 from cuesta.server.ranches.live_view import LiveView, RanchView
@@ -29,7 +30,9 @@ def convert_saved_edit(edit: edit_records.Edit, change: ChangeRecord | None = No
 def convert_reversal(outcome: Outcome) -> Reversal:
     first, *others = outcome.edits
     return Reversal(
-        **_describe_edit(first, outcome.change), additional_edits=list(map(convert_saved_edit, others))
+        **_describe_edit(first, outcome.change),
+        additional_edits=list(map(convert_saved_edit, others)),
+        reverted_change=next(map(Change.model_validate, outcome.change.summary.reverted_changes), None),
     )
 
 

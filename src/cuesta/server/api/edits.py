@@ -14,7 +14,7 @@ from cuesta.schema.edits import (
 )
 from cuesta.server.api.access import Caller
 from cuesta.server.api.attempts import IdempotencyKey
-from cuesta.server.api.change_views import convert_change
+from cuesta.server.api.change_views import convert_change, describe_result
 from cuesta.server.api.context import Context
 from cuesta.server.api.drafts import prepare_edit, prepare_transit_move
 from cuesta.server.api.edit_views import convert_saved_edit
@@ -92,7 +92,7 @@ async def save_transit_move(
 
     outcome = await operation.recall_if_refused(prepare_and_save())
     transit, destination = map(convert_saved_edit, outcome.edits[:2])
-    return TransitMove(transit=transit, destination=destination, changes=convert_change(outcome.change))
+    return TransitMove(transit=transit, destination=destination, **describe_result(outcome.change))
 
 
 @router.post("/transit-moves/dry-run")

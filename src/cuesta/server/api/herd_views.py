@@ -1,21 +1,27 @@
 """Reads herds in their public form."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import repeat
 from typing import Any, NamedTuple
 
+import msgspec
 from msgspec import Raw
 
 from cuesta.domain.state import HerdNotFoundError
+from cuesta.risk.warnings import Finding, build_marks, build_warnings
 from cuesta.schema.herds import Herd, Plan
 from cuesta.server.api.context import ApiContext
+from cuesta.server.api.drafts import LASTING_DRAFT_CODES
 from cuesta.server.api.edit_views import convert_edit, encode_edit, fetch_estimates
 from cuesta.server.ranches.live_view import RanchView
 from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
 from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
+from cuesta.storage.plans.risks import StandingRisks, assess_herds
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _ESTIMATED_COUNT = 2  # Only the due fence and the next move can be in delivery.
@@ -25,6 +31,7 @@ class HerdRecord(NamedTuple):
     status: HerdStatus
     edits: Sequence[EditStatus | None]  # The due one first.
     last_change: ChangeHeader | None
+    risks: StandingRisks
 
 
 async def read_herds(
@@ -59,6 +66,7 @@ async def fetch_herd_records(
     ]
     edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
     changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
+    risks = await assess_herds(ranch, [status.herd.herd_id for status in statuses])
     edit_statuses = await update_previous_fences(
         ranch,
         [
@@ -72,11 +80,31 @@ async def fetch_herd_records(
     return [
         HerdRecord(
             status,
-            [next(remaining) if move.edit_id else None for move, _ in moves],
+            _mark_edits(
+                [next(remaining) if move.edit_id else None for move, _ in moves], risks[status.herd.herd_id]
+            ),
             changes.get(status.herd.key),
+            risks[status.herd.herd_id],
         )
         for status, moves in zip(statuses, move_lists, strict=True)
     ]
+
+
+def _mark_edits(statuses: Sequence[EditStatus | None], risks: StandingRisks) -> list[EditStatus | None]:
+    """Give each edit the warnings that it has now, instead of those that it got on saving."""
+    findings: defaultdict[str, list[Finding]] = defaultdict(list)
+    for finding in risks.findings:
+        if finding.move:
+            findings[finding.move.edit_id].append(finding)
+
+    def mark_edit(status: EditStatus) -> EditStatus:
+        warnings = msgspec.to_builtins(build_marks(findings.get(status.edit.edit_id, ())))
+        warnings += [each for each in status.edit.warnings if each["code"] in LASTING_DRAFT_CODES]
+        if warnings == status.edit.warnings:
+            return status
+        return status._replace(edit=replace(status.edit, warnings=warnings))
+
+    return [status and mark_edit(status) for status in statuses]
 
 
 async def fetch_herd_estimates(
@@ -95,6 +123,8 @@ def convert_plan(record: HerdRecord, view: RanchView | None) -> Plan:
             "version": herd.version,
             "current_edit": current_edit,
             "moves": moves,
+            "warnings": build_warnings(record.risks.findings),
+            "suspended_moves": record.risks.suspended_moves,
             "stored_until": record.status.stored_until,
         }
     )
@@ -116,8 +146,10 @@ def _encode_edits(edits: Sequence[EditStatus | None], view: RanchView | None) ->
 
 
 def _describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView | None) -> dict[str, Any]:
-    status, edits, last_change = record
+    status, edits, last_change, risks = record
     counts = status.readiness_counts
+    warnings = build_warnings(risks.findings)
+    switching = {dev_eui for each in warnings if each.code == "may_still_switch" for dev_eui in each.dev_euis}
     herd = Herd.model_validate(
         {
             "id": status.herd.herd_id,
@@ -129,7 +161,9 @@ def _describe_herd(record: HerdRecord, later_moves: list[Raw], view: RanchView |
             "synced_count": status.synced_count,
             "penned_count": status.penned_count,
             "escaped_count": status.escaped_count,
-            "may_still_switch_count": status.may_still_switch_count,
+            "may_still_switch_count": len(switching),
+            "warnings": warnings,
+            "suspended_moves": risks.suspended_moves,
             "is_released": status.due_move.release_id is not None,
             "version": status.herd.version,
             "last_change": last_change and last_change._asdict(),

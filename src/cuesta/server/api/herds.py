@@ -23,7 +23,7 @@ from cuesta.schema.herds import (
     PlanRequest,
     SavedPlan,
 )
-from cuesta.server.api.change_views import convert_change
+from cuesta.server.api.change_views import describe_result
 from cuesta.server.api.context import Context
 from cuesta.server.api.drafts import prepare_plan
 from cuesta.server.api.herd_views import (
@@ -131,19 +131,17 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
         return await operation.run(save_and_read, await prepare_plan(context, ranch_id, herd_id, request))
 
     outcome = await operation.recall_if_refused(prepare_and_save())
-    changes = convert_change(outcome.change)
+    result = describe_result(outcome.change)
     if records:
         is_saved = not operation.submission.is_dry_run
         view = await fetch_herd_estimates(context, ranch_id, records) if is_saved else None
         plan = await asyncio.to_thread(convert_plan, records[0], view)
-        return SavedPlan(**dict(plan), changes=changes)
+        return SavedPlan(**dict(plan) | result)
     # The herd can have been renamed or deleted since an earlier attempt saved the plan.
-    present_id = await find_changed_herd_id(context.database, changes.id) or herd_id
+    present_id = await find_changed_herd_id(context.database, outcome.change.header.id) or herd_id
     with suppress(HerdNotFoundError):
-        return SavedPlan(**dict(await get_plan(context, ranch_id, present_id)), changes=changes)
-    return SavedPlan(
-        herd_id=herd_id, version=0, current_edit=None, moves=[], stored_until=None, changes=changes
-    )
+        return SavedPlan(**dict(await get_plan(context, ranch_id, present_id)) | result)
+    return SavedPlan(herd_id=herd_id, version=0, current_edit=None, moves=[], stored_until=None, **result)
 
 
 def _encode_response(value: object) -> Response:
@@ -151,4 +149,4 @@ def _encode_response(value: object) -> Response:
 
 
 def _convert_outcome(outcome: Outcome) -> ChangeResult:
-    return ChangeResult(changes=convert_change(outcome.change))
+    return ChangeResult(**describe_result(outcome.change))

@@ -5,11 +5,12 @@ import json
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, replace
-from typing import Annotated, Concatenate, ParamSpec
+from typing import Annotated, Concatenate, ParamSpec, TypeVar
 
 from fastapi import Depends, Query, Response
 
 from cuesta.schema.base import RanchId
+from cuesta.schema.warnings import AssessedResult
 from cuesta.server.api.access import Caller
 from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import ApiContext, Context
@@ -25,6 +26,9 @@ from cuesta.storage.plans.submissions import (
 from cuesta.storage.ranches.transactions import LockedRanch
 
 Arguments = ParamSpec("Arguments")
+ResultT = TypeVar("ResultT", bound=AssessedResult)
+
+DryRun = Annotated[bool, Query(description="Run every check, and save nothing.")]
 
 # Loading a larger edit would delay the response by tens of milliseconds. The owner starts that load on the
 # change notification, and a read of the edit waits for it (journal/storage-layout.md).
@@ -88,7 +92,7 @@ async def _create_operation(
     ranch_id: RanchId,
     attempt: KeyedAttempt,
     response: Response,
-    dry_run: Annotated[bool, Query(description="Run every check, and save nothing.")] = False,
+    dry_run: DryRun = False,
     expected_changes: Annotated[
         str | None, Query(max_length=64, description="Save only if the change set has this `digest`.")
     ] = None,
@@ -102,3 +106,11 @@ async def _create_operation(
 
 
 Operation = Annotated[PlanOperation, Depends(_create_operation)]
+
+
+def select_deletion_body(response: Response, result: ResultT, is_dry_run: bool) -> ResultT | None:
+    """A deletion is answered with 204, unless it is a dry run or has warnings."""
+    if not (is_dry_run or result.warnings):
+        return None
+    response.status_code = 200
+    return result

@@ -6,7 +6,6 @@ import math
 import re
 from collections.abc import AsyncIterator
 from typing import Annotated, get_args
-from zoneinfo import ZoneInfo
 
 from fastapi import Depends, Header, Query, Response
 from fastapi.responses import HTMLResponse
@@ -35,6 +34,7 @@ from cuesta.storage.edits import proofs
 from cuesta.storage.maintenance.keys import list_public_keys
 from cuesta.storage.ranches.features import fetch_features
 from cuesta.storage.ranches.ranch_records import RanchRecord, fetch_ranch
+from cuesta.time_zones import load_time_zone
 
 router = create_router("proofs", prefix="")
 
@@ -118,7 +118,7 @@ async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject
 
 def _resolve_times(ranch: RanchRecord, subject: ProofSubject, now: float) -> tuple[float, float]:
     """Return the first and the last instant that the proof covers."""
-    time_zone = ZoneInfo(ranch.time_zone)
+    time_zone = load_time_zone(ranch.time_zone)
     if subject.date is not None:
         midnight = dt.datetime.combine(subject.date, dt.time.min, time_zone)
         start, end = midnight.timestamp(), math.nextafter((midnight + dt.timedelta(days=1)).timestamp(), 0)

@@ -1,6 +1,7 @@
 """Routes for ranches and for the cooperative view."""
 
 from dataclasses import asdict
+from datetime import UTC, datetime
 
 from fastapi import Response
 
@@ -9,6 +10,7 @@ from cuesta.schema.ranches import Node, Ranch, RanchDetail, RanchRequest
 from cuesta.server.api.access import STAFF_ONLY, StaffCaller, check_role, has_role
 from cuesta.server.api.attempts import KeyedAttempt
 from cuesta.server.api.context import Context
+from cuesta.server.api.local_times import list_utc_offsets
 from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import RANCH_PATH, create_router
 from cuesta.storage.ranches import ranch_records
@@ -42,7 +44,9 @@ async def put_ranch(
 async def get_ranch(context: Context, ranch_id: RanchId) -> RanchDetail:
     summary = await get_ranch_summary(context.database, ranch_id, context.clock)
     view = await context.live_view.get_ranch(ranch_id)
-    details = {"time": context.clock.get_time(ranch_id), "owner": view and view.owner}
+    now = datetime.fromtimestamp(context.clock.get_time(ranch_id), UTC)
+    utc_offsets = list_utc_offsets(summary.time_zone, now.year)
+    details = {"time": now, "utc_offsets": utc_offsets, "owner": view and view.owner}
     return RanchDetail.model_validate(dict(_convert_ranch(summary)) | details)
 
 

@@ -24,9 +24,9 @@ from cuesta.schema.collars import (
 )
 from cuesta.schema.people import Access
 from cuesta.server.api.access import OPERATOR_ONLY, Caller, has_role
-from cuesta.server.api.change_views import convert_change
+from cuesta.server.api.change_views import convert_change, describe_result
 from cuesta.server.api.collar_views import convert_collar
-from cuesta.server.api.operations import Operation
+from cuesta.server.api.operations import Operation, select_deletion_body
 from cuesta.server.api.problems import ProblemError, validate_input
 from cuesta.server.api.route_class import UploadRoute, create_router
 from cuesta.storage.collars import collar_states, registration, transfers
@@ -59,7 +59,7 @@ async def register_collars(
     return RegistrationResult(
         collar_count=len({each.dev_eui for each in records}),
         created_count=change.summary.created_count,
-        changes=convert_change(change),
+        **describe_result(change),
     )
 
 
@@ -85,10 +85,11 @@ async def update_collar(
 @router.delete(
     "/collars/{dev_eui}", status_code=204, response_model=None, responses={200: {"model": ChangeResult}}
 )
-async def retire_collar(operation: Operation, dev_eui: CollarName) -> ChangeResult | None:
-    """Stop delivering to the collar. It keeps its fence and its receipts. Only a dry run has a body."""
+async def retire_collar(operation: Operation, dev_eui: CollarName, response: Response) -> ChangeResult | None:
+    """Stop delivering to the collar. It keeps its fence and its receipts."""
     outcome = await operation.run(registration.retire_collar, dev_eui)
-    return ChangeResult(changes=convert_change(outcome.change)) if operation.submission.is_dry_run else None
+    result = ChangeResult(**describe_result(outcome.change))
+    return select_deletion_body(response, result, operation.submission.is_dry_run)
 
 
 @router.post("/collars/{dev_eui}/replace")
@@ -136,7 +137,7 @@ async def transfer_collar(
 
 async def _fetch_changed_collar(ranch: RanchSnapshot, outcome: Outcome) -> ChangedCollar:
     collar = convert_collar(await collar_states.fetch_collar(ranch, outcome.change.summary.dev_eui))
-    return ChangedCollar(**dict(collar), changes=convert_change(outcome.change))
+    return ChangedCollar(**dict(collar), **describe_result(outcome.change))
 
 
 def _convert_registration(entry: CollarRegistration) -> registration.Registration:

@@ -38,6 +38,10 @@ _SELECT_COLLARS = f"""
             WHERE r.dev_eui = collars.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup,
+        CASE WHEN retired_at IS NOT NULL AND desired_version > confirmed_version THEN (
+            SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(collars.dev_eui)
+                AND version = desired_version AND withdrawn_at = 'Infinity'
+        ) END AS release_version,
         has_wrong_clock, containment, reported_version, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
@@ -101,7 +105,9 @@ async def _fetch_page(connection: Connection, ranch_id: str, since_revision: int
     rows = await connection.fetch(_SELECT_COLLARS, ranch_id, since_revision, after)
     plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
     selected = [
-        (row, *_select_versions(row, plans[row["cohort_id"]])) for row in rows if row["retired_at"] is None
+        (row, *_select_versions(row, plans[row["cohort_id"]]))
+        for row in rows
+        if row["retired_at"] is None or row["release_version"]
     ]
     version_lists = {versions for _, pending, held in selected for versions in (pending, held)}
     superseded = await _fetch_superseded(
@@ -132,6 +138,8 @@ async def _fetch_superseded(
 
 def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Versions]:
     """Return the versions that a collar has yet to confirm and, if there are any, those that it holds."""
+    if row["release_version"]:  # The collar is retired.
+        return (row["release_version"],), ()
     pending = tuple(
         plan.versions[bisect_right(plan.versions, row["confirmed_version"]) : LOADED_MOVE_COUNT + 1]
     )

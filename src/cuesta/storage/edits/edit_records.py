@@ -1,7 +1,7 @@
 """The immutable record of an edit."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass, fields
 from functools import lru_cache
 
 import msgspec
@@ -80,15 +80,6 @@ async def insert_edits(ranch: LockedRanch, edits: Sequence[Edit]) -> None:
     await ranch.connection.executemany(
         _INSERT_EDIT, [(ranch.ranch_id, *(row[name] for name in _FIELD_NAMES)) for row in rows]
     )
-
-
-async def append_warning(ranch: LockedRanch, edit: Edit, warning: object) -> Edit:
-    """Complete an edit that this transaction has inserted."""
-    warnings = [*edit.warnings, warning]
-    await ranch.connection.execute(
-        "UPDATE edits SET warnings = $2 WHERE edit_id = $1", edit.edit_id, warnings
-    )
-    return replace(edit, warnings=warnings)
 
 
 async def copy_edits(ranch: LockedRanch, state: PlanState) -> None:

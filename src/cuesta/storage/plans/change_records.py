@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet
 from cuesta.domain.patches import Patch
+from cuesta.risk.warnings import RiskWarning
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.transactions import LockedRanch, RanchSnapshot
@@ -21,6 +22,13 @@ class EditSummary(Struct, frozen=True):
     fence: bytes
 
 
+class ChangeHeader(NamedTuple):
+    id: str
+    kind: ChangeKind
+    author: str
+    created_at: float
+
+
 class ChangeSummary(Struct, frozen=True):
     """It does not depend on the edits, which data retention may delete first."""
 
@@ -29,13 +37,8 @@ class ChangeSummary(Struct, frozen=True):
     is_urgent: bool = False
     dev_eui: str = ""  # For a change of one collar.
     created_count: int = 0  # Of collars.
-
-
-class ChangeHeader(NamedTuple):
-    id: str
-    kind: ChangeKind
-    author: str
-    created_at: float
+    warnings: list[RiskWarning] = []
+    reverted_changes: list[ChangeHeader] = []  # Of an undo, the latest first.
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,13 +58,15 @@ async def insert_change(ranch: LockedRanch, change: ChangeRecord, patch: Patch |
     await ranch.connection.execute(
         f"""
         WITH change AS (
-            INSERT INTO changes (ranch_id, {_HEADER_COLUMNS}, revision, herd_keys, summary, patch)
-            VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
+            INSERT INTO changes (
+                ranch_id, {_HEADER_COLUMNS}, revision, herd_keys, summary, patch, reverted_change_ids
+            ) VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
         )
         UPDATE herds SET last_change_id = $2 WHERE herd_key = ANY ($7) AND $9 IS NOT NULL
         """,
         *(ranch.ranch_id, *change.header, change.revision),
         *(change.summary.change_set.herd_keys, change.summary, patch),
+        [header.id for header in change.summary.reverted_changes],
     )
 
 
@@ -117,6 +122,34 @@ async def fetch_last_changes(ranch: RanchSnapshot, herd_keys: Collection[str]) -
         list(herd_keys),
     )
     return {herd_key: ChangeHeader(*header) for herd_key, *header in rows}
+
+
+async def fetch_change_headers(ranch: RanchSnapshot, change_ids: Collection[str]) -> list[ChangeHeader]:
+    """Return those of `change_ids` that exist, the latest first."""
+    rows = await ranch.connection.fetch(
+        f"SELECT {_HEADER_COLUMNS} FROM changes WHERE change_id = ANY ($1) ORDER BY revision DESC", change_ids
+    )
+    return [ChangeHeader(*row) for row in rows]
+
+
+async def find_change_to_undo(ranch: RanchSnapshot, herd_key: str) -> str | None:
+    """Return the id of the herd's latest undoable change that neither is undone nor undoes another."""
+    rows = await ranch.connection.fetch(
+        """
+        SELECT change_id, reverted_change_ids FROM changes
+        WHERE ranch_id = $1 AND $2 = ANY (herd_keys) AND patch IS NOT NULL ORDER BY revision DESC
+        """,
+        ranch.ranch_id,
+        herd_key,
+    )
+    undone_ids = set()
+    for change_id, reverted_change_ids in rows:
+        if change_id in undone_ids:
+            continue
+        if not reverted_change_ids:
+            return str(change_id)
+        undone_ids.update(reverted_change_ids)
+    return None
 
 
 async def build_conflict(

@@ -1,52 +1,66 @@
-"""The warnings of an edit that depend on the plans that it changes."""
+"""The warnings that only some kinds of change have, and the share of the warnings that each edit keeps."""
 
-from typing import Any
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
+
+import msgspec
 
 from cuesta.domain.change_sets import ChangeSet
-from cuesta.domain.handovers import find_preceding_digests
-from cuesta.domain.state import PlanState
-from cuesta.domain.timelines import digest_fence
+from cuesta.risk.warnings import Finding, MoveReference, Risk, Severity, build_marks, build_warnings
 from cuesta.storage.edits.edit_records import Edit
-from cuesta.storage.ranches.transactions import LockedRanch
+
+_DRAFT_SEVERITIES: dict[str, Severity] = {"far_from_herd": "danger", "clock_change": "note"}
 
 
-def list_loss_warnings(change_set: ChangeSet, reverted: list[str]) -> list[dict[str, Any]]:
+def list_draft_findings(edits: Sequence[Edit]) -> Iterator[Finding]:
+    """Convert the warnings about what was submitted, such as a sharp corner."""
+    for edit in edits:
+        move = MoveReference(0, _get_pending_time(edit), edit.paddock_name)
+        for warning in edit.warnings:
+            risk = Risk(
+                code=warning["code"],
+                severity=_DRAFT_SEVERITIES.get(warning["code"], "caution"),
+                details=(("message", warning["message"]), *warning.get("parameters", {}).items()),
+                locations=tuple(map(tuple, warning.get("locations", ()))),
+            )
+            yield Finding(risk, edit.herd_id, move)
+
+
+def list_loss_findings(
+    change_set: ChangeSet, herd_id: str | None, edits: Mapping[str, Edit], reverted_dev_euis: list[str]
+) -> Iterator[Finding]:
     """Repeat the losses in `change_set` for clients that read only an edit's warnings."""
-    replaced, kept = change_set.unpenned_dev_euis, change_set.penned_dev_euis
-    warnings = [
-        ("drops_moves", "This edit drops {} scheduled moves.", len(change_set.dropped_moves), []),
-        ("replaces_individual_fences", "This edit replaces {} individual fences.", len(replaced), replaced),
-        ("keeps_individual_fences", "{} collars keep their individual fence.", len(kept), kept),
-        (
-            "restores_fences",
-            "{} collars return to the fence of the restored backup.",
-            len(reverted),
-            reverted,
-        ),
-    ]
-    return [_build_warning(code, text, count, dev_euis) for code, text, count, dev_euis in warnings if count]
+    for move in change_set.dropped_moves:
+        paddock_name = edits[move.edit_id].paddock_name if move.edit_id else None
+        yield Finding(Risk("drops_moves", "note"), herd_id, MoveReference(0, move.starts_at, paddock_name))
+    for risk, dev_euis in [
+        (Risk("replaces_individual_fences", "note"), change_set.unpenned_dev_euis),
+        (Risk("keeps_individual_fences", "note"), change_set.penned_dev_euis),
+        (Risk("restores_fences", "caution"), reverted_dev_euis),
+    ]:
+        if dev_euis:
+            yield Finding(risk, herd_id, None, frozenset(dev_euis))
 
 
-async def find_handover_warning(
-    ranch: LockedRanch, before: PlanState, after: PlanState, edit: Edit
-) -> dict[str, Any] | None:
-    """Name the fenced collars whose animals walk unfenced although `edit` has a handover."""
-    digests = find_preceding_digests(before, after, edit.edit_id)
-    if edit.kind in ("fence", "transit") and (edit.activate_at or 0) <= after.now:
-        outside = (each["dev_euis"] for each in edit.warnings if each["code"] == "animals_outside")
-        digests = {dev_eui: digests[dev_eui] for dev_eui in digests.keys() & next(outside, ())}
-    if not (digests and edit.previous_fence):
-        return None
-    query = "SELECT ARRAY(SELECT dev_eui FROM contacts WHERE dev_eui = ANY ($1) AND capabilities IS NULL)"
-    dev_euis = set(await ranch.connection.fetchval(query, list(digests)))
-    open_digest = digest_fence(edit.previous_fence)
-    dev_euis.update(dev_eui for dev_eui, digest in digests.items() if digest != open_digest)
-    text = (
-        "{} collars have no handover, because they speak protocol 1 or come from another fence. "
-        "Their animals are unfenced until they enter this one."
-    )
-    return _build_warning("no_handover", text, len(dev_euis), sorted(dev_euis)) if dev_euis else None
+def attach_warnings(edits: Sequence[Edit], findings: Sequence[Finding], *, is_plan: bool) -> list[Edit]:
+    """Give each edit the marks of its move. Outside a plan, the first stands for the change, and gets all."""
+    by_move: defaultdict[tuple[str | None, float | None], list[Finding]] = defaultdict(list)
+    for finding in findings:
+        if finding.move:
+            by_move[finding.herd_id, finding.move.activate_at].append(finding)
+    completed_edits = []
+    for index, edit in enumerate(edits):
+        is_primary = index == 0 and not is_plan
+        warnings = (
+            build_warnings(findings)
+            if is_primary
+            else build_marks(by_move[edit.herd_id, _get_pending_time(edit)])
+        )
+        # This is the form in which the edit is read back.
+        completed_edits.append(replace(edit, warnings=msgspec.json.decode(msgspec.json.encode(warnings))))
+    return completed_edits
 
 
-def _build_warning(code: str, text: str, count: int, dev_euis: list[str]) -> dict[str, Any]:
-    return {"code": code, "message": text.format(count), "parameters": {"count": count}, "dev_euis": dev_euis}
+def _get_pending_time(edit: Edit) -> int | None:
+    return edit.activate_at if (edit.activate_at or 0) > edit.saved_at else None

@@ -29,7 +29,6 @@ class HerdStatus:
     synced_count: int
     penned_count: int
     escaped_count: int
-    may_still_switch_count: int
 
     @property
     def due_move(self) -> Move:
@@ -72,42 +71,27 @@ async def fetch_herds(ranch: RanchSnapshot, herd_ids: Collection[str] | None) ->
     state = await load_plans(ranch, herd_ids, with_collars=False)
     cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
     members: defaultdict[str, dict[str, list[CollarGroup]]] = defaultdict(dict)
-    withdrawn_versions = set()
     for group in await fetch_collar_groups(ranch.connection, ranch.ranch_id, ranch.now, herd_ids):
-        cohort, facts = cohorts[group.cohort_id], group.facts
+        cohort = cohorts[group.cohort_id]
         members[cohort.herd_key].setdefault(group.cohort_id, []).append(group)
-        if facts.confirmed_version < facts.stored_version not in cohort.schedule.versions:
-            withdrawn_versions.add(facts.stored_version)
-    withdrawn_edits = await _fetch_edit_ids(ranch, withdrawn_versions) if withdrawn_versions else {}
     return [
         _summarize_herd(
             state,
             herd,
             [(cohorts[key], groups) for key, groups in members[herd.key].items()],
-            withdrawn_edits,
         )
         for herd in state.herds.values()
     ]
-
-
-async def _fetch_edit_ids(ranch: RanchSnapshot, versions: Collection[int]) -> dict[int, set[str]]:
-    query = """
-        SELECT version, array_agg(edit_id) FROM versions
-        WHERE ranch_id = $1 AND version = ANY ($2) GROUP BY 1
-    """
-    rows = await ranch.connection.fetch(query, ranch.ranch_id, versions)
-    return {version: set(edit_ids) for version, edit_ids in rows}
 
 
 def _summarize_herd(
     state: PlanState,
     herd: Herd,
     members: Sequence[tuple[Cohort, Sequence[CollarGroup]]],
-    withdrawn_edits: Mapping[int, set[str]],
 ) -> HerdStatus:
     plans = []
     readiness_counts: Counter[Readiness] = Counter()
-    synced_count = penned_count = escaped_count = switch_count = 0
+    synced_count = penned_count = escaped_count = 0
     for cohort, groups in members:
         steps, versions = state.list_steps(cohort), cohort.schedule.versions
         step_keys = ((step.starts_at, step.move.key) for step in steps)
@@ -118,9 +102,4 @@ def _summarize_herd(
             synced_count += count * facts.is_synced
             penned_count += count * steps[0].is_individual
             escaped_count += group.escaped_count
-            if facts.stored_version > facts.confirmed_version and facts.stored_version in withdrawn_edits:
-                edit_ids = withdrawn_edits[facts.stored_version]
-                switch_count += count * edit_ids.isdisjoint(step.move.edit_id for step in steps)
-    return HerdStatus(
-        herd, state.now, plans, readiness_counts, synced_count, penned_count, escaped_count, switch_count
-    )
+    return HerdStatus(herd, state.now, plans, readiness_counts, synced_count, penned_count, escaped_count)

@@ -1,6 +1,6 @@
 """Saves undo, cancellation and rejoining. In each result, the edits of herds come first."""
 
-from collections.abc import Set
+from collections.abc import Collection, Set
 
 from cuesta.domain import reverting
 from cuesta.domain.change_sets import compare_states
@@ -10,7 +10,14 @@ from cuesta.domain.state import NO_HERD, EditDraft, PlanState
 from cuesta.storage.collars.ear_tags import resolve_collars
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.errors import ConflictError, InvalidInputError
-from cuesta.storage.plans.change_records import build_conflict, fetch_change, fetch_patches
+from cuesta.storage.plans.change_records import (
+    ChangeSummary,
+    build_conflict,
+    fetch_change,
+    fetch_change_headers,
+    fetch_patches,
+    find_change_to_undo,
+)
 from cuesta.storage.plans.editing import check_herd_version
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
 from cuesta.storage.plans.saving import save_change
@@ -56,27 +63,44 @@ async def undo_edit(
     draft = EditDraft(
         kind="cancellation" if is_pending else "undo", urgent=edit.urgent, reverted_edit_id=edit_id
     )
-    return await _save_undo(ranch, submission, before, after, draft)
+    return await _save_undo(ranch, submission, before, after, draft, [change_id])
 
 
-async def undo_change(ranch: LockedRanch, submission: Submission, change_id: str) -> Outcome:
+async def undo_change(
+    ranch: LockedRanch, submission: Submission, change_id: str, herd_ids: list[str] | None = None
+) -> Outcome:
+    """Undo the change for `herd_ids`, or for all herds."""
     change = await fetch_change(ranch, change_id)
     if (patch := (await fetch_patches(ranch, [change_id])).get(change_id)) is None:
         raise ConflictError(f"a change of kind {change.header.kind} cannot be undone", "not_undoable")
-    before = await load_plans(ranch)
+    before = await load_plans(ranch, herd_ids)
     after = reverting.revert_patch(before, patch, _select_herds(before, patch, change.header.kind), "keep")
     return await _save_undo(
-        ranch, submission, before, after, EditDraft(kind="undo", urgent=change.summary.is_urgent)
+        ranch, submission, before, after, EditDraft(kind="undo", urgent=change.summary.is_urgent), [change_id]
     )
+
+
+async def undo_herd_change(ranch: LockedRanch, submission: Submission, herd_id: str) -> Outcome:
+    herd = (await load_plans(ranch, [herd_id], with_collars=False)).get_herd(herd_id)
+    if (change_id := await find_change_to_undo(ranch, herd.key)) is None:
+        raise ConflictError(f"herd {herd_id!r} has no change to undo", "nothing_to_undo")
+    return await undo_change(ranch, submission, change_id, [herd_id])
 
 
 async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
     before = await load_plans(ranch)
-    if not reverting.find_release_id(before):
+    if not (change_ids := reverting.list_release_ids(before)):
         raise ConflictError("no herd of the ranch is released", "not_released")
-    change_ids = {move.release_id for herd in before.herds.values() for move in herd.moves if move.release_id}
     after = reverting.revert_releases(before, await fetch_patches(ranch, change_ids))
-    return await _save_undo(ranch, submission, before, after, EditDraft(kind="undo", urgent=True))
+    reverted_ids = {
+        move.release_id
+        for key, herd in before.herds.items()
+        for move in herd.moves
+        if move.release_id and move not in after.herds[key].moves
+    }
+    return await _save_undo(
+        ranch, submission, before, after, EditDraft(kind="undo", urgent=True), reverted_ids
+    )
 
 
 async def _load_edit(
@@ -108,8 +132,13 @@ async def _protect_later_moves(
 
 
 async def _save_undo(
-    ranch: LockedRanch, submission: Submission, before: PlanState, after: PlanState, draft: EditDraft
+    ranch: LockedRanch,
+    submission: Submission,
+    before: PlanState,
+    after: PlanState,
+    draft: EditDraft,
+    reverted_ids: Collection[str],
 ) -> Outcome:
-    return await save_change(
-        ranch, submission, "undo", before, reverting.restate_due_fences(before, after, draft)
-    )
+    details = ChangeSummary(reverted_changes=await fetch_change_headers(ranch, reverted_ids))
+    after = reverting.restate_due_fences(before, after, draft)
+    return await save_change(ranch, submission, "undo", before, after, details)

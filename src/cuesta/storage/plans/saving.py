@@ -13,8 +13,10 @@ from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
-from cuesta.storage.edits.edit_records import Edit, append_warning, copy_edits, fetch_edits, insert_edits
+from cuesta.risk.warnings import build_warnings
+from cuesta.storage.edits.edit_records import Edit, copy_edits, fetch_edits, insert_edits
 from cuesta.storage.plans.activation import start_rollouts
+from cuesta.storage.plans.announcements import record_announcements
 from cuesta.storage.plans.change_records import (
     ChangeHeader,
     ChangeRecord,
@@ -23,10 +25,12 @@ from cuesta.storage.plans.change_records import (
     build_conflict,
     insert_change,
 )
-from cuesta.storage.plans.edit_warnings import find_handover_warning, list_loss_warnings
+from cuesta.storage.plans.edit_warnings import attach_warnings, list_draft_findings, list_loss_findings
 from cuesta.storage.plans.handovers import prepare_issue
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.restored_fences import RestoredFenceError, list_reverted_collars
+from cuesta.storage.plans.retired_collars import update_retired_collars
+from cuesta.storage.plans.risks import assess_operation
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
 from cuesta.storage.plans.versions import allocate_versions
 from cuesta.storage.plans.writing import write_plans
@@ -57,9 +61,6 @@ async def save_change(
     edit_ids = change_set.list_edit_ids()
     known_edits = await fetch_edits(ranch, edit_ids | {edit.source_edit_id for edit in issue.edits})
     edits = _build_edits(after, issue, submission.author, known_edits)
-    if is_edit:
-        warnings = list_loss_warnings(change_set, reverted_dev_euis)
-        edits[0] = replace(edits[0], warnings=[*edits[0].warnings, *warnings])
     known_edits |= {edit.edit_id: edit for edit in edits}
     if not edit_ids <= known_edits.keys():
         raise HistoryUnavailableError
@@ -67,23 +68,27 @@ async def save_change(
     if _needs_admission(kind, change_set):
         await check_queue(ranch, before, issue, is_urgent)
 
+    findings = [*await assess_operation(ranch, before, after, edits), *list_draft_findings(edits)]
+    findings += await update_retired_collars(ranch, kind, before, after, edits)
+    if is_edit:
+        findings += list_loss_findings(change_set, edits[0].herd_id, known_edits, reverted_dev_euis)
+    edits = attach_warnings(edits, findings, is_plan=kind == "plan")
+
     dropped_ids = {move.edit_id for move in change_set.dropped_moves}
     previous_fences = await _write_issue(ranch, before, issue, edits, dropped_ids)
     edits = [replace(edit, previous_fence=previous_fences.get(edit.version)) for edit in edits]
-    # A plan gets this warning once, and not for each of its moves.
-    index = next((index for index, edit in enumerate(edits) if edit.previous_fence), None)
-    if index is not None and (warning := await find_handover_warning(ranch, before, after, edits[index])):
-        edits[index] = await append_warning(ranch, edits[index], warning)
     summary = structs.replace(
         details or ChangeSummary(),
         change_set=change_set,
         edits={edit_id: _summarize_edit(known_edits[edit_id]) for edit_id in edit_ids},
         is_urgent=is_urgent,
+        warnings=build_warnings(findings),
     )
     header = ChangeHeader(after.change_id, kind, submission.author, after.now)
     outcome = Outcome(ChangeRecord(header, ranch.revision, summary), edits)
     patch = compute_patch(before, after) if kind in get_args(UndoableKind) else None
     await insert_change(ranch, outcome.change, patch)
+    await record_announcements(ranch, after.change_id, findings)
     await record_outcome(ranch, submission, outcome)
     return outcome
 
@@ -119,7 +124,9 @@ def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[s
         if source_edit_id:
             if (source := sources.get(source_edit_id)) is None:
                 raise HistoryUnavailableError
-            values = values | {"fence": source.fence, "paddock_name": source.paddock_name}
+            values = values | {
+                name: getattr(source, name) for name in ("fence", "paddock_name", "paddock_id")
+            }
         edit = Edit(
             **values,
             edit_id=edit_id,

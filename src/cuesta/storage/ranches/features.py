@@ -6,12 +6,10 @@ import re
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from cuesta.storage.connection.database import TIMEOUT_S, Connection, Database
 from cuesta.storage.errors import ConflictError, NotFoundError
-from cuesta.storage.ranches.attempts import Attempt, claim_request
-from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.ranch_records import fetch_ranch
 
 _SELECT = "SELECT feature_id, kind, name, geometry, area_ha FROM map_features WHERE ranch_id = $1"
@@ -23,6 +21,11 @@ FROM json_to_recordset($2) AS feature (id text, kind text, name text, geometry j
 ON CONFLICT (ranch_id, kind, feature_id) DO UPDATE
 SET name = excluded.name, geometry = excluded.geometry, area_ha = excluded.area_ha
 """
+
+
+class FeatureKey(NamedTuple):
+    kind: str
+    feature_id: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +48,9 @@ async def write_features(
     database: Database, ranch_id: str, timeout_s: float = TIMEOUT_S
 ) -> AsyncIterator[Connection]:
     """Run a transaction during which no other one changes the ranch's features."""
-    async with database.write(timeout_s, lock_key=f"{ranch_id}/features") as connection:
+    async with database.write(
+        timeout_s, lock_key=f"{ranch_id}/features", priority="preemptible"
+    ) as connection:
         await fetch_ranch(connection, ranch_id)
         await connection.execute(
             "SELECT pg_advisory_xact_lock(hashtext('map_features'), hashtext($1))", ranch_id
@@ -53,34 +58,35 @@ async def write_features(
         yield connection
 
 
-async def upsert_features(connection: Connection, ranch_id: str, features: Sequence[FeatureRecord]) -> None:
-    await connection.execute(_UPSERT, ranch_id, features)
-
-
-async def save_feature(
-    database: Database,
+async def change_features(
+    connection: Connection,
     ranch_id: str,
-    feature: FeatureRecord,
-    attempt: Attempt | None,
-    expected_revision: str | None,
-    events: Sequence[NewEvent],
+    features: Sequence[FeatureRecord],
+    deleted_keys: Sequence[FeatureKey],
 ) -> None:
-    async with write_features(database, ranch_id) as connection:
-        if not await claim_request(connection, attempt):
-            return
-        row = await connection.fetchrow(_SELECT_ONE, ranch_id, feature.kind, feature.id)
-        if expected_revision not in (None, row and FeatureRecord(*row).revision):
-            message = f"{feature.kind} {feature.id!r} was changed or deleted after expected_revision was read"
-            raise ConflictError(message, "feature_changed", name=feature.name)
-        await upsert_features(connection, ranch_id, [feature])
-        await append_events(connection, events)
+    await connection.executemany(
+        "DELETE FROM map_features WHERE ranch_id = $1 AND kind = $2 AND feature_id = $3",
+        [(ranch_id, kind, feature_id) for kind, feature_id in deleted_keys],
+    )
+    await connection.execute(_UPSERT, ranch_id, features)
+    await connection.execute("UPDATE ranches SET map_revision = DEFAULT WHERE ranch_id = $1", ranch_id)
+
+
+async def check_revision(
+    connection: Connection, ranch_id: str, feature: FeatureRecord, revision: str
+) -> None:
+    """Refuse to replace a saved feature by `feature` unless it has `revision`."""
+    row = await connection.fetchrow(_SELECT_ONE, ranch_id, feature.kind, feature.id)
+    if row is None or FeatureRecord(*row).revision != revision:
+        message = f"{feature.kind} {feature.id!r} was changed or deleted after expected_revision was read"
+        raise ConflictError(message, "feature_changed", name=feature.name)
 
 
 async def fetch_edit_features(
     connection: Connection, ranch_id: str, paddock_ids: Sequence[str]
 ) -> list[FeatureRecord]:
-    """Return all hazards and water points, and the paddocks of `paddock_ids`."""
-    query = f"{_SELECT} AND (kind <> 'paddock' OR feature_id = ANY ($2)) ORDER BY feature_id"
+    """Return all water points, and the paddocks of `paddock_ids`."""
+    query = f"{_SELECT} AND (kind = 'water_point' OR feature_id = ANY ($2)) ORDER BY feature_id"
     return [FeatureRecord(*row) for row in await connection.fetch(query, ranch_id, paddock_ids)]
 
 
@@ -104,14 +110,3 @@ async def fetch_features(
 ) -> list[FeatureRecord]:
     query = f"{_SELECT} AND kind = ANY ($2) AND feature_id > $3 ORDER BY feature_id, kind LIMIT $4"
     return [FeatureRecord(*row) for row in await connection.fetch(query, ranch_id, kinds, after, limit)]
-
-
-async def delete_feature(
-    database: Database, ranch_id: str, kind: str, feature_id: str, attempt: Attempt | None = None
-) -> None:
-    """Delete a feature if it exists, so that a retry succeeds too."""
-    query = "DELETE FROM map_features WHERE ranch_id = $1 AND kind = $2 AND feature_id = $3"
-    async with write_features(database, ranch_id) as connection:
-        if not await claim_request(connection, attempt):
-            return
-        await connection.execute(query, ranch_id, kind, feature_id)

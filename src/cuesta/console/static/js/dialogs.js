@@ -6,7 +6,7 @@ import { createForm, delaySubmission } from "./forms.js";
 import { translate } from "./i18n.js";
 import { outbox } from "./outbox.js";
 
-/** Show the result of `createContent(closeDialog)`. */
+/** Show the result of `createContent(closeDialog)`. The promise resolves when the dialog closes. */
 export function showDialog(title, createContent) {
   const dialog = createElement("dialog", { "aria-label": title });
   const content = createContent(() => dialog.close());
@@ -15,6 +15,7 @@ export function showDialog(title, createContent) {
   document.body.append(dialog);
   delaySubmission(dialog);
   dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", resolve));
 }
 
 export function closeDialogs() {

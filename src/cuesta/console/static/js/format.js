@@ -39,8 +39,15 @@ export function formatAge(timestamp, now) {
   return translate("{duration} ago", { duration });
 }
 
-function formatInstant(timestamp, { time_zone: timeZone }, options, locale) {
-  return getFormatter(Intl.DateTimeFormat, { ...options, timeZone }, locale).format(new Date(timestamp));
+/** The server's offsets apply, because a browser's time zone rules can be out of date. */
+function formatInstant(timestamp, ranch, options, locale) {
+  const timeMs = new Date(timestamp).getTime();
+  const period = ranch.utc_offsets?.find(
+    (each) => timeMs < Date.parse(each.ends_at) && timeMs >= Date.parse(each.starts_at),
+  );
+  const timeZone = period ? "UTC" : ranch.time_zone;
+  const formatter = getFormatter(Intl.DateTimeFormat, { ...options, timeZone }, locale);
+  return formatter.format(timeMs + 1000 * (period?.offset_s ?? 0));
 }
 
 export function formatDateTime(timestamp, ranch) {
@@ -77,10 +84,10 @@ export function joinDetails(...parts) {
   return parts.filter(Boolean).join(" · ");
 }
 
-export function formatNames(names) {
-  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
+export function formatNames(names, maxCount = MAX_LISTED_NAME_COUNT) {
+  const omittedCount = names.length - maxCount;
   const remainder = omittedCount > 0 ? [translate("{count} more", { count: omittedCount })] : [];
-  return getFormatter(Intl.ListFormat, {}).format([...names.slice(0, MAX_LISTED_NAME_COUNT), ...remainder]);
+  return getFormatter(Intl.ListFormat, {}).format([...names.slice(0, maxCount), ...remainder]);
 }
 
 export function formatAnimalCount(count) {

@@ -58,6 +58,16 @@ export function createChoice(attributes, label, hint) {
   return createElement("label.choice", {}, createElement("input", attributes), caption);
 }
 
+/** A checkbox without which its form cannot be sent. */
+export function createConsent(label) {
+  const onchange = (event) => updateSubmitButton(event.target.form);
+  return createChoice({ type: "checkbox", name: "consent", required: true, onchange }, label);
+}
+
+export function updateSubmitButton(form) {
+  form.querySelector("[type=submit]").disabled = !form.noValidate && form.elements.consent?.checked === false;
+}
+
 export function createChoiceGroup(legend, choices) {
   return createElement(
     "fieldset",
@@ -127,7 +137,7 @@ export function delaySubmission(container) {
   const button = container.querySelector("[type=submit]");
   if (!button) return;
   button.disabled = true;
-  setTimeout(() => (button.disabled = false), CONFIRMATION_DELAY_MS);
+  setTimeout(() => updateSubmitButton(button.form), CONFIRMATION_DELAY_MS);
 }
 
 /** Replace one step of a form with the next, scrolled to its start so that no warning is missed. */

@@ -37,6 +37,7 @@ const PROBLEMS = {
       "Not saved: someone else changed this meanwhile, to the dashed shape. Save again to apply your changes to it.",
     ),
   superseded: () => translate("There is nothing to undo: a later change has replaced this one."),
+  nothing_to_undo: () => translate("This herd has no earlier change to undo."),
   history_unavailable: () => translate("That is too long ago: the server no longer has it."),
   unknown_version: () =>
     translate("Some collars hold a fence that the server has lost. First send the fence where they are."),
@@ -83,36 +84,6 @@ const FIELD_PROBLEMS = [
   [/(^|_)(at|until|date)(_local)?$/, translate("Enter a valid date and time, before the year 2100.")],
 ];
 
-const WARNINGS = {
-  far_from_herd: ({ parameters }) =>
-    translate("The fence is {distance_km} km from where the animals were last seen.", parameters),
-  animals_outside: ({ dev_euis: { length: count } }) =>
-    translate(
-      "{count} animal is outside this fence, which holds it only once it has walked in.|{count} animals are outside this fence, which holds each only once it has walked in.",
-      { count },
-    ),
-  hazard_overlap: ({ parameters }) =>
-    translate("The fence touches a hazard: {names}.", { names: formatNames(parameters.names) }),
-  hazard_nearby: ({ parameters }) =>
-    translate("During a move with poor GPS, an animal can reach a hazard: {names}.", {
-      names: formatNames(parameters.names),
-    }),
-  replaces_individual_fences: () => translate("This ends the separate fence of penned animals."),
-  no_handover: ({ parameters }) =>
-    translate(
-      "{count} animal has no fence until it has walked in.|{count} animals have no fence until they have walked in.",
-      parameters,
-    ),
-  restores_fences: ({ parameters }) =>
-    translate(
-      "{count} animal returns to the fence in the server's backup.|{count} animals return to the fence in the server's backup.",
-      parameters,
-    ),
-  no_water: () => translate("None of the ranch's water points is inside this fence."),
-  acute_corner: () => translate("An animal can be trapped in the sharp corner at the red circle."),
-  narrow_corridor: () => translate("The fence is too narrow for animals at the red circle."),
-};
-
 export function describeError(error) {
   if (!(error instanceof ApiError)) return error.message;
   if (error.isFileError) return IMPORT_PROBLEMS[error.code]?.(error.parameters, error) ?? error.message;
@@ -129,8 +100,4 @@ function describeInvalidFields(errors) {
   return (
     texts.map(([, text]) => text).join(" ") || translate("The server refused this. Check what you entered.")
   );
-}
-
-export function describeWarning(warning) {
-  return WARNINGS[warning.code]?.(warning) ?? warning.message;
 }

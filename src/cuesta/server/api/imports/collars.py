@@ -15,6 +15,7 @@ from cuesta.geometry.files.collars.matching import match_rows
 from cuesta.geometry.files.collars.ranches import assign_ranches
 from cuesta.geometry.files.notes import LEFT_OUT, Note, create_note
 from cuesta.geometry.files.tables.rows import format_location
+from cuesta.risk.warnings import sort_warnings
 from cuesta.schema.base import (
     Name,
     RanchId,
@@ -42,6 +43,7 @@ from cuesta.storage.collars import imports
 from cuesta.storage.collars.registration import TIMEOUT_PER_COLLAR_S
 from cuesta.storage.connection.database import TIMEOUT_S, Connection
 from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.plans.change_records import ChangeSummary
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError, insert_ranch
 from cuesta.storage.ranches.transactions import lock_ranch, roll_back_if
@@ -115,7 +117,7 @@ async def _import_file(
         await _match_file(connection, file, ranch_ids, options)
         if not options.dry_run and not await claim_request(connection, attempt):
             return await compute_in_transaction(connection, _build_result, file, [])
-        change_digests = [
+        summaries = [
             await register_rows(
                 ranch,
                 rows_by_ranch[ranch.ranch_id],
@@ -126,7 +128,7 @@ async def _import_file(
             )
             for ranch in ranches
         ]
-        result = await compute_in_transaction(connection, _build_result, file, change_digests)
+        result = await compute_in_transaction(connection, _build_result, file, summaries)
         if not options.dry_run:
             approval.check_digest(options, result.digest)
             _check_approval(file, options)
@@ -190,11 +192,13 @@ async def _match_file(
     )
 
 
-def _build_result(file: CollarFile, change_digests: Sequence[str | None]) -> CollarImportResult:
+def _build_result(file: CollarFile, summaries: Sequence[ChangeSummary | None]) -> CollarImportResult:
+    change_digests = [summary and summary.change_set.digest for summary in summaries]
     values = {
         "rows": file.rows,
         "collar_count": sum(not row.is_left_out for row in file.rows),
         "created_count": sum(row.status == "new" for row in file.rows),
+        "warnings": sort_warnings(each for summary in summaries if summary for each in summary.warnings),
         "columns": file.columns,
         "file_notes": file.notes,
         "digest": approval.compute_digest(file, change_digests),

@@ -22,8 +22,8 @@ async def register_rows(
     copy_plan_from: str | None,
     notes: list[Note],
     key_consent: KeyConsent,
-) -> str | None:
-    """Return the digest of the change set. The caller must check that a removed fence is confirmed."""
+) -> ChangeSummary | None:
+    """Return what changed, if anything. The caller must check that a removed fence is confirmed."""
     registrations = [
         Registration(row.dev_eui, row.herd_id, row.key, row.animal_id)
         for row in rows
@@ -37,7 +37,7 @@ async def register_rows(
     ).change.summary
     _add_row_notes(rows, summary)
     notes += _list_herd_notes(ranch.ranch_id, summary)
-    return summary.change_set.digest
+    return summary
 
 
 def _add_row_notes(rows: Sequence[CollarRow], summary: ChangeSummary) -> None:

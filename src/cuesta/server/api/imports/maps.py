@@ -14,15 +14,15 @@ from cuesta.schema.base import RanchId
 from cuesta.schema.features import COLLECTION_PATHS, derive_feature_id
 from cuesta.schema.imports import ImportResult, MapImportOptions, parse_numbers
 from cuesta.server.api.attempts import KeyedAttempt
+from cuesta.server.api.change_views import convert_warnings
 from cuesta.server.api.context import ApiContext, Context
-from cuesta.server.api.hazards import find_hazard_conflicts
 from cuesta.server.api.imports import approval
+from cuesta.server.api.map_changes import MapRisks, assess_features, save_features
 from cuesta.server.api.problems import ProblemError
 from cuesta.server.api.route_class import FILE_BODY, UploadRoute, create_router
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches import features
 from cuesta.storage.ranches.attempts import claim_request
-from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.features import FeatureRecord
 
 router = create_router("files", route_class=UploadRoute)
@@ -41,10 +41,12 @@ async def import_paddocks(
 ) -> ImportResult:
     """Preview or save the paddocks, hazards and water points of a map."""
     file = await _read_file(await request.body(), options)
-    events = await _check_hazards(context, ranch_id, file.items)
+    await _add_hazard_notes(context, ranch_id, file.items)
     if options.dry_run:
         saved = await features.list_features(context.database, ranch_id, list(COLLECTION_PATHS))
-        return await asyncio.to_thread(_build_result, file, saved)
+        result = await asyncio.to_thread(_build_result, file, saved)
+        async with context.read_ranch(ranch_id) as ranch:
+            return _add_warnings(result, await assess_features(ranch, _list_changed_records(file)))
     async with features.write_features(context.database, ranch_id, _SAVE_TIMEOUT_S) as connection:
         saved = await features.fetch_features(connection, ranch_id, list(COLLECTION_PATHS))
         result = await compute_in_transaction(connection, _build_result, file, saved)
@@ -52,15 +54,22 @@ async def import_paddocks(
             approval.check_digest(options, result.digest)
             if options.expected_changes is None:
                 _check_approval(file.items, options)
-            records = [
-                FeatureRecord(item.id, item.kind, item.name, item.geometry, item.area_ha)
-                for item in file.items
-                if item.status in _SAVED_STATUSES and item.id and item.kind and item.geometry
-            ]
-            await features.upsert_features(connection, ranch_id, records)
-            saved_numbers = {item.number for item in file.items if item.status in _SAVED_STATUSES}
-            await append_events(connection, [event for numbers, event in events if numbers & saved_numbers])
+            result = _add_warnings(
+                result, await save_features(context, connection, ranch_id, _list_changed_records(file))
+            )
     return result
+
+
+def _list_changed_records(file: MapFile) -> list[FeatureRecord]:
+    return [
+        FeatureRecord(item.id, item.kind, item.name, item.geometry, item.area_ha)
+        for item in file.items
+        if item.status in _SAVED_STATUSES and item.id and item.kind and item.geometry
+    ]
+
+
+def _add_warnings(result: ImportResult, risks: MapRisks) -> ImportResult:
+    return result.model_copy(update={"warnings": convert_warnings(risks.warnings)})
 
 
 async def _read_file(content: bytes, options: MapImportOptions) -> MapFile:
@@ -85,17 +94,16 @@ async def _read_file(content: bytes, options: MapImportOptions) -> MapFile:
     return file
 
 
-async def _check_hazards(
-    context: ApiContext, ranch_id: str, items: Sequence[MapItem]
-) -> list[tuple[set[int], NewEvent]]:
-    """Note each herd's fence that a hazard meets. Return the events, each with the numbers of its hazards."""
+async def _add_hazard_notes(context: ApiContext, ranch_id: str, items: Sequence[MapItem]) -> None:
+    """Note each herd's fence that a hazard meets."""
     hazards_by_name = defaultdict(list)
     records = []
     for item in items:
         if item.kind == "hazard" and item.geometry:
             hazards_by_name[item.name].append(item)
             records.append(FeatureRecord("", item.kind, item.name, item.geometry, None))
-    conflicts, events = await find_hazard_conflicts(context, ranch_id, records)
+    async with context.read_ranch(ranch_id) as ranch:
+        conflicts = (await assess_features(ranch, records)).conflicts
     for name, herd_id, paddock_name in dict.fromkeys(
         (each.hazard_name, each.herd_id, each.paddock_name) for each in conflicts
     ):
@@ -104,11 +112,6 @@ async def _check_hazards(
         )
         for item in hazards_by_name[name]:
             item.notes.append(create_note("hazard_conflict", message, herd_id=herd_id, name=paddock_name))
-    return [
-        ({item.number for item in hazards_by_name[str(event.details["hazard_name"])]}, event)
-        for event in events
-        if event.details
-    ]
 
 
 def _build_result(file: MapFile, saved: Sequence[FeatureRecord]) -> ImportResult:

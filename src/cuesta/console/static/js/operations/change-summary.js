@@ -17,9 +17,6 @@ export function describeFenceChange({ before, after }) {
 }
 
 export function createChangeSummary(store, changes) {
-  const unfenced = changes.fences
-    .filter(({ before, after }) => before && !after)
-    .flatMap((each) => each.dev_euis);
   const penned = changes.penned_dev_euis;
   const fenceRows = changes.fences.map((change) =>
     createRow({
@@ -36,10 +33,6 @@ export function createChangeSummary(store, changes) {
     [translate("New moves"), createMoveRows(added)],
   ];
   return [
-    unfenced.length > 0 &&
-      createWarning(
-        translate("No fence will hold {animals}.", { animals: describeAnimals(store, unfenced) }),
-      ),
     penned.length > 0 &&
       createWarning(translate("Staying penned: {animals}.", { animals: describeAnimals(store, penned) })),
     sections.map(([title, rows]) => rows.length > 0 && createSection(title, createList(rows))),

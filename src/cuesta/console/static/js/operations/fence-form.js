@@ -1,12 +1,12 @@
 // A view that gives a herd or some of its animals a fence: first the destination, then the review.
 
-import { createHint, createNotice, createStack, createViewHeader } from "../components.js";
+import { createButton, createHint, createNotice, createStack, createViewHeader } from "../components.js";
 import { createForm, showStep } from "../forms.js";
 import { translate } from "../i18n.js";
 import { describeEstimate } from "../status.js";
 import { createDestinationField } from "./destination-field.js";
-import { showFenceWarnings } from "./fence-warnings.js";
 import { showReview } from "./review.js";
+import { createAllClear } from "./warnings.js";
 
 /** `buildRequest(formData)` returns { path, body } without the fence. The view ends at `returnRoute`. */
 export function createFenceFormView(context, { title, herd, returnRoute, buildRequest }, ...fields) {
@@ -21,7 +21,7 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
 
   function reviewMove(formData) {
     const { path, body } = buildRequest(formData);
-    // The review has its own checkbox for a distant fence.
+    // The review asks for consent to a distant fence.
     const request = { path, body: { ...body, ...destination.getFence(), confirm_far_fence: true } };
     const operation = {
       title,
@@ -29,6 +29,7 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
       submitLabel: body.urgent ? translate("Send to the collars urgently") : translate("Send to the collars"),
       buildRequest: () => request,
       createDetails: showPreview,
+      createRemedy: offerCorridor,
       onSaved: () => navigate(...returnRoute),
     };
     return showReview(context, step, operation, showForm);
@@ -44,11 +45,22 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
     ]);
     map.fitHerd(herd, edit.geometry);
     return [
-      edit.previous_geometry && createHandoverNotice(herd),
-      showFenceWarnings(map, [transit, edit].filter(Boolean)),
+      createAllClear(preview.warnings),
+      edit.previous_geometry && createHandoverNotice(preview.warnings),
       edit.estimate &&
         createHint(translate("Delivery: {estimate}.", { estimate: describeEstimate(edit.estimate) })),
     ];
+  }
+
+  function offerCorridor({ parameters }) {
+    const transitChoice = form.querySelector("[name=timing][value=transit]");
+    function selectTransit() {
+      showForm();
+      transitChoice.click();
+      transitChoice.scrollIntoView({ block: "center" });
+    }
+    const isOffered = transitChoice && !transitChoice.checked && parameters.reason === "fences_do_not_join";
+    return isOffered && createButton(translate("Add a corridor"), selectTransit);
   }
 
   function showForm() {
@@ -62,15 +74,11 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
   };
 }
 
-function createHandoverNotice(herd) {
-  const count = herd.collars.filter((collar) => collar.protocol === 1).length;
-  return createNotice(
-    "good",
-    translate("The previous fence stays open until each animal has walked into the new one."),
-    count &&
-      translate(
-        "{count} older collar cannot do this, so its animal is unfenced until then.|{count} older collars cannot do this, so their animals are unfenced until then.",
-        { count },
-      ),
-  );
+function createHandoverNotice(warnings) {
+  return warnings.some(({ code }) => code === "no_handover")
+    ? createHint(translate("The other collars keep the previous fence open until their animal has walked in."))
+    : createNotice(
+        "good",
+        translate("The previous fence stays open until each animal has walked into the new one."),
+      );
 }

@@ -1,7 +1,8 @@
 // The review of an operation: a dry run names its result, and only that result is saved. If someone else has
 // changed it meanwhile, the review shows who did and what the result is now.
 //
-// An operation is { title, submitLabel, buildRequest(), herd?, variant?, createDetails?(preview), onSaved? }.
+// An operation is { title, submitLabel, buildRequest(), herd?, variant?, createDetails?(preview),
+// createRemedy?(warning), onSaved?(result) }.
 // `herd` is the herd as it was when the user began. A request is { method?, path, body?, query? }.
 
 import {
@@ -18,6 +19,7 @@ import { createForm, showStep } from "../forms.js";
 import { translate } from "../i18n.js";
 import { describeNextMove, getChangeName, getFenceName } from "../status.js";
 import { createChangeSummary } from "./change-summary.js";
+import { createRiskReview, showUnreviewedRisks } from "./warnings.js";
 
 const CONFLICT_CODES = ["plan_changed", "stale_version"];
 
@@ -32,24 +34,29 @@ export async function showReview(context, container, operation, onBack, isRepeat
   if (!container.isConnected) return;
 
   async function saveOperation(_, saveOnce) {
-    const query = { ...request.query, expected_changes: preview.changes.digest };
+    const query = { ...request.query, expected_changes: preview.changes?.digest };
+    let result;
     try {
-      await saveOnce(api, { ...request, query }, operation.title);
+      result = await saveOnce(api, { ...request, query }, operation.title);
     } catch (error) {
       if (!CONFLICT_CODES.includes(error.code)) throw error;
       return showReview(context, container, operation, onBack, true);
     }
     await refreshData();
-    operation.onSaved?.();
+    await showUnreviewedRisks(store, preview.warnings, result?.warnings);
+    operation.onSaved?.(result);
   }
 
+  // The details can redraw the map, so they are created before the warnings mark it.
+  const details = operation.createDetails?.(preview);
   const form = createForm(
     { ...operation, secondaryButton: createButton(translate("Go back"), onBack), onSubmit: saveOperation },
     herd?.last_change && herd.last_change.id !== operation.herd.last_change?.id
       ? createConflictNotice(herd, store.state.ranch)
       : isRepeated && createNotice("bad", translate("Not saved: the result has changed. Check it again.")),
-    operation.createDetails?.(preview),
-    createChangeSummary(store, preview.changes),
+    createRiskReview(context, preview.warnings, operation.createRemedy),
+    details,
+    preview.changes && createChangeSummary(store, preview.changes),
     herd && createKeptMoveNotice(herd, preview.changes, store.state.ranch),
   );
   showStep(container, form);
@@ -107,9 +114,9 @@ export function promptAndReview(context, title, createOperation, ...fields) {
 }
 
 function closeOnSave(operation, closeDialog) {
-  function onSaved() {
+  function onSaved(result) {
     closeDialog();
-    operation.onSaved?.();
+    operation.onSaved?.(result);
   }
   return { ...operation, onSaved };
 }

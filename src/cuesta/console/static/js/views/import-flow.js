@@ -10,8 +10,16 @@ import {
 } from "../components.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatNumber, joinDetails } from "../format.js";
-import { createField, createForm, createInputField, createSelect, showStep } from "../forms.js";
+import {
+  createField,
+  createForm,
+  createInputField,
+  createSelect,
+  showStep,
+  updateSubmitButton,
+} from "../forms.js";
 import { translate } from "../i18n.js";
+import { createRiskReview } from "../operations/warnings.js";
 import { describeNote, STATUS_LABELS } from "./import-notes.js";
 
 const PAGE_SIZE = 100;
@@ -80,6 +88,7 @@ export function createImportView(context, definition) {
         onSubmit: () => (isOutdated() ? showPreview(file, nextQuery) : saveFile(file, query, preview)),
       },
       warning && createWarning(warning),
+      createRiskReview(context, preview.warnings),
       createElement("strong", { role: "status" }, formatCounts(items)),
       preview.file_notes.map((note) => createWarning(describeNote(note))),
       fields,
@@ -92,6 +101,7 @@ export function createImportView(context, definition) {
       form.querySelector("[type=submit]").textContent = isOutdated()
         ? translate("Update preview")
         : saveLabel;
+      updateSubmitButton(form);
     });
     showStep(step, form);
   }

@@ -1,7 +1,6 @@
 // Operations on animals and their collars that need no drawing.
 
 import { createParagraph } from "../../components.js";
-import { confirmAction } from "../../dialogs.js";
 import { createField, createIdField, createInputField, createSelect, showFieldIf } from "../../forms.js";
 import { createElement } from "../../dom.js";
 import { translate } from "../../i18n.js";
@@ -123,20 +122,14 @@ export function promptForReplacement(context, collar) {
   );
 }
 
-export function confirmRetirement({ api, refreshData, navigate }, collar) {
+export function confirmRetirement(context, collar) {
   const parameters = { name: getAnimalName(collar), herd: collar.herd_id };
-  const title = translate("Retire the collar of {name}", parameters);
-  confirmAction({
-    title,
-    explanation: translate(
-      "{name} leaves {herd} and gets no more fences. The collar keeps those that it holds, so take it off the animal.",
-      parameters,
-    ),
+  reviewInDialog(context, {
+    title: translate("Retire the collar of {name}", parameters),
     submitLabel: translate("Retire collar"),
-    onConfirm: async (_, saveOnce) => {
-      await saveOnce(api, { method: "DELETE", path: ["collars", collar.dev_eui] }, title);
-      await refreshData();
-      navigate("animals");
-    },
+    variant: "danger",
+    buildRequest: () => ({ method: "DELETE", path: ["collars", collar.dev_eui] }),
+    createDetails: () => createParagraph(translate("{name} leaves {herd} and gets no more fences.", parameters)),
+    onSaved: () => context.navigate("animals"),
   });
 }

@@ -8,14 +8,13 @@ import { promptAndReview, reviewInDialog } from "../../operations/review.js";
 import { describeAuthor, getChangeName } from "../../status.js";
 
 export function reviewUndo(context, herd) {
-  const change = herd.last_change;
   reviewInDialog(context, {
     title: translate("Undo the last change of {id}", herd),
     submitLabel: translate("Undo change"),
     variant: "danger",
     herd,
-    buildRequest: () => ({ path: ["changes", change.id, "undo"] }),
-    createDetails: () =>
+    buildRequest: () => ({ path: ["herds", herd.id, "undo"] }),
+    createDetails: ({ reverted_change: change }) =>
       createParagraph(`${getChangeName(change)}: ${describeAuthor(change, context.store.state.ranch)}`),
   });
 }

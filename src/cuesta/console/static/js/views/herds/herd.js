@@ -11,13 +11,14 @@ import {
   createSection,
   createStack,
   createViewHeader,
-  createWarning,
 } from "../../components.js";
 import { createElement, patchChildren } from "../../dom.js";
 import { translate } from "../../i18n.js";
+import { createPlanRemedy } from "../../operations/remedies.js";
+import { createWarnings } from "../../operations/warnings.js";
 import { describeAuthor, describeFence, describeNextMove, describeReadiness } from "../../status.js";
 import { createAnimalList } from "../animals/animal-list.js";
-import { createStorageNotice } from "../plan/timeline.js";
+import { createStorageNotice, createSuspensionNotice } from "../plan/timeline.js";
 import {
   promptForMerge,
   promptForRename,
@@ -42,12 +43,13 @@ export function createHerdView(context, herdId) {
       createElement("div.gate", {}, createReadinessNotice(readiness)),
       // Screen readers announce a change of verdict, but not every change of the counts.
       createElement("span.visually-hidden", { role: "status" }, readiness.title),
+      createWarnings(store, herd.warnings, (warning) => canEdit && createPlanRemedy(context, warning)),
       canEdit &&
         createButtonRow(
           createLinkButton(translate("Plan moves"), buildLink("plan", herd.id), "primary"),
           createLinkButton(translate("Move herd"), buildLink("move", herd.id)),
         ),
-      herd.may_still_switch_count > 0 && createSwitchWarning(herd.may_still_switch_count),
+      createSuspensionNotice(herd.suspended_moves, store.state.ranch),
       herd.scheduled_count > 0 && createPlanCard(context, herd),
       createHerdFacts(herd, store.state.ranch),
       createButtonRow(
@@ -60,15 +62,6 @@ export function createHerdView(context, herdId) {
   }
 
   return { element, update };
-}
-
-function createSwitchWarning(count) {
-  return createWarning(
-    translate(
-      "{count} collar still stores a cancelled move, and switches unless the change reaches it first.|{count} collars still store a cancelled move, and switch unless the change reaches them first.",
-      { count },
-    ),
-  );
 }
 
 function createPlanCard({ store, buildLink }, herd) {

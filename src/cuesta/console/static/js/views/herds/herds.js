@@ -13,6 +13,7 @@ import {
 import { createElement, patchChildren } from "../../dom.js";
 import { formatNumber } from "../../format.js";
 import { translate } from "../../i18n.js";
+import { createMarks, isRisk } from "../../operations/warnings.js";
 import { describeFence, describeNextMove, describeReadiness } from "../../status.js";
 import { createGatewayTile } from "../gateways/gateways.js";
 
@@ -80,6 +81,7 @@ function createHerdCard({ store, buildLink }, herd) {
     { href: buildLink("herd", herd.id) },
     createCardHeader(herd.id, describeFence(herd.current_edit)),
     createReadinessNotice(describeReadiness(herd, store.poller.isCurrent)),
+    createMarks(herd.warnings.filter(isRisk).slice(0, 1)),
     nextMove && createHint(describeNextMove(nextMove, store.state.ranch)),
   );
 }

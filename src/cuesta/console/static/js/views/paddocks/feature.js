@@ -4,21 +4,20 @@ import { createRandomId } from "../../api.js";
 import {
   createButton,
   createHint,
-  createList,
+  createLinkButton,
   createNotFoundView,
-  createRow,
+  createParagraph,
   createStack,
   createViewHeader,
-  createWarning,
 } from "../../components.js";
-import { confirmAction } from "../../dialogs.js";
 import { FEATURE_KINDS } from "../../feature-kinds.js";
-import { formatDateTime, joinDetails } from "../../format.js";
 import { createForm, createNameField } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { PointEditor } from "../../map/point-editor.js";
 import { MAX_FENCE_CORNER_COUNT, PolygonEditor } from "../../map/polygon-editor.js";
-import { getFenceName } from "../../status.js";
+import { createPlanRemedy } from "../../operations/remedies.js";
+import { reviewInDialog } from "../../operations/review.js";
+import { createWarnings } from "../../operations/warnings.js";
 
 const UNCHANGED_FENCES_HINT = translate("Herds keep their fences and their planned moves as they are.");
 
@@ -33,20 +32,33 @@ export function createFeatureView(context, kind, featureId) {
   map.fitGeometries([feature?.geometry]);
   editor?.start(feature?.geometry);
 
-  async function writeFeature(saveOnce, request, label) {
-    const saved = await map.markErrors(saveOnce(api, { ...request, path }, label));
+  function showResult(saved) {
+    if (saved.warnings.length) form.replaceWith(createSavedWarnings(context, saved));
+    else navigate("paddocks");
+  }
+
+  /** A change without warnings needs no review. */
+  async function writeFeature(saveOnce, body) {
+    const title = translate("Save {name}", body);
+    const request = { method: "PUT", path, body };
+    const preview = await map.markErrors(api.send("PUT", path, body, { query: { dry_run: true } }));
+    if (preview.warnings.length) {
+      const operation = { title, submitLabel: saveLabel, buildRequest: () => request, onSaved: showResult };
+      return reviewInDialog(context, operation);
+    }
+    const saved = await saveOnce(api, request, title);
     await store.refresh();
-    if (saved?.conflicting_moves?.length) return form.replaceWith(createConflictList(context, saved));
-    navigate("paddocks");
+    showResult(saved);
   }
 
   function confirmDeletion() {
-    const title = translate("Delete {name}", feature);
-    confirmAction({
-      title,
-      explanation: UNCHANGED_FENCES_HINT,
+    reviewInDialog(context, {
+      title: translate("Delete {name}", feature),
       submitLabel: translate("Delete"),
-      onConfirm: (_, saveOnce) => writeFeature(saveOnce, { method: "DELETE" }, title),
+      variant: "danger",
+      buildRequest: () => ({ method: "DELETE", path }),
+      createDetails: () => createParagraph(UNCHANGED_FENCES_HINT),
+      onSaved: () => navigate("paddocks"),
     });
   }
 
@@ -59,7 +71,7 @@ export function createFeatureView(context, kind, featureId) {
       expected_revision: feature?.revision,
     };
     try {
-      await writeFeature(saveOnce, { method: "PUT", body }, translate("Save {name}", body));
+      await writeFeature(saveOnce, body);
     } catch (error) {
       if (error.code === "feature_changed") {
         feature = await api.get(path);
@@ -85,17 +97,14 @@ export function createFeatureView(context, kind, featureId) {
   };
 }
 
-function createConflictList({ store, buildLink }, hazard) {
-  const rows = hazard.conflicting_moves.map((move) =>
-    createRow({
-      href: buildLink("herd", move.herd_id),
-      title: joinDetails(move.herd_id, getFenceName(move)),
-      details: [move.activate_at ? formatDateTime(move.activate_at, store.state.ranch) : translate("Now")],
-    }),
-  );
+function createSavedWarnings(context, feature) {
+  const { store, buildLink, navigate } = context;
+  const createRemedy = (warning) =>
+    createPlanRemedy(context, warning, () => navigate("herd", warning.herd_id)) ??
+    createLinkButton(translate("Open {name}", { name: warning.herd_id }), buildLink("herd", warning.herd_id));
   return createStack(
-    createWarning(translate("{name} is saved, and these fences touch it.", hazard)),
-    createList(rows),
+    createParagraph(translate("{name} is saved. These herds stay marked while the risk lasts.", feature)),
+    createWarnings(store, feature.warnings, createRemedy),
   );
 }
 

@@ -7,28 +7,38 @@ export class PlanDraft {
   moves = [];
   isModified = false;
   #ranch;
-  #knownEditIds = new Set();
+  #knownEdits = [];
 
   constructor(ranch) {
     this.#ranch = ranch;
   }
 
-  /** Follow the saved plan: add its new moves, remove those that it has lost, and keep the user's changes. */
+  clone() {
+    const copy = Object.assign(new PlanDraft(this.#ranch), this);
+    copy.#knownEdits = this.#knownEdits;
+    return copy;
+  }
+
+  /** Follow the saved plan, except in the moves that the user has added, cancelled or given another time. */
   mergeSavedMoves(edits) {
-    const editsById = new Map(edits.map((edit) => [edit.id, edit]));
-    const keptMoves = this.moves
-      .filter((move) => !move.saved || editsById.has(move.saved.id))
-      .map((move) => ({ ...move, saved: editsById.get(move.saved?.id) }));
-    const newMoves = edits
-      .filter((edit) => !this.#knownEditIds.has(edit.id))
-      .map((edit) => ({
-        localTime: this.#getLocalTime(edit),
-        fence: edit,
-        source: { id: edit.id, urgent: edit.urgent, handover: edit.handover },
-        saved: edit,
-      }));
-    this.#knownEditIds = new Set(editsById.keys());
-    this.moves = sortMoves([...keptMoves, ...newMoves]);
+    const successors = matchEdits(this.#knownEdits, edits);
+    const convertEdit = (edit) => ({
+      localTime: this.#getLocalTime(edit),
+      fence: edit,
+      source: { id: edit.id, urgent: edit.urgent, handover: edit.handover },
+      saved: edit,
+    });
+    const followMove = (move) => {
+      if (!move.saved) return move;
+      const edit = successors.get(move.saved.id);
+      if (edit?.id === move.saved.id) return { ...move, saved: edit };
+      if (this.isUnchanged(move)) return edit ? convertEdit(edit) : [];
+      return edit ? { ...convertEdit(edit), localTime: move.localTime } : { ...move, saved: undefined };
+    };
+    const matchedEdits = new Set(successors.values());
+    const newEdits = edits.filter((edit) => !matchedEdits.has(edit));
+    this.moves = sortMoves([...this.moves.flatMap(followMove), ...newEdits.map(convertEdit)]);
+    this.#knownEdits = edits;
   }
 
   isUnchanged(move) {
@@ -48,6 +58,10 @@ export class PlanDraft {
 
   removeMove(move) {
     this.#setMoves(this.moves.filter((each) => each.source !== move.source));
+  }
+
+  removeAllMoves() {
+    this.#setMoves([]);
   }
 
   setTime(move, localTime) {
@@ -81,6 +95,20 @@ export class PlanDraft {
   #getLocalTime(edit) {
     return convertToLocalTime(edit.activate_at, this.#ranch);
   }
+}
+
+/** Map the id of each old edit to itself, or to the new edit with its fence: a rescheduled move has a new id. */
+function matchEdits(oldEdits, newEdits) {
+  const getFenceKey = (edit) => JSON.stringify([edit.paddock_name, edit.geometry]);
+  const oldIds = new Set(oldEdits.map((edit) => edit.id));
+  const successors = new Map(newEdits.filter(({ id }) => oldIds.has(id)).map((edit) => [edit.id, edit]));
+  const unmatched = newEdits.filter(({ id }) => !oldIds.has(id));
+  for (const oldEdit of oldEdits.filter(({ id }) => !successors.has(id))) {
+    const key = getFenceKey(oldEdit);
+    const index = unmatched.findIndex((edit) => getFenceKey(edit) === key);
+    if (index >= 0) successors.set(oldEdit.id, unmatched.splice(index, 1)[0]);
+  }
+  return successors;
 }
 
 function sortMoves(moves) {

@@ -12,13 +12,14 @@ import {
 import { patchChildren } from "../../dom.js";
 import { createForm, showStep } from "../../forms.js";
 import { translate } from "../../i18n.js";
-import { showFenceWarnings } from "../../operations/fence-warnings.js";
+import { createPlanRemedy } from "../../operations/remedies.js";
 import { showReview } from "../../operations/review.js";
+import { createAllClear, createWarnings } from "../../operations/warnings.js";
 import { PlanDraft } from "./draft.js";
 import { createRotationForm } from "./rotation.js";
 import { numberFences, showNumberedFences } from "./sequence.js";
 import { createStripsForm } from "./strips.js";
-import { createStorageNotice, createTimeline } from "./timeline.js";
+import { createStorageNotice, createSuspensionNotice, createTimeline } from "./timeline.js";
 
 const PAGE_SIZE = 30;
 // Every poll reads all moves, so a longer plan is polled less often.
@@ -41,28 +42,33 @@ export function createPlanView(context, herdId) {
   const step = createStack(form);
   let moveCount = PAGE_SIZE;
   let isMapFitted = false;
+  let nextReviewChange = null;
   map.fitHerd(herd);
 
-  async function buildRequest() {
+  async function buildRequest(change) {
     const { version, moves } = await api.get(path);
-    draft.mergeSavedMoves(moves);
-    // The review has its own checkbox for a distant fence.
-    return { method: "PUT", path, body: { version, moves: draft.serializeMoves(), confirm_far_fence: true } };
+    const reviewed = draft.clone();
+    reviewed.mergeSavedMoves(moves);
+    change?.(reviewed);
+    // The review asks for consent to a distant fence.
+    const body = { version, moves: reviewed.serializeMoves(), confirm_far_fence: true };
+    return { method: "PUT", path, body };
   }
 
-  function showNewMoves({ moves, changes }) {
-    const newMoves = moves.filter((edit) => changes.added_moves.some((move) => move.edit_id === edit.id));
+  function showNewMoves({ moves, changes, warnings }) {
     showNumberedFences(map, moves.slice(0, moveCount));
-    return newMoves.length > 0 && showFenceWarnings(map, newMoves);
+    return changes.added_moves.length > 0 && createAllClear(warnings);
   }
 
   function reviewPlan() {
+    const change = nextReviewChange;
+    nextReviewChange = null;
     const onSaved = () => navigate("herd", herdId);
     const operation = {
       title,
       herd,
       submitLabel: translate("Save plan"),
-      buildRequest,
+      buildRequest: () => buildRequest(change),
       createDetails: showNewMoves,
       onSaved,
     };
@@ -86,6 +92,12 @@ export function createPlanView(context, herdId) {
     form.requestSubmit();
   }
 
+  /** Review the draft with a `change` of all its moves, which the draft itself never gets. */
+  function reviewWithChange(change) {
+    nextReviewChange = change;
+    form.requestSubmit();
+  }
+
   function createActions() {
     const onMoves = (moves) => changeAndReview(() => draft.addMoves(moves));
     const showForm = (createSequenceForm) =>
@@ -105,8 +117,10 @@ export function createPlanView(context, herdId) {
       store.listFeatures("paddock").length
         ? sequenceButtons
         : createLinkButton(translate("Add paddock"), buildLink("feature", "paddock")),
-      draft.moves.length > 0 &&
-        createButton(translate("Postpone all by a day"), () => changeAndReview(() => draft.postponeMoves(1))),
+      draft.moves.length > 0 && [
+        createButton(translate("Postpone all by a day"), () => reviewWithChange((plan) => plan.postponeMoves(1))),
+        createButton(translate("Stop the plan"), () => reviewWithChange((plan) => plan.removeAllMoves())),
+      ],
     );
   }
 
@@ -122,6 +136,8 @@ export function createPlanView(context, herdId) {
     map.showOverlay(numberFences(draft.moves.slice(0, moveCount).map((move) => move.fence)));
     patchChildren(
       content,
+      createWarnings(store, plan.warnings, (warning) => canEdit && createPlanRemedy(context, warning)),
+      createSuspensionNotice(plan.suspended_moves, store.state.ranch),
       plan.moves.length > 0 && createStorageNotice(plan.stored_until, store.state.ranch, poller.isCurrent),
       canEdit && createActions(),
       createTimeline(draft, plan.current_edit, moveCount, canEdit && changeDraft),

@@ -6,6 +6,7 @@ import { createElement } from "../../dom.js";
 import { formatDateTime, formatLocalTime } from "../../format.js";
 import { createInputField } from "../../forms.js";
 import { translate } from "../../i18n.js";
+import { createMarks, describeMoves } from "../../operations/warnings.js";
 import { UNKNOWN_STATUS, describeFence, getFenceName } from "../../status.js";
 
 export function createStorageNotice(storedUntil, ranch, isCurrent) {
@@ -16,6 +17,13 @@ export function createStorageNotice(storedUntil, ranch, isCurrent) {
     translate("Stored on every collar up to the move of {time}", {
       time: formatDateTime(storedUntil, ranch),
     }),
+  );
+}
+
+export function createSuspensionNotice(moves, ranch) {
+  return (
+    moves.length > 0 &&
+    createNotice("neutral", translate("Suspended until the release is undone"), describeMoves(moves, ranch))
   );
 }
 
@@ -30,6 +38,7 @@ export function createTimeline(draft, currentEdit, moveCount, changeDraft) {
       createCaption(describeFence(move.fence), [formatLocalTime(move.localTime)]),
       createElement("span.timeline-status", {}, text),
       changeDraft && createMoveButtons(draft, index, changeDraft),
+      createMarks(draft.isUnchanged(move) ? move.saved.warnings : []),
     );
   });
   const currentItem = createElement(
@@ -37,6 +46,7 @@ export function createTimeline(draft, currentEdit, moveCount, changeDraft) {
     {},
     createElement("span.timeline-marker"),
     createCaption(describeFence(currentEdit), [translate("Now")]),
+    createMarks(currentEdit?.warnings ?? []),
   );
   return createElement("ol.timeline", {}, currentItem, items);
 }

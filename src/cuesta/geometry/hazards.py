@@ -1,0 +1,117 @@
+"""Finds the hazards that a fence, or the way to it, lets an animal reach."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from shapely import Polygon
+from shapely.geometry.base import BaseGeometry
+
+from cuesta.geometry.polygons import build_fence_polygon
+from cuesta.geometry.projection import LocalProjection, Position, unwrap_longitudes
+from cuesta.protocol.fence import Fence
+
+HAZARD_MARGIN_M = 5  # About a collar's position error.
+HANDOVER_HAZARD_MARGIN_M = 32  # The largest tolerance for GPS error, in a handover into or out of the fence.
+
+_CACHED_FENCE_COUNT = 2048
+
+
+class HazardHit(NamedTuple):
+    name: str
+    location: Position
+
+
+class FenceHazards(NamedTuple):
+    overlapping: Sequence[HazardHit] = ()  # In the fence, or within HAZARD_MARGIN_M of it.
+    nearby: Sequence[HazardHit] = ()  # The others within HANDOVER_HAZARD_MARGIN_M of its outer boundary.
+
+
+class HazardIndex:
+    """An immutable spatial index of hazards. It caches its results, because plans repeat their fences."""
+
+    def __init__(self, names: Sequence[str] = (), geojson_texts: Sequence[str] = ()) -> None:
+        self._names = names
+        self._shapes = shapely.from_geojson(np.array(geojson_texts, dtype=object))
+        west, _, east, _ = shapely.bounds(self._shapes).T
+        for index in np.flatnonzero(east - west > 180):
+            self._shapes[index] = shapely.transform(self._shapes[index], unwrap_longitudes)
+        self._tree = shapely.STRtree(self._shapes)
+        self.find_near_fence = lru_cache(_CACHED_FENCE_COUNT)(self._find_near_fence)
+        self.find_between_fences = lru_cache(_CACHED_FENCE_COUNT)(self._find_between_fences)
+
+    def find_in_area(self, area: BaseGeometry, projection: LocalProjection) -> list[HazardHit]:
+        """Return the hazards that meet `area`, which is in the metres of `projection`."""
+        if area.is_empty:
+            return []
+        return _locate_hazards(area, self._select_candidates(area, 0, projection), projection)
+
+    def find_on_walk(self, positions: Sequence[Position], destination: Fence) -> list[HazardHit]:
+        """Return the hazards that a straight walk from one of `positions` into `destination` can meet."""
+        if not self._names:
+            return []
+        projection = LocalProjection(build_fence_polygon(destination))
+        points = shapely.MultiPoint(projection.project_coordinates(np.array(positions)))
+        return self._find_on_route(points, destination, projection)
+
+    def _find_near_fence(self, fence: Fence) -> FenceHazards:
+        if not self._names or not fence.rings:
+            return FenceHazards()
+        degrees = build_fence_polygon(fence)
+        projection = LocalProjection(degrees)
+        polygon = projection.project_geometry(degrees)
+        if not (candidates := self._select_candidates(polygon, HANDOVER_HAZARD_MARGIN_M, projection)):
+            return FenceHazards()
+        overlapping = _locate_hazards(polygon.buffer(HAZARD_MARGIN_M), candidates, projection)
+        shell = Polygon(polygon.exterior).buffer(0)
+        nearby = _locate_hazards(shell.buffer(HANDOVER_HAZARD_MARGIN_M) - shell, candidates, projection)
+        return FenceHazards(overlapping, exclude_hazards(nearby, overlapping))
+
+    def _find_between_fences(self, origin: Fence, destination: Fence) -> list[HazardHit]:
+        """Return the hazards that a straight walk from `origin` into `destination` can meet outside both."""
+        if not self._names:
+            return []
+        projection = LocalProjection(build_fence_polygon(destination))
+        start = projection.project_geometry(build_fence_polygon(origin)).buffer(0)
+        return self._find_on_route(start, destination, projection)
+
+    def _find_on_route(
+        self, start: BaseGeometry, destination: Fence, projection: LocalProjection
+    ) -> list[HazardHit]:
+        end = projection.project_geometry(build_fence_polygon(destination))
+        route = shapely.GeometryCollection([start, end]).convex_hull - start
+        hits = self.find_in_area(route, projection)
+        return exclude_hazards(hits, self.find_near_fence(destination).overlapping)
+
+    def _select_candidates(
+        self, area: BaseGeometry, margin_m: float, projection: LocalProjection
+    ) -> list[tuple[str, BaseGeometry]]:
+        """Return, in metres, the hazards whose bounding box is within `margin_m` of that of `area`."""
+        west, south, east, north = area.bounds
+        metres = shapely.box(west - margin_m, south - margin_m, east + margin_m, north + margin_m)
+        west, south, east, north = projection.unproject_geometry(metres).bounds
+        turns = np.array([-360, 0, 360])  # Either shape can continue beyond the antimeridian.
+        _, indexes = self._tree.query(shapely.box(west + turns, south, east + turns, north))
+        return [
+            (self._names[index], projection.project_geometry(self._shapes[index]))
+            for index in map(int, np.unique(indexes))
+        ]
+
+
+def exclude_hazards(hits: Sequence[HazardHit], excluded: Sequence[HazardHit]) -> list[HazardHit]:
+    names = {hit.name for hit in excluded}
+    return [hit for hit in hits if hit.name not in names]
+
+
+def _locate_hazards(
+    reach: BaseGeometry, hazards: Sequence[tuple[str, BaseGeometry]], projection: LocalProjection
+) -> list[HazardHit]:
+    shapely.prepare(reach)
+    overlaps = ((name, reach.intersection(shape)) for name, shape in hazards if reach.intersects(shape))
+    return [
+        HazardHit(name, projection.unproject_point(overlap.representative_point()))
+        for name, overlap in overlaps
+        if not overlap.is_empty
+    ]

@@ -1,0 +1,89 @@
+"""The risks of moves that a plan no longer has: collars can still make them, or a release suspended them."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import chain
+
+from cuesta.domain.holdings import Holding
+from cuesta.domain.state import Cohort, Herd, PlanState
+from cuesta.domain.timelines import digest_fence, get_due_move, list_live_moves
+from cuesta.protocol.fence import Fence
+from cuesta.risk.inputs import Circumstances
+from cuesta.risk.warnings import Finding, MoveReference, Risk
+
+# A collar in coverage gets a change of its plan well within this time.
+_DELIVERY_TIME_S = 3600
+
+
+def find_held_moves(
+    plans: PlanState, circumstances: Circumstances, before: PlanState | None = None
+) -> Iterator[Finding]:
+    """Find the moves that collars may hold although `plans` lacks them, if given only those of `before`."""
+    paddock_names = {content.fence: content.paddock_name for content in circumstances.contents.values()}
+    for cohort in plans.cohorts:
+        if not (cohort.herd_key and (held_moves := _collect_held_moves(cohort, circumstances))):
+            continue
+        planned = _list_planned_moves(plans, cohort)
+        formerly_planned = _list_planned_moves(before, before.get_origin(cohort)) if before else None
+        for (activate_at, fence), groups in held_moves.items():
+            key = activate_at, digest_fence(fence)
+            if key in planned or (formerly_planned is not None and key not in formerly_planned):
+                continue
+            is_imminent = activate_at is not None and activate_at < plans.now + _DELIVERY_TIME_S
+            yield Finding(
+                Risk("may_still_switch", "danger" if is_imminent else "note"),
+                plans.get_herd_of(cohort).herd_id,
+                MoveReference(0, activate_at, paddock_names.get(fence)),
+                frozenset(chain.from_iterable(groups)),
+            )
+
+
+def _collect_held_moves(
+    cohort: Cohort, circumstances: Circumstances
+) -> dict[tuple[int | None, Fence], list[list[str]]]:
+    """Return the groups of DevEUIs that can activate each time and fence. A time that has come is None."""
+    groups: defaultdict[Holding, list[str]] = defaultdict(list)
+    for dev_eui in cohort.dev_euis & circumstances.holdings.keys():
+        groups[circumstances.holdings[dev_eui]].append(dev_eui)
+    held_moves: defaultdict[tuple[int | None, Fence], list[list[str]]] = defaultdict(list)
+    for holding, dev_euis in groups.items():
+        if holding.capabilities is not None:  # A collar receives only after it was heard.
+            for move in holding.scheduled:
+                held_moves[move].append(dev_euis)
+            for fence in holding.unconfirmed:
+                held_moves[None, fence].append(dev_euis)
+    return held_moves
+
+
+def find_lost_suspended_moves(
+    before: PlanState, after: PlanState, circumstances: Circumstances
+) -> Iterator[Finding]:
+    """Find the moves that the undo of a release would have resumed in `before`, and will not in `after`."""
+    for herd_key, moves in circumstances.suspended_moves.items():
+        herd, later_herd = before.herds[herd_key], after.herds.get(herd_key)
+        if later_herd and _get_release_end(later_herd, after.now) >= _get_release_end(herd, before.now):
+            continue
+        timelines = [each.individual_moves for each in after.cohorts if each.herd_key == herd_key]
+        timelines.append(later_herd.moves if later_herd else ())
+        resumed_keys = {move.key for timeline in timelines for move in timeline}
+        for move in moves:
+            if move.key not in resumed_keys:
+                reference = circumstances.refer_to_move(move, after.now)
+                yield Finding(Risk("drops_suspended_moves", "caution"), herd.herd_id, reference)
+
+
+def _get_release_end(herd: Herd, now: float) -> float:
+    """Return the time from which the herd is no longer released."""
+    if not get_due_move(herd.moves, now).release_id:
+        return now
+    return min((move.starts_at for move in list_live_moves(herd.moves, now)[1:]), default=float("inf"))
+
+
+def _list_planned_moves(plans: PlanState, cohort: Cohort) -> set[tuple[float | None, str]]:
+    """Return the time and the fence digest of each of the cohort's moves. A due one has the time None."""
+    due_step, *pending_steps = plans.list_steps(cohort)
+    moves = [due_step.move, *plans.get_herd_of(cohort).moves, *cohort.individual_moves]
+    return {
+        *((None, move.fence_digest) for move in moves if move.starts_at <= plans.now),
+        *((step.starts_at, step.move.fence_digest) for step in pending_steps),
+    }

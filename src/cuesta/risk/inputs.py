@@ -1,0 +1,69 @@
+"""The inputs of an assessment."""
+
+import json
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+from cuesta.domain.holdings import Holding
+from cuesta.domain.timelines import Move
+from cuesta.geometry.geojson import parse_fence
+from cuesta.geometry.hazards import HazardIndex
+from cuesta.protocol.fence import NO_FENCE, Fence, Point
+from cuesta.risk.warnings import MoveReference
+
+
+class MapFeature(NamedTuple):
+    kind: str
+    feature_id: str
+    name: str
+    geojson_text: str
+
+
+@dataclass(frozen=True)
+class Paddock:
+    name: str
+    geojson_text: str
+
+    @cached_property
+    def fence(self) -> Fence:
+        return parse_fence(json.loads(self.geojson_text))
+
+
+class RanchMap:
+    """The hazards and the paddocks of a ranch. It is immutable."""
+
+    def __init__(self, features: Iterable[MapFeature] = ()) -> None:
+        features = list(features)
+        hazards = [each for each in features if each.kind == "hazard"]
+        self.hazards = HazardIndex([each.name for each in hazards], [each.geojson_text for each in hazards])
+        self.paddocks = {
+            each.feature_id: Paddock(each.name, each.geojson_text)
+            for each in features
+            if each.kind == "paddock"
+        }
+        self.geojson_length = sum(len(each.geojson_text) for each in features)
+
+
+class MoveContent(NamedTuple):
+    """What the edit of a move assigns."""
+
+    fence: Fence = NO_FENCE
+    requests_handover: bool = False
+    paddock_name: str | None = None
+    paddock_id: str | None = None
+
+
+@dataclass(frozen=True)
+class Circumstances:
+    """What is the same before and after an operation."""
+
+    contents: Mapping[str, MoveContent]  # By edit id.
+    holdings: Mapping[str, Holding]  # By DevEUI.
+    positions: Mapping[str, Point]  # By DevEUI, for the collars that have reported one.
+    suspended_moves: Mapping[str, Sequence[Move]]  # By the key of a released herd.
+
+    def refer_to_move(self, move: Move, now: float) -> MoveReference:
+        activate_at = move.starts_at if move.starts_at > now else None
+        return MoveReference(move.key, activate_at, self.contents[move.edit_id].paddock_name, move.edit_id)

@@ -1,0 +1,156 @@
+"""The risks of the way from one fence into the next."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from functools import cache, lru_cache
+
+from cuesta.domain.holdings import Holding, list_open_fences_after, may_lose_handover
+from cuesta.domain.openings import has_walkable_opening
+from cuesta.geometry.hazards import HazardHit, HazardIndex, exclude_hazards
+from cuesta.geometry.polygons import build_fence_polygon
+from cuesta.geometry.projection import LocalProjection
+from cuesta.geometry.transit import ROUNDING_AREA_M2
+from cuesta.protocol.fence import Fence, convert_to_degrees
+from cuesta.risk.inputs import Circumstances, MoveContent
+from cuesta.risk.warnings import Risk, Severity
+
+AffectedCollars = dict[Risk, frozenset[str]]
+
+_FENCE_REMOVED = Risk("fence_removed", "caution")
+_ANIMALS_OUTSIDE = Risk("animals_outside", "caution")
+_HANDOVER_STAYS_OPEN = Risk("handover_stays_open", "caution")
+_NO_HANDOVER = Risk("no_handover", "danger")
+_FENCES_DO_NOT_JOIN = Risk("unfenced_walk", "danger", (("reason", "fences_do_not_join"),))
+_HANDOVER_OFF = Risk("unfenced_walk", "danger", (("reason", "handover_off"),))
+
+
+def list_hazard_risks(code: str, severity: Severity, hits: Iterable[HazardHit]) -> list[Risk]:
+    return [Risk(code, severity, hazard_name=name, locations=(location,)) for name, location in hits]
+
+
+class WalkAssessor:
+    """It caches its results, because plans repeat their moves and most collars of a herd are alike."""
+
+    def __init__(self, hazards: HazardIndex, circumstances: Circumstances) -> None:
+        self._hazards = hazards
+        self._holdings = circumstances.holdings
+        self._positions = circumstances.positions
+        incapable = frozenset(key for key, holding in self._holdings.items() if not holding.supports_handover)
+        self._select_incapable = cache(incapable.intersection)
+
+    def assess_pending_move(
+        self, origin: Fence, move: MoveContent, dev_euis: frozenset[str]
+    ) -> AffectedCollars:
+        """A risk of the move itself, whichever collars make it, maps to the very object `dev_euis`."""
+        if not move.fence.rings:
+            return {_FENCE_REMOVED: dev_euis}
+        risk = _find_missing_handover(origin, move)
+        if risk is None:
+            risk, dev_euis = _NO_HANDOVER, self._select_incapable(dev_euis)
+            if not dev_euis:
+                return {}
+        if _is_covered(origin, move.fence):
+            return {}
+        return dict.fromkeys([risk, *self._list_route_risks(origin, move.fence)], dev_euis)
+
+    def assess_due_move(self, move: MoveContent, dev_euis: frozenset[str]) -> AffectedCollars:
+        fence = move.fence
+        groups: defaultdict[tuple[Holding, tuple[Fence, ...], bool], list[str]] = defaultdict(list)
+        exclude_move = cache(lambda holding: _exclude_move(holding, fence))
+        for dev_eui in dev_euis & self._holdings.keys():
+            holding, position = exclude_move(self._holdings[dev_eui]), self._positions.get(dev_eui)
+            open_fences = list_open_fences_after(holding, fence, position, move.requests_handover)
+            groups[holding, open_fences, position is not None and fence.contains(position)].append(dev_eui)
+
+        affected: defaultdict[Risk, set[str]] = defaultdict(set)
+        inside: set[str] = set()
+        for (holding, open_fences, is_inside), members in groups.items():
+            for risk in self._find_holding_risks(holding, open_fences, move, is_inside):
+                affected[risk].update(members)
+            if is_inside:
+                inside.update(members)
+            elif fence.rings and not open_fences and fence not in holding.enforced:
+                outside = [dev_eui for dev_eui in members if dev_eui in self._positions]
+                for risk in self._list_outside_risks(outside, fence):
+                    affected[risk].update(outside)
+        # An animal that was last seen in the new fence is at risk only if it leaves before the fence arrives.
+        return {
+            risk._replace(severity="caution") if members <= inside else risk: frozenset(members)
+            for risk, members in affected.items()
+        }
+
+    def _find_holding_risks(
+        self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent, is_inside: bool
+    ) -> Iterator[Risk]:
+        fence = move.fence
+        possible_fences = (*holding.unconfirmed, holding.active, *holding.open_fences)
+        origins = [each for each in possible_fences if each.rings and each != fence]
+        if not origins:
+            return
+        if not fence.rings:
+            yield _FENCE_REMOVED
+            return
+        has_arrived = holding.active == fence and not holding.unconfirmed
+        # Open fences close about a minute after they reach an animal that is in the new one.
+        if has_arrived or not is_inside:
+            yield from self._find_open_fence_risks(open_fences, fence)
+        if has_arrived:
+            if open_fences and not move.requests_handover:
+                yield _HANDOVER_STAYS_OPEN
+            return
+        risk = _find_missing_handover(origins[0], move)
+        is_refused = holding.enforced and holding.active != fence and not open_fences
+        if not (risk or is_refused or not holding.supports_handover or may_lose_handover(holding, fence)):
+            return
+        for origin in origins:
+            if not _is_covered(origin, fence):
+                yield risk or _NO_HANDOVER
+                yield from () if is_inside else self._list_route_risks(origin, fence)
+
+    def _find_open_fence_risks(self, open_fences: Iterable[Fence], fence: Fence) -> Iterator[Risk]:
+        """Omit the hazards of which `fence` itself has an equally severe warning."""
+        own_overlapping, own_nearby = self._hazards.find_near_fence(fence)
+        for overlapping, nearby in map(self._hazards.find_near_fence, open_fences):
+            code = "hazard_in_open_fence"
+            yield from list_hazard_risks(code, "danger", exclude_hazards(overlapping, own_overlapping))
+            yield from list_hazard_risks(
+                code, "caution", exclude_hazards(nearby, [*own_overlapping, *own_nearby])
+            )
+
+    def _list_route_risks(self, origin: Fence, fence: Fence) -> list[Risk]:
+        return list_hazard_risks(
+            "hazard_on_route", "danger", self._hazards.find_between_fences(origin, fence)
+        )
+
+    def _list_outside_risks(self, dev_euis: list[str], fence: Fence) -> list[Risk]:
+        if not dev_euis:
+            return []
+        hits = self._hazards.find_on_walk(
+            [convert_to_degrees(self._positions[key]) for key in dev_euis], fence
+        )
+        return [_ANIMALS_OUTSIDE, *list_hazard_risks("hazard_on_route", "danger", hits)]
+
+
+def _find_missing_handover(origin: Fence, move: MoveContent) -> Risk | None:
+    """Return the reason why no collar gets a handover from `origin`, if there is one."""
+    if not has_walkable_opening(origin, move.fence):
+        return _FENCES_DO_NOT_JOIN
+    return None if move.requests_handover else _HANDOVER_OFF
+
+
+def _exclude_move(holding: Holding, fence: Fence) -> Holding:
+    """Return what the collar holds if the due move to `fence` has not reached it."""
+    unconfirmed = tuple(each for each in holding.unconfirmed if each != fence)
+    if holding.capabilities is None and not holding.active.rings:
+        # A collar that was never heard has received nothing. It is assessed as if it followed the plan.
+        unconfirmed = unconfirmed[:1]
+    return holding._replace(unconfirmed=unconfirmed)
+
+
+@lru_cache(4096)
+def _is_covered(origin: Fence, fence: Fence) -> bool:
+    """Return whether every animal in `origin` is also in `fence`, and so needs no handover."""
+    polygons = build_fence_polygon(origin), build_fence_polygon(fence)
+    projection = LocalProjection(polygons[1])
+    first, second = (projection.project_geometry(polygon).buffer(0) for polygon in polygons)
+    return (first - second).area < ROUNDING_AREA_M2

@@ -1,0 +1,179 @@
+"""Warnings: the findings of an assessment, grouped and put into words. docs/warnings.md lists the codes."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Any, Literal, NamedTuple, get_args
+
+from msgspec import Struct, structs
+
+from cuesta.geometry.projection import Position
+from cuesta.geometry.warnings import join_items
+
+Severity = Literal["danger", "caution", "note"]  # The worst first.
+
+# Within a severity, warnings are in this order. A text of None is in the `message` detail of the risk.
+_MESSAGES: dict[str, str | None] = {
+    "far_from_herd": None,
+    "hazard_overlap": "The fence overlaps or comes within 5 m of a hazard: {names}.",
+    "hazard_in_open_fence": (
+        "An earlier fence stays open until the animals have left it, and lets them reach a hazard: {names}."
+    ),
+    "hazard_on_route": "The animals are unfenced on their way to the fence, which passes a hazard: {names}.",
+    "unfenced_walk": "{cause}, so animals outside the new fence are unfenced until they enter it.{advice}",
+    "no_handover": (
+        "{count} collars have no handover, because they speak protocol 1 or hold a fence that does not join "
+        "this one. Their animals are unfenced until they enter it."
+    ),
+    "may_still_switch": (
+        "{count} collars may store a move that was dropped, and still make it unless the change reaches "
+        "them first."
+    ),
+    "fence_removed": "No fence will hold the animals.",
+    "animals_outside": (
+        "Animals last seen outside this fence: {count}. A collar enforces a fence only after its animal has "
+        "entered it."
+    ),
+    "hazard_nearby": (
+        "During a handover with poor GPS, an animal can reach a hazard just outside the fence: {names}."
+    ),
+    "handover_stays_open": (
+        "{count} collars already have this fence, so their previous one stays open until the animal has "
+        "entered. To close it at once, change this fence."
+    ),
+    "keeps_fence": (
+        "The retired collar keeps its fence, and makes the moves that it has stored. Take it off the animal. "
+        "Only an emergency release still reaches it."
+    ),
+    "drops_suspended_moves": (
+        "The emergency release suspended {count} moves and pens of this herd. They will not resume when the "
+        "release is undone."
+    ),
+    "paddock_changed": "Paddock {name} was redrawn, but these moves still have its former outline.",
+    "paddock_deleted": "Paddock {name} was deleted from the map, but these moves still happen.",
+    "no_water": None,
+    "acute_corner": None,
+    "narrow_corridor": None,
+    "restores_fences": "{count} collars return to the fence of the restored backup.",
+    "releases_retired_collars": "{count} retired collars also lose their fence, if they report.",
+    "clock_change": None,
+    "drops_moves": "This edit drops {count} scheduled moves.",
+    "replaces_individual_fences": "This edit replaces {count} individual fences.",
+    "keeps_individual_fences": "{count} collars keep their individual fence.",
+}
+# The further parts of a message, by the `reason` detail of its risk.
+_REASON_TEXTS = {
+    "fences_do_not_join": {
+        "cause": "The previous fence does not join the new one",
+        "advice": " A transit move opens a corridor between the two.",
+    },
+    "handover_off": {"cause": "The move is urgent, or has its handover turned off", "advice": ""},
+}
+_CODE_RANKS = {code: rank for rank, code in enumerate(_MESSAGES)}
+_SEVERITY_RANKS = {severity: rank for rank, severity in enumerate(get_args(Severity))}
+_MOVE_COUNT_CODES = ("drops_moves", "drops_suspended_moves")  # The `count` of all others is of collars.
+_DROPPED_MOVE_CODES = (*_MOVE_COUNT_CODES, "may_still_switch")
+_MAX_LOCATION_COUNT = 100
+
+# The codes that announce animals without an enforced fence.
+UNFENCED_CODES = frozenset({"unfenced_walk", "no_handover", "animals_outside", "fence_removed"})
+
+
+class Risk(NamedTuple):
+    """What is wrong, apart from who is concerned and when."""
+
+    code: str
+    severity: Severity
+    details: tuple[tuple[str, Any], ...] = ()  # Risks with different details get separate warnings.
+    hazard_name: str | None = None
+    locations: tuple[Position, ...] = ()
+
+
+class MoveReference(Struct, frozen=True, gc=False):
+    key: int  # 0 if it is not needed.
+    activate_at: float | None  # None for the fence that is due.
+    paddock_name: str | None
+    edit_id: str = ""
+
+
+class Finding(NamedTuple):
+    """One risk of one move, for some collars of one herd."""
+
+    risk: Risk
+    herd_id: str | None
+    move: MoveReference | None
+    dev_euis: frozenset[str] = frozenset()
+    is_whole_herd: bool = False  # It concerns all of the herd's collars that make the move.
+
+
+class RiskWarning(Struct, frozen=True):
+    """Stored as JSON with its change, and with the edits that it concerns."""
+
+    code: str
+    severity: Severity
+    message: str
+    herd_id: str | None
+    moves: list[MoveReference]
+    dev_euis: list[str]
+    locations: list[Position]
+    parameters: dict[str, Any]
+
+
+def build_warnings(findings: Iterable[Finding]) -> list[RiskWarning]:
+    """Return one warning for each herd and kind of risk, the worst first.
+
+    Pending moves share a warning, so that the number of warnings does not grow with the length of a plan.
+    """
+    groups: defaultdict[object, list[Finding]] = defaultdict(list)
+    for finding in findings:
+        risk, herd_id, move, _, is_whole_herd = finding
+        is_pending = move is not None and move.activate_at is not None
+        key = risk.code, risk.severity, risk.details, herd_id
+        groups[key if risk.code in _MOVE_COUNT_CODES else (key, is_pending, is_whole_herd)].append(finding)
+    return sort_warnings(map(_merge_findings, groups.values()))
+
+
+def sort_warnings(warnings: Iterable[RiskWarning]) -> list[RiskWarning]:
+    return sorted(warnings, key=_rank_warning)
+
+
+def build_marks(findings: Iterable[Finding]) -> list[RiskWarning]:
+    """Return the warnings of one move. They omit the DevEUIs, which keeps long plans small."""
+    findings = [each for each in findings if each.risk.code not in _DROPPED_MOVE_CODES]
+    return [structs.replace(each, dev_euis=[]) for each in build_warnings(findings)] if findings else []
+
+
+def _rank_warning(warning: RiskWarning) -> tuple[int, int, float, str]:
+    first_time = _get_time(warning.moves[0]) if warning.moves else 0
+    return _SEVERITY_RANKS[warning.severity], _CODE_RANKS[warning.code], first_time, warning.herd_id or ""
+
+
+def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
+    risk = findings[0].risk
+    moves = sorted(
+        {each.move for each in findings if each.move}, key=lambda move: (_get_time(move), move.key)
+    )
+    dev_euis = sorted(frozenset().union(*{each.dev_euis for each in findings if not each.is_whole_herd}))
+    locations = dict.fromkeys(location for each in findings for location in each.risk.locations)
+    names = list(dict.fromkeys(each.risk.hazard_name for each in findings if each.risk.hazard_name))
+    parameters = dict(risk.details)
+    if count := len(moves if risk.code in _MOVE_COUNT_CODES else dev_euis):
+        parameters["count"] = count
+    template = _MESSAGES[risk.code]
+    texts = {"names": join_items(names), **_REASON_TEXTS.get(parameters.get("reason", ""), {})}
+    message = template.format(**parameters, **texts) if template else parameters.pop("message")
+    if names:
+        parameters["names"] = names
+    return RiskWarning(
+        code=risk.code,
+        severity=risk.severity,
+        message=message,
+        herd_id=findings[0].herd_id,
+        moves=moves,
+        dev_euis=dev_euis,
+        locations=list(locations)[:_MAX_LOCATION_COUNT],
+        parameters=parameters,
+    )
+
+
+def _get_time(move: MoveReference) -> float:
+    return move.activate_at or 0

@@ -1,0 +1,87 @@
+"""A retired collar keeps its fence and can still be on its animal, so an emergency release reaches it too.
+
+It has no cohort. Its version of a release is a row of `versions` whose cohort id is derived from its DevEUI.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from cuesta.domain.change_sets import ChangeKind
+from cuesta.domain.reverting import find_release_id
+from cuesta.domain.state import PlanState
+from cuesta.risk.warnings import Finding, Risk
+from cuesta.storage.edits.edit_records import Edit
+from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.ranches.transactions import LockedRanch
+
+# All of the ranch's collars are locked at once, because the release goes on to lock the active ones.
+_LOCK_COLLARS = "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO KEY UPDATE"
+
+_ASSIGN_RELEASE = """
+    WITH released AS (
+        UPDATE collars c SET desired_version = $2, revision = $3
+        WHERE ranch_id = $1 AND retired_at IS NOT NULL AND desired_version > 0 AND NOT (
+            confirmed_version = desired_version AND EXISTS (
+                SELECT FROM versions v JOIN edits USING (edit_id)
+                WHERE v.ranch_id = $1 AND v.version = confirmed_version AND fence = ''
+            )
+        ) RETURNING dev_eui
+    ), assigned AS (
+        INSERT INTO versions (ranch_id, version, cohort_id, edit_id, assigned_at)
+        SELECT $1, $2, build_retired_cohort_id(dev_eui), $4, $5 FROM released
+    )
+    SELECT ARRAY(TABLE released)
+"""
+
+_WITHDRAW_RELEASE = """
+    WITH withdrawn AS (
+        UPDATE versions v SET withdrawn_at = $3 FROM collars c
+        WHERE c.ranch_id = $1 AND retired_at IS NOT NULL AND desired_version > confirmed_version
+            AND v.cohort_id = build_retired_cohort_id(dev_eui) AND version = desired_version
+        RETURNING dev_eui
+    )
+    UPDATE collars SET revision = $2 WHERE dev_eui IN (TABLE withdrawn)
+"""
+
+
+async def update_retired_collars(
+    ranch: LockedRanch, kind: ChangeKind, before: PlanState, after: PlanState, edits: Sequence[Edit]
+) -> list[Finding]:
+    """Apply a change to the ranch's retired collars, and return what it means for them."""
+    if kind == "release":
+        return await _release_collars(ranch, edits[0])
+    if kind in ("retirement", "replacement"):
+        return await _find_kept_fences(ranch, before, after)
+    if kind == "undo" and find_release_id(before) and not find_release_id(after):
+        # A collar that reports next week must not lose its fence to an emergency that is over.
+        plans = (await load_plans(ranch, with_collars=False)).put_herds(after.herds.values())
+        if not find_release_id(plans):
+            await ranch.connection.execute(_LOCK_COLLARS, ranch.ranch_id)
+            await ranch.connection.execute(_WITHDRAW_RELEASE, ranch.ranch_id, ranch.revision, ranch.plan_time)
+    return []
+
+
+async def _release_collars(ranch: LockedRanch, release: Edit) -> list[Finding]:
+    await ranch.connection.execute(_LOCK_COLLARS, ranch.ranch_id)
+    dev_euis = await ranch.connection.fetchval(
+        _ASSIGN_RELEASE, ranch.ranch_id, release.version, ranch.revision, release.edit_id, ranch.plan_time
+    )
+    return (
+        [Finding(Risk("releases_retired_collars", "note"), None, None, frozenset(dev_euis))]
+        if dev_euis
+        else []
+    )
+
+
+async def _find_kept_fences(ranch: LockedRanch, before: PlanState, after: PlanState) -> list[Finding]:
+    active_dev_euis = [cohort.dev_euis for cohort in after.cohorts if cohort.herd_key]
+    findings = []
+    for cohort in before.cohorts:
+        holdings = await fetch_holdings(ranch, cohort.dev_euis.difference(*active_dev_euis))
+        for dev_eui, (holding, _) in holdings.items():
+            was_reached = holding.capabilities is not None or holding.active.rings
+            if was_reached and any(fence.rings for fence in holding.list_possible_fences(inf)):
+                herd_id = before.get_herd_of(cohort).herd_id
+                findings.append(Finding(Risk("keeps_fence", "caution"), herd_id, None, frozenset([dev_eui])))
+    return findings

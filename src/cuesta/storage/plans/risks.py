@@ -1,0 +1,110 @@
+"""Loads what the assessment of risk needs, and runs it."""
+
+from collections.abc import Collection, Iterable, Sequence, Set
+from contextlib import suppress
+from typing import NamedTuple
+
+from cachetools import LRUCache
+
+from cuesta.domain.holdings import is_handover_requested
+from cuesta.domain.reverting import HistoryUnavailableError, list_release_ids, list_suspended_moves
+from cuesta.domain.state import PlanState
+from cuesta.domain.timelines import Move, list_live_moves
+from cuesta.risk.assessment import assess_change, assess_features, assess_plans
+from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
+from cuesta.risk.warnings import Finding, MoveReference
+from cuesta.storage.connection.threads import compute_in_transaction
+from cuesta.storage.edits.edit_records import Edit, fetch_edits
+from cuesta.storage.plans.change_records import fetch_patches
+from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.plans.loading import load_plans
+from cuesta.storage.ranches.ranch_maps import load_ranch_map
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+# Edits never change, and each read of a herd needs those of its whole plan.
+_contents: LRUCache[str, MoveContent] = LRUCache(16_384)
+
+
+class StandingRisks(NamedTuple):
+    findings: list[Finding]
+    suspended_moves: list[MoveReference]
+
+
+async def assess_operation(
+    ranch: RanchSnapshot, before: PlanState, after: PlanState, new_edits: Iterable[Edit]
+) -> list[Finding]:
+    """Return the new risks. Call this before `after` and `new_edits` are written."""
+    circumstances = await _load_circumstances(ranch, before, after, new_edits)
+    # An emergency release leaves no fence, so it never waits for a large map.
+    has_fence = any(move.fence_digest for move in _list_moves(after))
+    ranch_map = await load_ranch_map(ranch) if has_fence else RanchMap()
+    return await compute_in_transaction(
+        ranch.connection, assess_change, before, after, ranch_map, circumstances
+    )
+
+
+async def assess_map_change(
+    ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
+) -> list[Finding]:
+    plans = await load_plans(ranch)
+    circumstances = await _load_circumstances(ranch, plans, plans)
+    return await compute_in_transaction(
+        ranch.connection, assess_features, plans, saved_features, deleted_paddock_ids, circumstances
+    )
+
+
+async def assess_herds(ranch: RanchSnapshot, herd_ids: Collection[str]) -> dict[str, StandingRisks]:
+    """Return the risks that last, by herd id."""
+    plans = await load_plans(ranch, herd_ids)
+    circumstances = await _load_circumstances(ranch, plans, plans)
+    ranch_map = await load_ranch_map(ranch)
+    risks = {herd_id: StandingRisks([], []) for herd_id in herd_ids}
+    for finding in await compute_in_transaction(
+        ranch.connection, assess_plans, plans, ranch_map, circumstances
+    ):
+        risks[finding.herd_id or ""].findings.append(finding)
+    for key, moves in circumstances.suspended_moves.items():
+        references = (circumstances.refer_to_move(move, plans.now) for move in moves)
+        risks[plans.herds[key].herd_id].suspended_moves.extend(references)
+    return risks
+
+
+async def _load_circumstances(
+    ranch: RanchSnapshot, before: PlanState, after: PlanState, new_edits: Iterable[Edit] = ()
+) -> Circumstances:
+    holdings = await fetch_holdings(
+        ranch, [dev_eui for cohort in after.cohorts for dev_eui in cohort.dev_euis]
+    )
+    suspended_moves: dict[str, list[Move]] = {}
+    if release_ids := list_release_ids(before):
+        with suppress(HistoryUnavailableError):
+            suspended_moves = list_suspended_moves(before, await fetch_patches(ranch, release_ids))
+    contents = {edit.edit_id: _convert_edit(edit) for edit in new_edits}
+    edit_ids = {move.edit_id for move in _list_moves(before) + _list_moves(after)}
+    edit_ids.update(move.edit_id for moves in suspended_moves.values() for move in moves)
+    contents |= await _fetch_contents(ranch, edit_ids - contents.keys())
+    return Circumstances(
+        contents=contents,
+        holdings={dev_eui: holding for dev_eui, (holding, _) in holdings.items()},
+        positions={dev_eui: position for dev_eui, (_, position) in holdings.items() if position},
+        suspended_moves=suspended_moves,
+    )
+
+
+def _list_moves(plans: PlanState) -> list[Move]:
+    moves = [move for herd in plans.herds.values() for move in list_live_moves(herd.moves, plans.now)]
+    return moves + [move for cohort in plans.cohorts for move in cohort.individual_moves]
+
+
+async def _fetch_contents(ranch: RanchSnapshot, edit_ids: Collection[str]) -> dict[str, MoveContent]:
+    """An id without an edit, such as the empty one of a herd that never had a fence, gets no fence."""
+    contents = {edit_id: _contents.get(edit_id) for edit_id in edit_ids}
+    missing_ids = [edit_id for edit_id, content in contents.items() if content is None and edit_id]
+    for edit_id, edit in (await fetch_edits(ranch, missing_ids)).items():
+        contents[edit_id] = _contents[edit_id] = _convert_edit(edit)
+    return {edit_id: content or MoveContent() for edit_id, content in contents.items()}
+
+
+def _convert_edit(edit: Edit) -> MoveContent:
+    requests_handover = is_handover_requested(edit.handover, edit.urgent)
+    return MoveContent(edit.fence, requests_handover, edit.paddock_name, edit.paddock_id)

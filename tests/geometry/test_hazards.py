@@ -1,0 +1,60 @@
+import json
+
+import pytest
+
+from cuesta.geometry.hazards import HazardIndex
+from cuesta.geometry.landmarks import parse_landmark_geometry
+from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
+
+PADDOCK = make_rectangle(0, 0, 400, 300)
+POND = make_rectangle(150, 100, 250, 200)
+ORIGINS = [ORIGIN, (-179.999, -16), (179.998, -16.8)]
+
+
+def build_index(**geometries):
+    return HazardIndex(
+        list(geometries), [json.dumps(parse_landmark_geometry(each)) for each in geometries.values()]
+    )
+
+
+def make_road(north_m, origin):
+    return {
+        "type": "LineString",
+        "coordinates": [convert_offset(east_m, north_m, origin) for east_m in (-1000, 1000)],
+    }
+
+
+def list_names(hits):
+    return [hit.name for hit in hits]
+
+
+@pytest.mark.parametrize("origin", ORIGINS)
+def test_hazards_are_divided_by_their_distance_from_the_fence(origin):
+    offsets_m = {"Lane": 50, "SH1": 303, "Track": 328, "Far": 336}
+    index = build_index(**{name: make_road(north_m, origin) for name, north_m in offsets_m.items()})
+    overlapping, nearby = index.find_near_fence(make_fence(PADDOCK, origin=origin))
+    assert (list_names(overlapping), list_names(nearby)) == (["Lane", "SH1"], ["Track"])
+
+
+@pytest.mark.parametrize("origin", ORIGINS)
+def test_hazard_area_overlaps_a_fence(origin):
+    index = build_index(Bog=make_polygon(PADDOCK, POND, origin=origin))
+    assert list_names(index.find_near_fence(make_fence(PADDOCK, origin=origin)).overlapping) == ["Bog"]
+
+
+def test_hazard_in_an_exclusion_zone_is_out_of_reach():
+    index = build_index(Bog=make_polygon(make_rectangle(170, 120, 230, 180)))
+    assert index.find_near_fence(make_fence(PADDOCK, POND)) == ([], [])
+
+
+@pytest.mark.parametrize("origin", ORIGINS)
+def test_only_hazards_between_start_and_destination_are_on_the_route(origin):
+    index = build_index(
+        Behind=make_road(-50, origin), Between=make_road(400, origin), Beyond=make_road(900, origin)
+    )
+    destination = make_fence(make_rectangle(0, 500, 400, 800), origin=origin)
+    assert list_names(index.find_between_fences(make_fence(PADDOCK, origin=origin), destination)) == [
+        "Between"
+    ]
+    assert list_names(index.find_on_walk([convert_offset(9, 9, origin)], destination)) == ["Between"]
+    assert index.find_on_walk([convert_offset(9, 450, origin)], destination) == []

@@ -1,0 +1,249 @@
+"""Every operation warns of the risks that it brings, and herds and moves stay marked while those last."""
+
+import pytest
+
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.report import Containment, HandoverState
+from cuesta.storage.plans.announcements import list_announced_collars
+from tests.support.api import HERD_ID
+from tests.support.plans import PADDOCKS
+from tests.support.shapes import convert_offset, make_polygon, make_rectangle
+
+PLAN_PATH = f"/herds/{HERD_ID}/plan"
+BETWEEN_A_AND_B = make_polygon(make_rectangle(200, 0, 300, 200))
+
+
+@pytest.fixture(autouse=True)
+async def prepare_ranch(farmer):
+    """Paddock AB joins A and B, and the collars speak protocol 2."""
+    await farmer.send("PUT", "/paddocks/AB", {"name": "AB", "geometry": BETWEEN_A_AND_B})
+    await deliver_plan(farmer)
+
+
+async def deliver_plan(
+    farmer, offset_m=(100, 100), handover=HandoverState.NONE, containment=Containment.CONTAINED
+):
+    await farmer.deliver(round_count=1)
+    for dev_eui, device in farmer.devices.items():
+        await farmer.ranch.report_contact(
+            dev_eui,
+            offset_m,
+            capabilities=REFERENCE_CAPABILITIES.to_int(),
+            containment=containment,
+            handover=handover,
+            reported_version=device.active.version,
+            reported_stored_version=device.stored.version,
+        )
+
+
+async def save_road(farmer, start_m, end_m, **query):
+    geometry = {"type": "LineString", "coordinates": [convert_offset(*start_m), convert_offset(*end_m)]}
+    return await farmer.send("PUT", "/hazards/road", {"name": "Road", "geometry": geometry}, **query)
+
+
+async def save_plan(farmer, paddocks, first_day=1):
+    moves = [
+        {"paddock_id": paddock, "activate_at": farmer.get_time(first_day + index).isoformat()}
+        for index, paddock in enumerate(paddocks)
+    ]
+    return await farmer.send("PUT", PLAN_PATH, {"moves": moves})
+
+
+def list_codes(result):
+    return [warning["code"] for warning in result["warnings"]]
+
+
+async def list_marks(farmer):
+    return [list_codes(move) for move in (await farmer.get(PLAN_PATH))["moves"]]
+
+
+async def test_moves_between_adjoining_paddocks_have_no_warnings(farmer, collars):
+    await save_road(farmer, (0, 300), (900, 300))
+    assert list_codes(await farmer.move("AB")) == []
+    assert list_codes(await save_plan(farmer, ["B", "AB", "A", "AB"] * 5)) == []
+    assert list_codes(await farmer.get_herd()) == []
+    await deliver_plan(farmer, handover=HandoverState.OPEN)
+    assert list_codes(await farmer.post("/herds", {"id": "calves", "dev_euis": collars[:1]})) == []
+    assert list_codes(await farmer.get_herd()) == []
+
+
+async def test_pending_move_across_a_road_is_marked_until_a_corridor_leads_to_it(farmer):
+    await save_road(farmer, (250, -100), (250, 300))
+    edit = await farmer.move("B", day=1)
+    assert list_codes(edit) == list_codes(await farmer.get_herd()) == ["hazard_on_route", "unfenced_walk"]
+    assert "corridor" in edit["warnings"][1]["message"]
+    assert edit["warnings"][1]["moves"] == [{"activate_at": edit["activate_at"], "paddock_name": "B"}]
+    await farmer.send("DELETE", "/hazards/road")
+    assert await list_marks(farmer) == [["unfenced_walk"]]
+    assert (await farmer.get(f"/edits/{edit['id']}"))["warnings"] == edit["warnings"]
+    assert list_codes(await farmer.move("B", day=1, path="/transit-moves")) == ["drops_moves"]
+    assert await list_marks(farmer) == [[]]
+
+
+async def test_change_that_separates_two_moves_warns_of_the_later_one(farmer):
+    plan = await save_plan(farmer, ["AB", "B", "AB"])
+    cancellation = await farmer.cancel(plan["moves"][0])
+    assert list_codes(cancellation) == ["unfenced_walk", "may_still_switch"]
+    assert await list_marks(farmer) == [["unfenced_walk"], []]
+    assert list_codes(await farmer.move("A", day=9)) == []  # That risk is no longer new.
+
+
+async def test_move_without_a_handover_warns_unless_it_covers_the_previous_fence(farmer):
+    async def preview_edit(east_m):
+        body = {
+            "herd_id": HERD_ID,
+            "geometry": make_polygon(make_rectangle(0, 0, east_m, 200)),
+            "urgent": True,
+        }
+        preview = await farmer.post("/edits/dry-run", body)
+        return [(each["code"], each["severity"]) for each in preview["warnings"]]
+
+    assert await preview_edit(300) == []
+    assert await preview_edit(150) == [("unfenced_walk", "caution")]
+    assert await preview_edit(80) == [("unfenced_walk", "danger"), ("animals_outside", "caution")]
+
+
+@pytest.mark.parametrize(
+    "operation", ["move", "undo", "rejoin", "merge", "join", "split", "update", "import"]
+)
+async def test_every_way_into_a_distant_fence_has_the_same_warnings(farmer, collars, operation):
+    dev_eui = collars[0]
+    await farmer.post("/herds", {"id": "bulls"})
+    await farmer.move("C", "bulls")
+    if operation in ("undo", "rejoin"):
+        await farmer.move("C", [dev_eui])
+        await deliver_plan(farmer, (700, 100))
+    method, path, body = {
+        "move": ("POST", "/edits", {"dev_euis": [dev_eui], "paddock_id": "C"}),
+        "undo": ("POST", f"/herds/{HERD_ID}/undo", None),
+        "rejoin": ("POST", "/rejoin", {"dev_euis": [dev_eui]}),
+        "merge": ("POST", "/herds/bulls/merge", {"herd_ids": [HERD_ID]}),
+        "join": ("POST", "/herds/bulls/collars", {"dev_euis": [dev_eui]}),
+        "split": ("POST", "/herds", {"id": "sick", "dev_euis": [dev_eui], "copy_plan_from": "bulls"}),
+        "update": ("PATCH", f"/collars/{dev_eui}", {"herd_id": "bulls"}),
+        "import": ("POST", "/imports/collars", f"dev_eui,herd\n{dev_eui},bulls\n".encode()),
+    }[operation]
+    preview = await farmer.send(method, path, body, dry_run="true")
+    result = await farmer.send(method, path, body, expected_changes=preview.get("changes", preview)["digest"])
+    assert result["warnings"] == preview["warnings"]
+    assert list_codes(result) == ["unfenced_walk", "animals_outside"]
+    assert result["warnings"][0]["dev_euis"] == (collars if operation == "merge" else [dev_eui])
+    assert (await farmer.get("/changes"))["items"][0]["warnings"] == result["warnings"]
+
+
+async def test_end_of_a_pen_is_assessed_against_the_fence_that_the_herd_has_then(farmer, collars):
+    assert list_codes(await farmer.move("A", collars[:1], until=farmer.get_time(2.5).isoformat())) == []
+    warning = (await save_plan(farmer, ["AB", "B"]))["warnings"][0]
+    assert (warning["code"], warning["dev_euis"]) == ("unfenced_walk", collars[:1])
+    assert [move["paddock_name"] for move in warning["moves"]] == ["B"]
+
+
+async def test_protocol_1_collars_get_one_warning_for_a_whole_plan(farmer, collars):
+    await farmer.ranch.report_contact(collars[0], reported_version=1)
+    plan = await save_plan(farmer, ["AB", "B", "AB"])
+    [warning] = plan["warnings"]
+    assert (warning["code"], warning["dev_euis"], len(warning["moves"])) == ("no_handover", collars[:1], 3)
+    async with farmer.ranch.database.read() as connection:
+        move_key = plan["moves"][2]["version"]
+        assert await list_announced_collars(connection, farmer.ranch.id, move_key, collars) == {collars[0]}
+
+
+@pytest.mark.parametrize("is_release", [False, True])
+async def test_undo_warns_of_a_road_that_was_recorded_meanwhile(farmer, is_release):
+    edit = await (farmer.post("/release") if is_release else farmer.move("C"))
+    await deliver_plan(farmer, (700, 100))
+    assert list_codes(await save_road(farmer, (50, -50), (50, 50))) == []
+    assert list_codes(await farmer.undo(edit))[0] == "hazard_overlap"
+
+
+@pytest.mark.parametrize(
+    ("distance_m", "expected"),
+    [(3, ["hazard_overlap"]), (9, ["hazard_nearby"]), (31, ["hazard_nearby"]), (35, [])],
+)
+async def test_road_near_a_due_fence_marks_the_herd(farmer, distance_m, expected):
+    line = (0, -distance_m), (150, -distance_m)
+    assert list_codes(await save_road(farmer, *line, dry_run="true")) == expected
+    assert list_codes(await farmer.get_herd()) == []
+    road = await save_road(farmer, *line)
+    assert [move["herd_id"] for move in road["conflicting_moves"]] == [HERD_ID] * len(expected)
+    herd = await farmer.get_herd()
+    assert list_codes(road) == list_codes(herd) == list_codes(herd["current_edit"]) == expected
+
+
+async def test_road_in_an_open_fence_marks_the_herd_until_that_fence_closes(farmer):
+    await farmer.move("AB")
+    await deliver_plan(farmer, handover=HandoverState.OPEN)
+    road = await save_road(farmer, (50, -50), (50, 50))
+    assert list_codes(road) == list_codes(await farmer.get_herd()) == ["hazard_in_open_fence"]
+    assert "hazard_conflict" in [event["type"] for event in (await farmer.get("/events"))["items"]]
+    await deliver_plan(farmer, (250, 100))
+    assert list_codes(await farmer.get_herd()) == []
+
+
+async def test_redraw_warns_that_released_firmware_keeps_the_road_open(farmer):
+    await farmer.move("AB")
+    await deliver_plan(farmer, handover=HandoverState.OPEN)
+    await save_road(farmer, (250, 190), (290, 190))
+    redrawn = make_polygon(make_rectangle(200, 0, 300, 120))
+    assert list_codes(await farmer.post("/edits", {"herd_id": HERD_ID, "geometry": redrawn})) == [
+        "hazard_in_open_fence"
+    ]
+    await deliver_plan(farmer, handover=HandoverState.STRAGGLING)
+    assert list_codes(await farmer.get_herd()) == ["hazard_in_open_fence"]
+
+
+async def test_redrawn_or_deleted_paddock_marks_its_moves_until_they_are_updated(farmer):
+    await save_plan(farmer, ["AB", "B", "AB", "B"])
+    assert (
+        list_codes(await farmer.send("PUT", "/paddocks/B", {"name": "B2", "geometry": PADDOCKS["B"]})) == []
+    )
+    body = {"name": "B", "geometry": make_polygon(make_rectangle(300, 0, 400, 200))}
+    for _ in range(2):  # The repetition follows a lost response.
+        reply = await farmer.ranch.send_request("PUT", "/paddocks/B", body, {"Idempotency-Key": "halve"})
+        [warning] = reply.json["warnings"]
+        assert (warning["code"], warning["herd_id"], len(warning["moves"])) == ("paddock_changed", HERD_ID, 2)
+    assert await list_marks(farmer) == [[], ["paddock_changed"]] * 2
+    await save_plan(farmer, ["AB", "B", "AB", "B"])
+    assert await list_marks(farmer) == [[]] * 4
+    assert list_codes(await farmer.send("DELETE", "/paddocks/AB")) == ["paddock_deleted"]
+    assert await list_marks(farmer) == [["paddock_deleted"], []] * 2
+    assert await farmer.send("DELETE", "/paddocks/D") is None
+
+
+async def test_postponement_counts_the_collars_that_store_an_imminent_move(farmer, collars):
+    await save_plan(farmer, ["AB", "B"], first_day=0.01)
+    await deliver_plan(farmer)
+    warning = (await save_plan(farmer, ["AB", "B"], first_day=0.5))["warnings"][0]
+    assert (warning["code"], warning["severity"], warning["dev_euis"]) == (
+        "may_still_switch",
+        "danger",
+        collars,
+    )
+    assert (await farmer.get_herd())["may_still_switch_count"] == 3
+    await farmer.deliver(silent=collars[:1])
+    assert (await farmer.get_herd())["may_still_switch_count"] == 1
+
+
+async def test_fencing_a_released_herd_names_its_suspended_moves(farmer):
+    await save_plan(farmer, ["AB", "B"])
+    assert list_codes(await farmer.post("/release"))[0] == "fence_removed"
+    await deliver_plan(farmer)
+    suspended = (await farmer.get_herd())["suspended_moves"]
+    assert [move["paddock_name"] for move in suspended] == ["AB", "B"]
+    assert list_codes(await farmer.post("/release/undo", dry_run="true")) == []
+    for day in (0.5, None):
+        [warning] = (await farmer.move("A", day=day, path="/edits/dry-run"))["warnings"]
+        assert (warning["code"], warning["moves"]) == ("drops_suspended_moves", suspended)
+
+
+async def test_release_reaches_a_retired_collar_until_it_is_undone(farmer, collars):
+    for dev_eui in collars[:2]:
+        retirement = await farmer.send("DELETE", f"/collars/{dev_eui}")
+        assert (list_codes(retirement), retirement["changes"]["fences"]) == (["keeps_fence"], [])
+    warning = (await farmer.post("/release"))["warnings"][-1]
+    assert (warning["code"], warning["dev_euis"]) == ("releases_retired_collars", collars[:2])
+    await farmer.deliver(silent=collars[1:2])
+    assert (await farmer.post("/release"))["warnings"][-1]["dev_euis"] == collars[1:2]
+    await farmer.post("/release/undo")
+    assert await farmer.deliver() == ["A"]
+    assert [bool(farmer.devices[dev_eui].active.fence.rings) for dev_eui in collars] == [False, True, True]
