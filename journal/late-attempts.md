@@ -31,3 +31,10 @@ The row is keyed by the key, path, query and body together, so a program that co
 - Ranch settings and notification destinations ignored the key. A late `PUT` could bring back a deleted destination.
 - 401 and the 429 of an overloaded node are given without the database. The Python client now reports an unknown outcome if one
   follows an unanswered attempt.
+
+## Attempts without a send time
+
+A request that went directly to a paused node had no `Attempt-Time`, so the node stamped it when it resumed. It then counted as later than
+the refused attempt, and fenced a herd that had been released meanwhile. Stamping it with the start of the pause would have fixed only
+requests with a key and a recorded refusal. A resumed node now answers 503 to every write that it reads in the next second, unless the
+header shows that the write is new. A stall too short to count as a pause is also shorter than any client's timeout.

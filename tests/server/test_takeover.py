@@ -91,3 +91,16 @@ async def test_a_rolling_restart_and_a_new_node_fail_no_webhook(harness, collar)
     assert statuses == {204}
     assert all("node_stopped" in node.log_path.read_text() for node in harness.cluster.nodes[:3])
     assert not any("Traceback" in node.log_path.read_text() for node in harness.cluster.nodes)
+
+
+async def test_a_write_that_waited_through_a_pause_is_not_saved(harness, collar):
+    node = collar.list_nodes()[0]
+    url = f"{node.direct_url}/v1/ranches/{collar.ranch_id}/herds"
+    request = (
+        harness.http.post(url).bearer_auth(harness.cluster.secrets.admin_token).body_json({"id": "late"})
+    )
+    async with harness.inject_fault("pause", node):
+        response = asyncio.ensure_future(request.build().send())
+        await asyncio.sleep(2)
+    assert (await response).status == 503
+    assert [herd.id async for herd in collar.ranch.list_herds()] == ["herd"]

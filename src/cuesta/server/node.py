@@ -68,6 +68,7 @@ class Node:
         self.directory = Directory(database, ranches, peers, tasks)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
         self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
+        self.get_running_duration = self._loop_monitor.get_running_duration
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock
         )

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from math import inf
 
 from cuesta.server.membership.peers import HEARTBEAT_TIMEOUT_S
 from cuesta.server.observability.logs import logger
@@ -22,6 +23,7 @@ class LoopMonitor:
         self._get_queue_length = get_queue_length
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
+        self._resumed_at = -inf
 
     async def record_tick(self) -> None:
         now = time.monotonic()
@@ -32,9 +34,15 @@ class LoopMonitor:
         self.is_overloaded = self.mean_queue_length > OVERLOAD_QUEUE_LENGTH
         self._ticked_at = now
 
+    def get_running_duration(self) -> float:
+        """Return the seconds since the latest pause ended."""
+        now = time.monotonic()
+        self.detect_pause(now)
+        return now - self._resumed_at
+
     def detect_pause(self, now: float) -> None:
         """Call before using ranch state: a resumed process can read requests before its timers run."""
         if now - self._ticked_at > HEARTBEAT_TIMEOUT_S:
             logger.warning("node_resumed", pause_s=round(now - self._ticked_at, 3))
-            self._ticked_at = now
+            self._ticked_at = self._resumed_at = now
             self._on_pause()

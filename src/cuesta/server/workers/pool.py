@@ -25,6 +25,7 @@ from cuesta.server.observability.logs import logger
 from cuesta.server.workers import notifier
 from cuesta.server.workers.channel import Channel, ChannelError
 from cuesta.server.workers.fork_server import ForkServer
+from cuesta.server.workers.stalled_writes import refuse_stalled_write
 from cuesta.server.workers.urgency import detect_urgency
 
 HEALTH_CHECK_INTERVAL_S = 1.0
@@ -156,6 +157,7 @@ class WorkerPool:
         self._node.interactive_request_count += is_interactive
         try:
             is_urgent, receive = await detect_urgency(scope, receive)
+            refuse_stalled_write(scope, self._node.get_running_duration())
             worker = self._urgent_worker if is_urgent else worker
             await worker.relay_request(ranch_id, scope, receive, send)
         except HttpError as error:
