@@ -1,0 +1,63 @@
+# How does a multicast frame hit a window of 40 ms?
+
+Group delivery needs a frame to leave a chosen gateway within about 20 ms of a chosen time. Every extra 50 ms of window adds
+15% to the energy of a report at SF7. Both servers had to be shown to do that before the backend could rely on it.
+
+## Method
+
+The Things Stack 3.36.2 and ChirpStack 4.20.2, built [as before](real-network-servers.md) except that ChirpStack needed no change,
+with Gateway Bridge 4.1.2 and Mosquitto. They ran on loopback at load averages of 15 to 28 on 8 cores. Two simulated packet forwarders
+recorded each request: its arrival, its time, its channel and its bytes. **No real concentrator was involved**, so "error" is
+the difference between the requested time and the time that the forwarder was told. All trials used EU868.
+
+## Options
+
+| Server and path | Frames | Result |
+|---|---|---|
+| The Things Stack, multicast device, GPS gateway, pushed 3 s ahead | 40 | All at the chosen gateway with no error. They arrived 2.72 s ahead (median), and at least 0.79 s ahead. A push took 30 ms (median). |
+| The same without GPS, no delay on the backhaul | 7 | 2.5 to 10.5 ms early |
+| The same, with the last uplink delayed by 50 ms; by 200 ms | 7; 7 | 52 ms early; 202 ms early |
+| ChirpStack's multicast queue, `GPS_TIME` | 15 | **All arrived after their own time**, by 0.07 to 1.06 s. The time itself was 5.006 to 5.053 s after the request. |
+| ChirpStack's multicast queue, `DELAY` | 15 | Sent 0.07 to 1.03 s after the request |
+| The gateway's MQTT command topic, published 3 s ahead | 40 | All at the chosen gateway with no error, at least 2.97 s ahead. The gateway's acknowledgement took 5 ms (median). |
+
+ChirpStack stores one value as both the time to emit an item and the time to dispatch it, so no margin can make `GPS_TIME` early enough.
+`DELAY` would need a window of a second. Class B groups were not tried: by the source they are dispatched ahead, but the server
+picks the ping slot, and a group has one set of gateways for all its frames.
+
+So The Things Stack is used through its API, and ChirpStack is bypassed through its broker. That costs an MQTT account, and one
+error line in ChirpStack's log for each frame, because it sees the acknowledgement of a downlink that it did not send. In return,
+ChirpStack stores nothing, and a gateway's refusal is known at once.
+
+Without GPS, the error equals the delay of one uplink on the backhaul, which on a cellular link exceeds the tolerance. The server also dropped
+every frame until the gateway had acknowledged five downlinks. Only gateways whose uplinks carry GPS time are therefore used.
+
+## Who owns the frame counter?
+
+The design had each owner reserve counters durably. Normally the server assigns them, which a collar that sleeps through most
+frames could only track loosely. With `skip_payload_crypto_override`, The Things Stack takes the counter and the ciphertext from the
+push, and accepted counters from 130,000,000 in steps of 70,000. On the MQTT path the whole frame is ours. The counter can then be a function of time:
+nothing is reserved, a restore loses nothing, and a replayed frame is invalid in every other window. Neither server learns the application key.
+
+## Other behaviour of The Things Stack
+
+| Trial | Observed |
+|---|---|
+| Pushed 2.4 s; 2.7 s; 10 s ahead | Refused; sent; passed to the gateway 5.1 s ahead |
+| A repeated counter | Refused |
+| A second frame 0.3, 0.5 or 0.8 s after the first; 1.2 s after it | Accepted and never sent; sent. The first model lacked this rule. |
+| Four frames 1.2 s apart, pushed together | All sent |
+| Two frames pushed in reverse order of time | The earlier one is accepted and never sent. |
+| Two sessions overlap on one gateway | The later push is accepted and never sent. |
+| Two gateways with different `group_index` | Both transmit at the same time. |
+| A key without any one of the four rights | The adapter and `check` both say so. |
+
+Wrong guesses: a session with no `keys` at all is refused by the Application Server, and a key id by the Network Server. An empty key id satisfies both.
+
+## The simulator
+
+Simulated collars verify the real MIC and decrypt the real ciphertext, so a run tests the adapters' keys and counters too.
+The simulated broker is 110 lines of our own. The library amqtt would add eight packages to every production install, and the simulator needs no routing.
+
+An empty window is not an event. A collar lists its windows when it transmits, a frame looks its members up by address, and the receiver's time is
+charged at the next uplink. Without group firmware, every gateway frame and confirmation time stayed identical on one cell each of `dawn`, `field` and `storm`.
