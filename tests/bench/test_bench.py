@@ -42,7 +42,7 @@ async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed(opti
     assert report["violations"] == []
     assert [name for name in report["phases"][0]["services"] if "backend" in name] == ["backend-1"]
     assert len(report["timeline"]) == 4
-    assert report["slow_path_count"] == 0
+    assert report["phases"][0]["operations"]["release"]["success_count"] > 0
 
 
 async def test_a_running_cluster_is_reached_although_one_of_its_urls_is_down(tmp_path):

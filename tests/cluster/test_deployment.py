@@ -15,8 +15,8 @@ from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, write_service_files
 from cuesta.deploy.hosts.checks import list_untested_packages
-from cuesta.deploy.hosts.installation import remove_other_releases, validate_host_directory
-from cuesta.deploy.hosts.rendering import write_deployment
+from cuesta.deploy.hosts.installation import HOST_LINE_PATTERN, remove_other_releases, validate_host_directory
+from cuesta.deploy.hosts.rendering import remove_added_host, write_deployment
 from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program
@@ -37,6 +37,29 @@ def test_second_render_keeps_the_secrets(tmp_path):
     write_deployment(HOSTS, tmp_path, 443)
     with pytest.raises(ClusterError, match="holds the certificate of hosts"):
         write_deployment(HOSTS[::-1], tmp_path, 443)
+    assert read_files(tmp_path) == initial_files
+
+
+def test_adding_a_backend_host_changes_only_lines_that_the_other_hosts_reload(tmp_path):
+    write_deployment(HOSTS, tmp_path, 443)
+    initial_files = read_files(tmp_path)
+    added_directory = write_deployment([*HOSTS, "127.0.1.4"], tmp_path, 443)[3]
+    assert [path.name for path in added_directory.rglob("*.service")] == ["cuesta-backend.service"]
+    assert added_directory in write_deployment(HOSTS, tmp_path, 443)
+    changed_files = {
+        path: text
+        for path, text in initial_files.items()
+        if path.read_text() != text and not path.match("host*.json")
+    }
+    assert {path.name for path in changed_files} == {"nginx.conf", "patroni.yml"}
+    for path, text in changed_files.items():
+        assert "127.0.1.4" in path.read_text()
+        assert HOST_LINE_PATTERN.sub(b"", path.read_bytes()) == HOST_LINE_PATTERN.sub(b"", text.encode())
+
+    with pytest.raises(ClusterError, match="only a host without a database"):
+        remove_added_host(HOSTS[0], tmp_path)
+    remove_added_host("127.0.1.4", tmp_path)
+    write_deployment(HOSTS, tmp_path, 443)
     assert read_files(tmp_path) == initial_files
 
 
@@ -74,6 +97,7 @@ def test_each_secret_is_only_in_private_files_of_the_services_that_use_it(tmp_pa
     files = read_files(tmp_path / HOSTS[0]) | read_files(tmp_path / "network-server")
     expected_services = dict.fromkeys(secrets, ("backend",)) | {
         "database_password": ("backend", "database"),
+        "webhook_token": ("backend", "ingress"),
         "superuser_password": ("database",),
         "replication_password": ("database",),
     }

@@ -1,58 +1,84 @@
+"""The order in which webhooks are served and shed, and the credit that a node grants."""
+
 import asyncio
+import time
 
-import pytest
-
-from cuesta.server.http.asgi import HttpError
-from cuesta.server.overload import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, MAX_QUEUED_PER_RANCH
-from cuesta.server.webhooks.admission import AdmissionQueue, Webhook
-from cuesta.server.webhooks.pacing import BatchPacer
-
-
-def create_queue(handled):
-    return AdmissionQueue(handled.extend, BatchPacer(0, lambda: False))
+from cuesta.lorawan.events import Join
+from cuesta.server import overload
+from cuesta.server.webhooks.admission import Admission
+from cuesta.server.webhooks.outcomes import OutcomeCounts
+from cuesta.server.webhooks.queue import WebhookQueue
+from cuesta.server.webhooks.webhook import Priority, Webhook
 
 
-def add_webhooks(queue, ranch_id, count):
-    webhooks = [Webhook(ranch_id, b"", b"", b"%d" % index, False, print) for index in range(count)]
+def add_webhooks(queue, count, priority=Priority.IDLE, ranch_id="north", arrived_at=0.0):
+    webhooks = [
+        Webhook(ranch_id, Join(f"{index:016X}"), priority, print, arrived_at) for index in range(count)
+    ]
     for webhook in webhooks:
         queue.add_webhook(webhook)
     return webhooks
 
 
-async def wait_until_empty(queue):
-    while queue.length:  # noqa: ASYNC110 - The queue has no event.
-        await asyncio.sleep(0)
+def test_a_higher_priority_is_served_first():
+    queue = WebhookQueue(print)
+    for priority in Priority:
+        add_webhooks(queue, 1, priority)
+    assert [webhook.priority for webhook in queue.take_webhooks(10)] == sorted(Priority, reverse=True)
+
+
+def test_a_flood_from_one_ranch_does_not_delay_another():
+    queue = WebhookQueue(print)
+    flood = add_webhooks(queue, 1000)
+    [quiet] = add_webhooks(queue, 1, ranch_id="south")
+    assert queue.take_webhooks(3) == [flood[0], quiet, flood[1]]
+
+
+def test_a_receipt_displaces_a_report_from_a_full_queue():
+    shed = []
+    queue = WebhookQueue(shed.append)
+    reports = add_webhooks(queue, overload.MAX_QUEUE_LENGTH)
+    receipts = add_webhooks(queue, 1, Priority.DURABLE, "south")
+    copies = add_webhooks(queue, 1, Priority.COPY)
+    assert shed == [reports[0], *copies]
+    assert queue.take_webhooks(1) == receipts
+
+
+def test_the_timeout_is_short_only_while_webhooks_are_shed():
+    shed = []
+    queue = WebhookQueue(shed.append)
+    first = add_webhooks(queue, 1)
+    add_webhooks(queue, 1, Priority.DURABLE)
+    queue.shed_late_webhooks(0.9)
+    assert shed == []
+    second = add_webhooks(queue, 1, arrived_at=1.0)
+    queue.shed_late_webhooks(1.05)
+    queue.shed_late_webhooks(1.15)
+    assert shed == first + second
+    add_webhooks(queue, 1, arrived_at=1.7)
+    queue.shed_late_webhooks(2.6)
+    assert (shed, queue.length) == (first + second, 2)
 
 
 async def test_other_tasks_go_ahead_of_queued_webhooks():
     handled = []
-    queue = create_queue(handled)
-    webhooks = add_webhooks(queue, "", 2000)
+    admission = Admission(handled.extend, OutcomeCounts(), 0.0)
+    webhooks = add_webhooks(admission, 2000)
     for _ in range(5):  # The database round trips of an edit.
         await asyncio.sleep(0)
-    assert 0 < len(handled) <= 5 * MAX_BATCH_SIZE
-    await wait_until_empty(queue)
+    assert 0 < len(handled) <= 5 * overload.MAX_BATCH_SIZE
+    while admission.queue.length:  # noqa: ASYNC110 - The queue has no event.
+        await asyncio.sleep(0)
     assert handled == webhooks
 
 
-async def test_one_ranch_cannot_fill_the_queue():
-    handled = []
-    queue = create_queue(handled)
-    add_webhooks(queue, "flood", MAX_QUEUED_PER_RANCH)
-    with pytest.raises(HttpError, match=f"{MAX_QUEUED_PER_RANCH} of them for this URL"):
-        add_webhooks(queue, "flood", 1)
-    add_webhooks(queue, "quiet", 1)
-    await wait_until_empty(queue)
-    assert handled[-1].ranch_id == "quiet"
-
-
-async def test_a_full_queue_refuses_until_it_drains():
-    handled = []
-    queue = create_queue(handled)
-    add_webhooks(queue, "", MAX_QUEUE_LENGTH)
-    with pytest.raises(HttpError, match=f"{MAX_QUEUE_LENGTH} webhooks are queued"):
-        add_webhooks(queue, "ranch", 1)
-    await wait_until_empty(queue)
-    add_webhooks(queue, "ranch", 1)
-    await wait_until_empty(queue)
-    assert len(handled) == MAX_QUEUE_LENGTH + 1
+async def test_credit_falls_while_the_queue_stands_and_returns_afterwards():
+    admission = Admission(print, OutcomeCounts(), 0.0)
+    add_webhooks(admission, 1000, Priority.DURABLE, arrived_at=time.monotonic())
+    for _ in range(20):
+        admission.adjust_pace()
+    assert admission.credit == overload.MIN_CREDIT
+    admission.queue.take_webhooks(1000)
+    for _ in range(100):
+        admission.adjust_pace()
+    assert admission.credit == overload.MAX_CREDIT

@@ -7,7 +7,7 @@ async def test_no_gateway_is_judged_until_collars_have_reported_after_an_outage_
     storage, clock = AsyncMock(), Mock()
     monkeypatch.setattr("cuesta.server.gateways.links.links", storage)
     ranches = Mock(gateways={}, list_owned=lambda: [Mock(ranch_id="north")])
-    gateway_links = GatewayLinks(Mock(), ranches, clock)
+    gateway_links = GatewayLinks(Mock(), ranches, AsyncMock(), clock)
     monkeypatch.setattr("cuesta.server.gateways.links.time", Mock(monotonic=clock.get_time))
     for now in [*range(0, 361, 30), *range(3600, 3961, 30)]:
         clock.get_time.return_value = now

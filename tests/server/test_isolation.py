@@ -68,7 +68,7 @@ async def list_workers(node):
 
 
 async def test_webhooks_that_stall_in_their_body_use_no_capacity(harness, collar, start_request):
-    for _ in range(3200):  # The load balancer admits 3,072 for up to two nodes.
+    for _ in range(6200):  # The load balancer admits 6,144.
         await start_request(harness.cluster.url, collar.path, 100, "wrong")
     await asyncio.sleep(0.2)
     assert await collar.send_uplink() == 204
@@ -77,19 +77,6 @@ async def test_webhooks_that_stall_in_their_body_use_no_capacity(harness, collar
 async def test_a_webhook_without_a_token_is_refused_before_its_body(node, collar, start_request):
     reader, _ = await start_request(node.url, collar.path, 100, "wrong")
     assert " 401 " in await read_response_head(reader)
-
-
-async def test_a_webhook_in_several_packets_takes_the_fast_path(harness, node, collar, start_request):
-    key, body = ("cuesta_slow_path_webhooks_total",), collar.build_uplink()
-    expected_count = (await harness.get_metrics(node))[key]
-    reader, writer = await start_request(
-        node.url, collar.path, len(body), harness.cluster.secrets.webhook_token
-    )
-    for part in (body[:500], body[500:]):
-        await asyncio.sleep(0.02)
-        writer.write(part)
-    assert " 204 " in await read_response_head(reader)
-    assert (await harness.get_metrics(node))[key] == expected_count
 
 
 @pytest.mark.parametrize("is_direct", [True, False])

@@ -1,4 +1,4 @@
-"""The webhook route of two healthy nodes behind nginx."""
+"""The webhook route of two healthy nodes behind nginx and an ingress."""
 
 import asyncio
 import random
@@ -9,13 +9,15 @@ from importlib.resources import files
 
 import pytest
 import pytest_asyncio
+from websockets.asyncio.client import connect
+from websockets.exceptions import InvalidStatus
 
 from cuesta.cluster.tasks import wait_until
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.http.protocol import WEBHOOK_HEAD
-from cuesta.server.membership.peers import HEARTBEAT_PATH
+from cuesta.server.connections.messages import INGRESS_PATH
+from cuesta.server.node import PEER_PATH
 from cuesta.server.overload import MAX_WAITING_WEBHOOKS_PER_RANCH
 from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
 from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
@@ -44,7 +46,7 @@ async def count_webhooks(harness, outcome):
     return sum(each.get(("cuesta_webhooks_total", outcome), 0) for each in metrics)
 
 
-async def test_nginx_routes_every_ranch_to_its_owner(harness, collar):
+async def test_the_ingress_routes_every_ranch_to_its_owner(harness, collar):
     forwarded_count = await count_webhooks(harness, "forwarded")
     for each in [collar, *[await harness.create_collar() for _ in range(12)]]:
         await each.confirm_new_edit()
@@ -201,43 +203,39 @@ async def test_an_unregistered_device_is_ignored(harness):
         ("/v1/webhooks/chirpstack", "webhook_token", 1, 404, "CUESTA_NETWORK_SERVER is tts"),
         ("/v1/webhooks/tts", "webhook_token", MAX_WEBHOOK_BYTES, 400, "not a JSON message"),
         ("/v1/webhooks/tts", "webhook_token", MAX_WEBHOOK_BYTES + 1, 413, str(MAX_WEBHOOK_BYTES)),
-        (HEARTBEAT_PATH, "webhook_token", 1, 401, "node token"),
-        ("/internal/ranch-view", "admin_token", 1, 401, "node token"),
-        ("/internal/collars", "node_token", 2, 400, "Expected `str`"),
     ],
 )
 async def test_a_bad_request_is_refused_with_its_cause(harness, path, token_name, body_bytes, status, cause):
     token = getattr(harness.cluster.secrets, token_name)
-    response = await harness.post(harness.cluster.nodes[0].url + path, b"[" * body_bytes, token)
-    assert (response.status, response.get_header("Content-Type")) == (status, "application/problem+json")
-    assert cause in (await response.json())["detail"]
+    for url in (harness.cluster.nodes[0].url, harness.cluster.webhook_url):
+        response = await harness.post(url + path, b"[" * body_bytes, token)
+        assert (response.status, response.get_header("Content-Type")) == (status, "application/problem+json")
+        assert cause in (await response.json())["detail"]
 
 
-async def test_split_pipelined_and_chunked_requests_share_a_connection_and_keep_their_order(harness, collar):
-    await collar.receive_version(await collar.save_edit())
-    body = collar.build_uplink()  # Its response waits for a commit.
-    token = harness.cluster.secrets.webhook_token
-    head = f"POST {collar.path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n".encode()
-    head += b"Content-Type: application/json\r\n"
-    webhook = head + b"Content-Length: %d\r\n\r\n%s" % (len(body), body)
-    malformed = head + b"Content-Length: 1\r\n\r\n{"
-    assert WEBHOOK_HEAD.match(webhook)
-    writes_and_statuses = [
-        ([webhook, malformed], [204, 400]),
-        ([webhook + malformed], [204, 400]),
-        ([webhook[:40], webhook[40:-10], webhook[-10:]], [204]),
-        ([head + b"Content-Length: %d\r\n\r\n" % len(webhook), webhook], [400]),  # A body, not a request.
-        ([head + b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)], [204]),
-        ([head + b"Content-Length: 0\r\n\r\n"], [400]),
-        ([webhook, b"GET /healthz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n"], [204, 200]),
-    ]
-    reader, writer = await asyncio.open_connection(*collar.list_nodes()[0].endpoint.address.split(":"))
-    for data in (data for writes, _ in writes_and_statuses for data in writes):
-        writer.write(data)
-        await asyncio.sleep(0.002)
-    statuses = re.findall(rb"HTTP/1.1 (\d+)", await reader.read())
-    writer.close()
-    assert list(map(int, statuses)) == [status for _, expected in writes_and_statuses for status in expected]
+@pytest.mark.parametrize(
+    ("path", "token_name"), [(PEER_PATH, "webhook_token"), (INGRESS_PATH, "admin_token")]
+)
+async def test_a_connection_requires_the_token_of_its_role(harness, path, token_name):
+    headers = {"Authorization": f"Bearer {getattr(harness.cluster.secrets, token_name)}"}
+    with pytest.raises(InvalidStatus, match="403"):
+        await connect(
+            f"ws://{harness.cluster.nodes[0].endpoint.address}{path}", additional_headers=headers, proxy=None
+        )
+
+
+async def test_the_ingress_learns_the_ranch_of_a_collar_whose_url_names_another(harness, collar):
+    while (neighbour := await harness.create_collar()).list_nodes()[0] is collar.list_nodes()[0]:
+        pass
+    collar.path = neighbour.path
+
+    async def is_routed_to_the_owner():
+        forwarded_count = await count_webhooks(harness, "forwarded")
+        assert await collar.send_uplink() == 204
+        return await count_webhooks(harness, "forwarded") == forwarded_count
+
+    assert not await is_routed_to_the_owner()
+    await wait_until("the webhook is not forwarded", is_routed_to_the_owner)
 
 
 async def test_alert_rules_use_only_exported_metrics(harness, collar):

@@ -15,9 +15,10 @@ from cuesta.protocol.collar import Collar
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
-from cuesta.server.membership.ring import HashRing
+from cuesta.server.membership.placement import rank_nodes
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.world.messages import QueueResponse
+from tests.support.cluster import connect_database
 from tests.support.fences import CENTER, KEY
 from tests.support.uplinks import encode_uplink_copies
 
@@ -64,6 +65,20 @@ class Harness:
             await self.wait_for_metric(node, ("cuesta_store_available",), 1)
             await self.wait_for_metric(node, ("cuesta_peer_up", peer.endpoint.address), 1)
 
+        async def does_ingress_reach_all():
+            response = await self.http.get(f"{self.cluster.webhook_url}/readyz").build().send()
+            return len((await response.json()).get("nodes", [])) == len(self.cluster.nodes)
+
+        await wait_until("the ingress reaches every node", does_ingress_reach_all)
+
+    async def wait_until_placed(self, ranch_id):
+        """Wait until every node has a placement table with the ranch."""
+        query = "SELECT version FROM placement WHERE convert_from(cells, 'UTF8')::jsonb ? $1"
+        async with connect_database(self.cluster.database.url) as connection:
+            version = await wait_until("the ranch is placed", lambda: connection.fetchval(query, ranch_id))
+        for node in self.cluster.nodes:
+            await self.wait_for_metric(node, ("cuesta_placement_version",), version)
+
     @contextlib.asynccontextmanager
     async def inject_fault(self, action, node=None):
         """Apply a fault to a backend node, or else to the database, for the duration of the block."""
@@ -89,9 +104,9 @@ class ScriptedCollar:
         self._edit_count = 0
 
     def list_nodes(self):
-        """Return the backend nodes: the ranch's owner, its standby, then the others."""
+        """Return the ranch's owner, its standby, then the others. So few collars never move."""
         nodes = {node.endpoint.address: node for node in self._harness.cluster.nodes}
-        return [nodes[address] for address in HashRing(nodes).find_nodes(self.ranch_id, len(nodes))]
+        return [nodes[address] for address in rank_nodes(self.ranch_id, nodes)]
 
     async def save_edit(self):
         self._edit_count += 1
@@ -151,6 +166,8 @@ async def start_harness(directory, node_count, partitionable=False, clock=None, 
         async with (
             LocalCluster(clock.configure_nodes(config) if clock else config) as harness.cluster,
             CuestaClient(harness.cluster.urls, harness.cluster.secrets.admin_token) as harness.client,
-            ClientBuilder().build() as harness.http,
+            ClientBuilder()
+            .add_root_certificate_pem(harness.cluster.context.identity.authority.encode())
+            .build() as harness.http,
         ):
             yield harness

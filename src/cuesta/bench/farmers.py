@@ -18,6 +18,8 @@ from cuesta.simulator.run.errors import SimulationError
 from cuesta.simulator.scenario import EditWave
 from cuesta.simulator.world.fence_shapes import draw_new_ring
 
+_REGISTRATION_BATCH_SIZE = 5000
+
 Reply = TypeVar("Reply")
 
 
@@ -112,11 +114,13 @@ class Farmers:
             {"dev_eui": each.collar.dev_eui, "herd_id": each.herd.herd_id, "key": each.key.hex()}
             for each in ranch.devices
         ]
-        result = await self._call_api("POST", ranch, "/collars", _Registration, {"collars": collars})
-        if result.created_count != len(ranch.devices):
-            raise SimulationError(
-                f"ranch {ranch.ranch_id} remains from an earlier run; choose another --seed"
-            )
+        for start in range(0, len(collars), _REGISTRATION_BATCH_SIZE):
+            batch = collars[start : start + _REGISTRATION_BATCH_SIZE]
+            result = await self._call_api("POST", ranch, "/collars", _Registration, {"collars": batch})
+            if result.created_count != len(batch):
+                raise SimulationError(
+                    f"ranch {ranch.ranch_id} remains from an earlier run; choose another --seed"
+                )
 
     async def _save_edit(self, herd: Herd) -> None:
         ring = draw_new_ring(EditWave(), herd.center, PROJECTION, self._stream)

@@ -12,7 +12,7 @@ from cuesta.lorawan.regions import EU868, Channel
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Fence
-from cuesta.protocol.report import decode_report
+from cuesta.protocol.report import Containment, decode_report
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.projection import Position, Projection
@@ -62,16 +62,19 @@ class Device:
     uplink_scheduled_at: float = 0.0  # On the generator's monotonic clock.
     acknowledged_version: int = 0  # The highest in an uplink that the backend answered with 2xx.
 
-    def build_report(self, now: float, stream: Random) -> tuple[bytes, int]:
-        """Return the next uplink's payload, and the version of its new receipt or else 0."""
+    def build_report(self, now: float, stream: Random) -> tuple[bytes, int, bool]:
+        """Return the next payload, the version of its new receipt or else 0, and whether it has an escape."""
         x, y = (center + HERD_RADIUS_M * (stream.random() - 0.5) for center in self.herd.center)
+        is_outside = stream.random() < plan.ESCAPES_PER_REPORT
+        position = PROJECTION.to_point((x + is_outside * RANCH_RADIUS_M, y))
         self.collar.advance_time(now)
-        payload = self.collar.build_report(PROJECTION.to_point((x, y)), 100 - self.frame_counter % 50)
+        payload = self.collar.build_report(position, 100 - self.frame_counter % 50)
         self.frame_counter += 1
-        if self.collar.flash.active.version == self.acknowledged_version:
-            return payload, 0
-        active = decode_report(payload).active
-        return payload, active.receipt.version if active and active.receipt.tag else 0
+        is_acknowledged = self.collar.flash.active.version == self.acknowledged_version
+        if (is_acknowledged and not is_outside) or (active := decode_report(payload).active) is None:
+            return payload, 0, False
+        version = active.receipt.version if active.receipt.tag and not is_acknowledged else 0
+        return payload, version, active.containment is Containment.ESCAPED
 
 
 class Fleet:
@@ -83,6 +86,7 @@ class Fleet:
         self._traffic = traffic
         self._stream = stream
         self._reports: list[tuple[float, str]] = []  # A heap of times and DevEUIs, with outdated entries.
+        self._shared_gateways: dict[int, Gateway] = {}  # By cell index.
         for ranch_plan in ranch_plans:
             self._add_ranch(ranch_plan)
 
@@ -128,9 +132,12 @@ class Fleet:
             )
             for index in range(max(1, round(ranch_plan.collar_count / plan.COLLARS_PER_GATEWAY)))
         ]
+        shared_gateway = self._shared_gateways.setdefault(ranch_plan.cell_index, gateways[0])
         ranch = SyntheticRanch(ranch_plan.ranch_id, gateways)
         herd_count = max(1, round(ranch_plan.collar_count / plan.HERD_SIZE))
         herds = [self._create_herd(ranch, index) for index in range(herd_count)]
+        if shared_gateway not in gateways:
+            herds[0].gateways[-1] = shared_gateway
         for index in range(ranch_plan.collar_count):
             dev_eui, key = f"{ranch_plan.first_dev_eui + index:016X}", self._stream.randbytes(KEY_BYTES)
             is_protocol_1 = self._stream.random() < traffic.protocol_1_fraction

@@ -13,6 +13,8 @@ from functools import partial
 from http import HTTPStatus
 from random import Random
 
+from msgspec import structs
+
 from cuesta.bench import plan
 from cuesta.bench.farmers import Farmers
 from cuesta.bench.fleet import Device, Fleet
@@ -47,6 +49,7 @@ class GeneratorResult:
 class _Uplink:
     device: Device
     version: int  # The one that it acknowledges.
+    is_durable: bool  # It has a new receipt or an escape.
     is_answered: bool = False
     failure_count: int = 0
 
@@ -71,6 +74,7 @@ class Generator:
         self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
         self._next_api_call_s = 0.0  # On the fleet's clock.
+        self._queue_delay_s = 0.0
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
         try:
@@ -81,20 +85,36 @@ class Generator:
 
     async def register_fleet(self, target: Target) -> None:
         self._pool = HttpPool(
-            target.urls, target.webhook_token, math.ceil(self._share * MAX_CONNECTION_COUNT)
+            target.webhook_urls, target.webhook_token, math.ceil(self._share * MAX_CONNECTION_COUNT)
         )
         transport = Transport(target.urls, target.admin_token, RetryPolicy(wait_for_queue=True), None)
         self._farmers = Farmers(transport, self._fleet, self._stream)
         await self._farmers.register_fleet(self._traffic.pending_fraction)
         self._fleet.start_reports()
+        self._expiry_task = asyncio.create_task(self._expire_requests())
 
-    async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
-        """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
+    async def announce_gateways(self) -> None:
+        """Send one uplink per herd. A backend in service already knows which ranches share a gateway."""
+        self._start_measurement(time.monotonic())
+        for device in {device.herd: device for device in self._fleet.devices.values()}.values():
+            self._send_uplink(device, time.monotonic())
+            device.open_window = None
+            await asyncio.sleep(TICK_S / self._share)
+        await self._wait_for_responses()
+
+    async def set_queue_delay(self, delay_s: float) -> None:
+        """Delay the responses of the queue API, like a slow network server."""
+        self._queue_delay_s = delay_s
+
+    def _start_measurement(self, started_at: float) -> None:
         self._result = GeneratorResult(
             {operation: Samples(started_at) for operation in OPERATIONS}, Counter()
         )
         self._epoch = time.time() + started_at - time.monotonic()
-        self._expiry_task = asyncio.create_task(self._expire_requests())
+
+    async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
+        """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
+        self._start_measurement(started_at)
         async with asyncio.TaskGroup() as self._api_calls:
             for index, rate in enumerate(load.rates):
                 initial_cpu_time_s, phase_start = (
@@ -149,8 +169,8 @@ class Generator:
 
     def _send_uplink(self, device: Device, scheduled_at: float) -> None:
         device.uplink_scheduled_at, now = scheduled_at, self._publish_time(device)
-        payload, version = device.build_report(now, self._stream)
-        on_end = partial(self._record_copy, _Uplink(device, version))
+        payload, version, is_escaped = device.build_report(now, self._stream)
+        on_end = partial(self._record_copy, _Uplink(device, version, is_durable=version > 0 or is_escaped))
         target, bodies = self._server.receive_uplink(device, payload, now)
         for body in bodies:
             self._pool.post(target, body, scheduled_at, on_end)
@@ -172,7 +192,7 @@ class Generator:
         if request.items:
             self._result.samples["enqueue"].record_success(device.uplink_scheduled_at, time.monotonic())
             self._send_downlink(device, time.monotonic())
-        return response
+        return structs.replace(response, delay_s=self._queue_delay_s)
 
     def _record_webhook(self, status: int, scheduled_at: float) -> None:
         if status == HTTPStatus.NO_CONTENT:
@@ -183,13 +203,16 @@ class Generator:
 
     def _record_copy(self, uplink: _Uplink, status: int, scheduled_at: float) -> None:
         self._record_webhook(status, scheduled_at)
+        operations: tuple[Operation, ...] = ("uplink", "receipt") if uplink.is_durable else ("uplink",)
         if status != HTTPStatus.NO_CONTENT:
             uplink.failure_count += 1
             if uplink.failure_count == self._traffic.copy_count:
-                self._result.samples["uplink"].record_failure(scheduled_at)
+                for operation in operations:
+                    self._result.samples[operation].record_failure(scheduled_at)
         elif not uplink.is_answered:
             uplink.is_answered = True
-            self._result.samples["uplink"].record_success(scheduled_at, time.monotonic())
+            for operation in operations:
+                self._result.samples[operation].record_success(scheduled_at, time.monotonic())
             if uplink.version > uplink.device.acknowledged_version:
                 uplink.device.acknowledged_version = uplink.version
                 self._result.confirmation_count += 1

@@ -16,12 +16,15 @@ COLLARS_PER_RANCH = 1_000_000 / 2400
 COLLARS_PER_GATEWAY = 1_000_000 / 7000
 RANCH_SIZE_SIGMA = 0.7
 HERD_SIZE = 110
+RANCHES_PER_CELL = 3  # Neighbours that share a gateway.
 
 RECEPTION_COUNT = 3  # Gateways that hear each uplink.
 TRANSFER_INTERVAL_S = 30
 IDLE_INTERVAL_S = 300
 EDITS_PER_HERD_SECOND = 0.5 / 1800  # Farmers move half of the herds in half an hour.
 READS_PER_EDIT = 10
+ESCAPES_PER_REPORT = 0.0005
+RELEASE_INTERVAL_S = 1.0  # In real time, between the emergency releases of one small ranch.
 
 
 class Mix(StrEnum):
@@ -37,7 +40,7 @@ class Traffic:
     dialect: Dialect = Dialect.TTS
     is_deduplicated: bool = True  # Otherwise each gateway's copy is a webhook.
     max_downlinks_per_minute: int = 6  # Per gateway; 0 means no limit.
-    protocol_1_fraction: float = 0.5
+    protocol_1_fraction: float = 0.0
     has_ranch_in_url: bool = True
 
     @property
@@ -57,6 +60,7 @@ class RanchPlan:
     ranch_id: str
     first_dev_eui: int
     collar_count: int
+    cell_index: int
 
 
 @dataclass(frozen=True)
@@ -64,6 +68,7 @@ class Target:
     """The cluster under test."""
 
     urls: list[str]
+    webhook_urls: list[str]
     admin_token: str = field(repr=False)
     webhook_token: str = field(repr=False)
 
@@ -74,14 +79,40 @@ class LoadPlan:
     phase_duration_s: int
 
 
-def plan_ranches(collar_count: int, seed: int) -> list[RanchPlan]:
-    """Draw log-normal ranch sizes, largest first. Ids contain `seed`, so runs can share a cluster."""
-    stream = Random(seed)
-    ranch_count = max(1, round(collar_count / COLLARS_PER_RANCH))
+def plan_ranches(
+    collar_count: int, seed: int, ranches_per_cell: int = RANCHES_PER_CELL, large_ranch_size: int = 0
+) -> list[RanchPlan]:
+    """Draw log-normal ranch sizes, largest first. Ids contain `seed`, so runs can share a cluster.
+
+    One further ranch has `large_ranch_size` of the collars, unless that is 0.
+    """
+    stream, drawn_count = Random(seed), collar_count - large_ranch_size
+    ranch_count = max(1, round(drawn_count / COLLARS_PER_RANCH))
     weights = [stream.lognormvariate(0, RANCH_SIZE_SIGMA) for _ in range(ranch_count)]
-    sizes = sorted(apportion_count(collar_count, weights), reverse=True)
+    sizes = sorted(filter(None, [large_ranch_size, *apportion_count(drawn_count, weights)]), reverse=True)
+    positions = stream.sample(range(len(sizes)), len(sizes))
     # The first byte marks a locally administered EUI, which no manufactured device has.
     return [
-        RanchPlan(f"bench{seed}-{index}", int(f"02{seed:04X}{index:04X}000000", 16), size)
+        RanchPlan(
+            f"bench{seed}-{index}",
+            int(f"02{seed:04X}{index:04X}000000", 16),
+            size,
+            positions[index] // ranches_per_cell,
+        )
         for index, size in enumerate(sizes)
     ]
+
+
+def split_ranches(ranches: list[RanchPlan], max_share_count: int) -> list[list[RanchPlan]]:
+    """Divide whole cells into shares with about equal numbers of collars."""
+    cells: dict[int, list[RanchPlan]] = {}
+    for ranch in ranches:
+        cells.setdefault(ranch.cell_index, []).append(ranch)
+    shares: list[list[RanchPlan]] = [[] for _ in range(min(max_share_count, len(cells)))]
+    for cell in sorted(cells.values(), key=_count_collars, reverse=True):
+        min(shares, key=_count_collars).extend(cell)
+    return shares
+
+
+def _count_collars(ranches: list[RanchPlan]) -> int:
+    return sum(ranch.collar_count for ranch in ranches)

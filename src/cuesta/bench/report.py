@@ -38,11 +38,11 @@ class BenchReport:
     timeline: list[Summary]  # Webhooks, for each second of scheduled time.
     enqueue_timeline: list[Summary]
     failure_statuses: dict[int, int]
-    slow_path_count: int | None  # Webhooks that missed the nodes' fast path.
     queue_request_count: int
     confirmation_count: int
     max_generator_cpu_cores: float  # Near 1, the generator limited the run.
     violations: list[str]
+    slow_path_count: int = 0  # All webhooks take the same path. Released reports have this field.
 
 
 def build_report(
@@ -50,7 +50,6 @@ def build_report(
     load: LoadPlan,
     results: list[GeneratorResult],
     usages: list[dict[str, Usage]],
-    slow_path_count: int | None,
     violations: list[str],
 ) -> BenchReport:
     """`usages` were measured on the empty cluster, before the first phase, and after each phase."""
@@ -98,7 +97,6 @@ def build_report(
         phases=[build_phase(index) for index in range(len(load.rates))],
         timeline=[summarize("webhook", second, 1) for second in range(total_duration_s)],
         enqueue_timeline=[summarize("enqueue", second, 1) for second in range(total_duration_s)],
-        slow_path_count=slow_path_count,
         queue_request_count=sum(result.queue_request_count for result in results),
         failure_statuses=dict(sum((result.failure_statuses for result in results), Counter[int]())),
         confirmation_count=sum(result.confirmation_count for result in results),

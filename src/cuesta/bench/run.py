@@ -3,20 +3,21 @@
 import asyncio
 import contextlib
 import json
-import math
 import os
 import secrets
 import tempfile
 import time
-from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from cuesta.bench.generator import Generator
-from cuesta.bench.plan import LoadPlan, Target, Traffic, plan_ranches
+from cuesta.bench.operator import Operator
+from cuesta.bench.plan import RANCHES_PER_CELL, LoadPlan, Target, Traffic, plan_ranches, split_ranches
 from cuesta.bench.report import BenchReport, build_report
-from cuesta.bench.usage import Usage, count_slow_path_webhooks, measure_usage
+from cuesta.bench.usage import Usage, measure_usage
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.errors import translate_errors
@@ -24,11 +25,11 @@ from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
 START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
-RATE_PER_NGINX_WORKER = 10_000  # About 60% of a core.
-LOAD_BALANCER_NICENESS = -10
 
 # Takes a description of the current step, and the elapsed seconds of load.
 ProgressCallback = Callable[[str, int], None]
+# Runs beside the load. Its last argument is the monotonic time at which that starts.
+Disturbance = Callable[[LocalCluster, WorkerPool[Generator], float], Coroutine[Any, Any, None]]
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,7 @@ class LocalSetup:
     core_count: int | None  # Confines the cluster to this many CPUs, and the generators to the others.
     kill_node_at_s: int | None
     is_encrypted: bool
+    disturb_cluster: Disturbance | None = None
 
 
 @dataclass(frozen=True)
@@ -57,13 +59,16 @@ class BenchOptions:
     load: LoadPlan
     traffic: Traffic
     setup: LocalSetup | RemoteSetup
+    ranches_per_cell: int = RANCHES_PER_CELL
+    large_ranch_size: int = 0
 
 
 async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> BenchReport:
     setup, cluster = options.setup, None
-    ranches = plan_ranches(options.collar_count, options.seed)
-    generator_count = min(options.generator_count, len(ranches))
-    shares = [ranches[index::generator_count] for index in range(generator_count)]
+    ranches = plan_ranches(
+        options.collar_count, options.seed, options.ranches_per_cell, options.large_ranch_size
+    )
+    shares = split_ranches(ranches, options.generator_count)
     cpus = sorted(os.sched_getaffinity(0))
     core_count = setup.core_count if isinstance(setup, LocalSetup) else None
     async with contextlib.AsyncExitStack() as stack:
@@ -91,8 +96,12 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
                 _create_cluster(setup, options, directory, key, ranch_urls, clock)
             )
             os.sched_setaffinity(0, cpus[core_count:])
-            _prioritize_load_balancers(cluster)
-            target = Target(cluster.urls, cluster.secrets.admin_token, cluster.secrets.webhook_token)
+            target = Target(
+                cluster.urls,
+                [cluster.webhook_url],
+                cluster.secrets.admin_token,
+                cluster.secrets.webhook_token,
+            )
         return await _measure_cluster(options, pool, target, cluster, show_progress)
 
 
@@ -112,20 +121,14 @@ def _create_cluster(
         "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
     }
     config = ClusterConfig(
-        directory, setup.node_count, setup.database_node_count, environment, is_encrypted=setup.is_encrypted
+        directory,
+        setup.node_count,
+        setup.database_node_count,
+        environment,
+        is_encrypted=setup.is_encrypted,
+        ingress_worker_count=None,
     )
-    worker_count = math.ceil(max(options.load.rates) / RATE_PER_NGINX_WORKER / config.machine_count)
-    return LocalCluster(replace(clock.configure_nodes(config), load_balancer_worker_count=worker_count))
-
-
-def _prioritize_load_balancers(cluster: LocalCluster) -> None:
-    """In production, the webhooks' load balancer has its own host. Without CPU time it cannot shed load.
-
-    Linux gives each service's session an equal share, and only root can raise it (journal/overload.md).
-    """
-    for load_balancer in cluster.load_balancers:
-        with contextlib.suppress(OSError):
-            Path(f"/proc/{load_balancer.pid}/autogroup").write_text(str(LOAD_BALANCER_NICENESS))
+    return LocalCluster(clock.configure_nodes(config))
 
 
 async def _measure_cluster(
@@ -137,21 +140,28 @@ async def _measure_cluster(
 ) -> BenchReport:
     load = options.load
     duration_s = len(load.rates) * load.phase_duration_s
-    kill_at_s = options.setup.kill_node_at_s if isinstance(options.setup, LocalSetup) else None
+    local_setup = options.setup if isinstance(options.setup, LocalSetup) else None
     usages: list[dict[str, Usage]] = [measure_usage(cluster)]
     show_progress(f"Registering {options.collar_count:,} collars", 0)
     await pool.call_all(Generator.register_fleet, target)
-    started_at = time.monotonic() + START_DELAY_S
-    async with asyncio.TaskGroup() as tasks:
+    async with contextlib.aclosing(Operator(target, options.seed)) as operator, asyncio.TaskGroup() as tasks:
+        await operator.create_release_ranch()
+        await pool.call_all(Generator.announce_gateways)
+        await operator.wait_for_placement()
+        started_at = time.monotonic() + START_DELAY_S
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))
+        releases = tasks.create_task(operator.measure_releases(started_at, duration_s))
+        if cluster and local_setup and local_setup.disturb_cluster:
+            tasks.create_task(local_setup.disturb_cluster(cluster, pool, started_at))
         for elapsed_s in range(duration_s + 1):
             await asyncio.sleep(started_at + elapsed_s - time.monotonic())
             if elapsed_s % load.phase_duration_s == 0:
                 usages.append(measure_usage(cluster))
-            if cluster and elapsed_s == kill_at_s:
+            if cluster and local_setup and elapsed_s == local_setup.kill_node_at_s:
                 await cluster.inject_fault("kill", "backend")
             show_progress("Sending webhooks", elapsed_s)
     show_progress("Verifying every collar", duration_s)
     violations = [each for part in await pool.call_all(Generator.verify_fleet) for each in part]
-    slow_path_count = await count_slow_path_webhooks(cluster)
-    return build_report(options.collar_count, load, generation.result(), usages, slow_path_count, violations)
+    results = generation.result()
+    results[0].samples["release"] = releases.result()
+    return build_report(options.collar_count, load, results, usages, violations)

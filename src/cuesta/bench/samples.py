@@ -3,10 +3,11 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, get_args
 
-Operation = Literal["webhook", "uplink", "enqueue", "edit", "read"]
-OPERATIONS: tuple[Operation, ...] = ("webhook", "uplink", "enqueue", "edit", "read")
+# A `receipt` is an uplink with a new receipt or an escape.
+Operation = Literal["webhook", "uplink", "receipt", "enqueue", "edit", "read", "release"]
+OPERATIONS: tuple[Operation, ...] = get_args(Operation)
 
 _BUCKETS_PER_DOUBLING = 32  # A percentile is rounded up by at most 2.2%.
 _FAILED_BUCKET = 10**6  # A failure counts as an infinite latency.

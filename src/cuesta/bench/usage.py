@@ -1,15 +1,11 @@
-"""Measures the CPU time and memory of a local cluster's services, and its nodes' slow webhooks."""
+"""Measures the CPU time and memory of a local cluster's services."""
 
 import contextlib
-import re
 from dataclasses import dataclass
 
 import psutil
 
 from cuesta.cluster.local import LocalCluster
-from cuesta.deploy.probes import fetch_body
-
-_SLOW_PATH_SAMPLE = re.compile(rb"^cuesta_slow_path_webhooks_total (.+)$", re.MULTILINE)
 
 
 @dataclass
@@ -34,14 +30,3 @@ def measure_usage(cluster: LocalCluster | None) -> dict[str, Usage]:
                     usage.main_cpu_time_s = times.user + times.system
                     usage.main_private_bytes = memory.rss - memory.shared
     return usages
-
-
-async def count_slow_path_webhooks(cluster: LocalCluster | None) -> int | None:
-    """Return how many webhooks missed the fast path of the running nodes; None if none reports it."""
-    if cluster is None:
-        return None
-    pages = [
-        await fetch_body(cluster.context.http_client, f"{node.direct_url}/metrics") for node in cluster.nodes
-    ]
-    counts = [int(float(match[1])) for page in pages if page and (match := _SLOW_PATH_SAMPLE.search(page))]
-    return sum(counts) if counts else None

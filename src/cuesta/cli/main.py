@@ -56,8 +56,9 @@ COMMANDS: list[CommandEntry] = [
     # Commands for operators.
     CommandEntry("network-server", "operations.network_server:app", OPERATE, "Connect a LoRaWAN server."),
     CommandEntry("serve", "operations.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
+    CommandEntry("ingress", "operations.ingress:serve_ingress", OPERATE, "Route webhooks to the nodes."),
     CommandEntry("cluster", "operations.cluster:app", OPERATE, "Run a complete cluster on this machine."),
-    CommandEntry("deploy", "operations.deploy:app", OPERATE, "Install and check three production hosts."),
+    CommandEntry("deploy", "operations.deploy:app", OPERATE, "Install and check production hosts."),
     CommandEntry("backup", "operations.backup:back_up_database", OPERATE, "Write a backup of the database."),
     CommandEntry("restore", "operations.backup:restore_database", OPERATE, "Restore a backup."),
     CommandEntry(

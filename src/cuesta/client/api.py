@@ -26,7 +26,10 @@ from cuesta.schema.ranches import Node, Ranch
 
 
 class CuestaClient:
-    """A client of one deployment. ``on_attempt`` is called after every HTTP exchange, failed or not."""
+    """A client of one deployment. ``on_attempt`` is called after every HTTP exchange, failed or not.
+
+    ``authority`` is the PEM certificate of a private certificate authority to trust.
+    """
 
     def __init__(
         self,
@@ -35,9 +38,10 @@ class CuestaClient:
         *,
         retry: RetryPolicy | None = None,
         on_attempt: Callable[[Attempt], None] | None = None,
+        authority: str | None = None,
     ) -> None:
         urls = [base_urls] if isinstance(base_urls, str) else base_urls
-        self._transport = Transport(urls, token, retry or RetryPolicy(), on_attempt)
+        self._transport = Transport(urls, token, retry or RetryPolicy(), on_attempt, authority)
         self._root = Resource(self._transport, "/v1")
 
     async def __aenter__(self) -> Self:

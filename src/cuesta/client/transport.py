@@ -123,6 +123,7 @@ class Transport:
         token: str,
         retry: RetryPolicy,
         on_attempt: Callable[[Attempt], None] | None,
+        authority: str | None = None,
     ) -> None:
         if not base_urls:
             raise InvalidArgumentError("base_urls is empty")
@@ -134,7 +135,10 @@ class Transport:
         self._token = token
         self._retry = retry
         self._on_attempt = on_attempt
-        self._client = ClientBuilder().follow_redirects(False).connect_timeout(_CONNECT_TIMEOUT).build()
+        builder = ClientBuilder().follow_redirects(False).connect_timeout(_CONNECT_TIMEOUT)
+        if authority:
+            builder = builder.add_root_certificate_pem(authority.encode())
+        self._client = builder.build()
 
     async def close(self) -> None:
         await self._client.close()

@@ -5,7 +5,8 @@
         await cluster.recover_fault(fault)
 
 Services are grouped into at most three machines, as in production. Machine i holds load balancer i,
-database node i, etcd member i, and each backend node whose index is i modulo the machine count.
+database node i, etcd member i, and each backend node whose index is i modulo the machine count. The ingress
+belongs to none of them, like that on a network server's host.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ from cuesta.cluster.context import ClusterContext, open_context
 from cuesta.cluster.faults import Fault, FaultAction, FaultTarget, apply_fault, revert_fault
 from cuesta.cluster.services.backend import BackendNode
 from cuesta.cluster.services.database import LocalDatabase, create_database
+from cuesta.cluster.services.ingress import Ingress
 from cuesta.cluster.services.load_balancer import LoadBalancer, Upstreams
 from cuesta.cluster.services.service import MANIFEST_NAME, Service
 from cuesta.cluster.tasks import run_concurrently
@@ -44,8 +46,9 @@ class ClusterConfig:
     process, which limits throughput (journal/fault-injection.md)."""
     is_encrypted: bool = False
     """Connections to the nodes and to a replicated store use TLS, as in production. Off by default, because
-    they stay on one machine. Enable it to measure its cost (journal/node-tls.md)."""
-    load_balancer_worker_count: int = 1
+    they stay on one machine. Benchmarks and fault scenarios enable it (journal/node-tls.md)."""
+    ingress_worker_count: int | None = 1
+    """None selects the default of production, which depends on the number of CPUs."""
     backend_command: Sequence[str] = (sys.executable, "-P", "-m", "cuesta", "serve")
     on_database_ready: Callable[["LocalCluster"], Awaitable[None]] | None = None
     """Is awaited during the start, while the backend nodes may still be starting."""
@@ -69,6 +72,8 @@ class LocalCluster:
     database: LocalDatabase
     nodes: list[BackendNode]
     load_balancers: list[LoadBalancer]
+    ingresses: list[Ingress]
+    """One, unless there is no node."""
 
     def __init__(self, config: ClusterConfig) -> None:
         self.config = config
@@ -92,9 +97,14 @@ class LocalCluster:
         return [load_balancer.url for load_balancer in self.load_balancers]
 
     @property
+    def webhook_url(self) -> str:
+        """That of the ingress. The load balancers accept webhooks too, and pass them to it."""
+        return self.ingresses[0].url
+
+    @property
     def services(self) -> list[Service]:
         machines = map(self._list_machine_services, range(self.config.machine_count))
-        return [service for machine in machines for service in machine]
+        return [*(service for machine in machines for service in machine), *self.ingresses]
 
     async def start(self) -> None:
         """Start all services, wait until they are ready, and write the manifest."""
@@ -113,7 +123,7 @@ class LocalCluster:
             cleanup.push_async_callback(self._stop_services)
             await self.context.network.apply_changes()
             # Backend nodes wait for the database, so their imports overlap with its initialization.
-            stateless_services = [*self.nodes, *self.load_balancers]
+            stateless_services = [*self.nodes, *self.ingresses, *self.load_balancers]
             await run_concurrently(
                 [self._start_database(), *(service.start() for service in stateless_services)]
             )
@@ -175,11 +185,16 @@ class LocalCluster:
         self.secrets = self.context.secrets.apply_overrides(config.environment)
         self.database = create_database(self.context, config.database_node_count)
         self.nodes = [self._create_node(index) for index in range(config.node_count)]
-        self._upstreams = Upstreams([node.endpoint.address for node in self.nodes], config.machine_count)
-        self.load_balancers = [
-            LoadBalancer(f"nginx-{index}", self.context, self._upstreams, config.load_balancer_worker_count)
-            for index in range(config.machine_count if self.nodes else 0)
-        ]
+        self.ingresses, self.load_balancers = [], []
+        if addresses := [node.endpoint.address for node in self.nodes]:
+            environment = {**config.environment, **self.secrets.to_environment()}
+            ingress = Ingress(self.context, addresses, environment, config.ingress_worker_count)
+            self._upstreams = Upstreams(addresses, ingress.endpoint.address)
+            self.ingresses = [ingress]
+            self.load_balancers = [
+                LoadBalancer(f"nginx-{index}", self.context, self._upstreams)
+                for index in range(config.machine_count)
+            ]
 
     def _create_node(self, index: int) -> BackendNode:
         route_addresses = self.context.network.route_external_addresses
@@ -199,7 +214,9 @@ class LocalCluster:
         await self.context.network.heal_partitions()
         for service in self.services:
             service.resume()
-        await run_concurrently(service.stop() for service in [*self.load_balancers, *self.nodes])
+        await run_concurrently(
+            service.stop() for service in [*self.load_balancers, *self.ingresses, *self.nodes]
+        )
         await self.database.stop()
 
     async def _reload_load_balancers(self) -> None:
@@ -239,6 +256,7 @@ class LocalCluster:
         manifest = {
             "url": self.url if self.load_balancers else None,
             "urls": self.urls,
+            "webhook_url": self.webhook_url if self.ingresses else None,
             "admin_token": self.secrets.admin_token,
             "webhook_token": self.secrets.webhook_token,
             "database_url": self.database.url,

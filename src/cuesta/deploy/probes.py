@@ -18,13 +18,18 @@ PROBE_TIMEOUT_S = 3
 
 
 class Client:
-    """Presents `identity`, and trusts its authority as well as the system's."""
+    """Presents `identity`, and trusts its authority.
 
-    def __init__(self, identity: TlsIdentity, token: str | None) -> None:
+    With `checks_address`, a certificate must name the server, and the system's authorities are trusted too.
+    """
+
+    def __init__(self, identity: TlsIdentity, token: str | None, checks_address: bool) -> None:
         self._token = token
         self._pools: dict[str, Http1Client] = {}
-        self._tls_context = ssl.create_default_context()
-        self._tls_context.load_verify_locations(cadata=identity.authority)
+        self._tls_context = ssl.create_default_context(cadata=identity.authority)
+        self._tls_context.check_hostname = checks_address
+        if checks_address:
+            self._tls_context.load_default_certs()
         with tempfile.NamedTemporaryFile("w") as file:  # The ssl module reads a private key only from a file.
             print(identity.certificate + identity.private_key, file=file, flush=True)
             self._tls_context.load_cert_chain(file.name)
@@ -39,8 +44,10 @@ class Client:
             pool.close()
 
 
-def create_client(identity: TlsIdentity, token: str | None = None) -> aclosing[Client]:
-    return aclosing(Client(identity, token))
+def create_client(
+    identity: TlsIdentity, token: str | None = None, checks_address: bool = True
+) -> aclosing[Client]:
+    return aclosing(Client(identity, token, checks_address))
 
 
 async def fetch_body(client: Client, url: str, request_body: object = None) -> bytes | None:

@@ -123,7 +123,7 @@ groups:
         expr: avg_over_time(cuesta_overloaded[5m]) > 0.5
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is overloaded, and positions are written late. Add a node."
+          summary: "{{ $labels.instance }} is overloaded, and reports are shed. Add a backend host."
 
       - alert: CuestaReceiptsRefused
         expr: sum by (outcome) (increase(cuesta_receipt_claims_total{outcome=~"invalid_tag|unknown_version"}[1h])) > 0

@@ -32,7 +32,6 @@ def _convert_error(error: NetworkServerError) -> Signal:
 
 class NetworkServer:
     def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
-        self.removal_count = 0  # In flight. An enqueue may wait for each.
         dialect, key = Dialect(settings.delivery.network_server), settings.network_server_key
         url, ranch_urls = settings.network_server_url, settings.network_server_urls
         self.multicast = MulticastClient(
@@ -57,7 +56,6 @@ class NetworkServer:
     ) -> tuple[Signal, str | None]:
         """Return the result as a signal for the downlink, and any error message."""
         is_removal = request.payload is None
-        self.removal_count += is_removal
         try:
             if isinstance(request, QueueUpdate):
                 await self._queues.update_queue(ranch_id, request)
@@ -68,8 +66,6 @@ class NetworkServer:
                 self._failed_counter.inc()
                 self._failure_warning.log(ranch_id=ranch_id, reason=str(error))
             return _convert_error(error), str(error)
-        finally:
-            self.removal_count -= is_removal
         (self._removed_counter if is_removal else self._enqueued_counter).inc()
         return Signal.WRITE_ACCEPTED, None
 

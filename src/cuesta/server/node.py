@@ -5,45 +5,65 @@ its ranches to its peers before it closes the port, so a restart fails no reques
 """
 
 import asyncio
+import zlib
 from contextlib import suppress
 from math import nan
 
 from cuesta.domain.clock import Clock
+from cuesta.integrations.dialect import Dialect
+from cuesta.server.connections.inbound import InboundConnections
+from cuesta.server.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus
+from cuesta.server.connections.outbound import ConnectionSettings, build_unavailable_error
 from cuesta.server.gateways import leases, links
 from cuesta.server.gateways.counter_reads import CounterReads
+from cuesta.server.membership import coordinator
 from cuesta.server.membership.ownership import Ownership
-from cuesta.server.membership.peers import NodeStatus, Peers
+from cuesta.server.membership.peers import Peers
 from cuesta.server.network_server import NetworkServer
-from cuesta.server.observability.gauges import StateCollector
+from cuesta.server.observability.gauges import StateCollector, WebhookCollector
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
-from cuesta.server.overload import DELIVERY_POOL_SIZE
+from cuesta.server.overload import (
+    DELIVERY_POOL_SIZE,
+    HEARTBEAT_INTERVAL_S,
+    LOOKUP_TIMEOUT_S,
+    SILENCE_TIMEOUT_S,
+    TICK_INTERVAL_S,
+)
 from cuesta.server.ranches import periodic_writes
 from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
-from cuesta.server.ranches.owner_view import OwnerView
+from cuesta.server.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
 from cuesta.server.ranches.registry import POLL_INTERVAL_S, Ranches
 from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
-from cuesta.server.runtime.loop_monitor import TICK_INTERVAL_S, LoopMonitor
+from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import NodeSettings
-from cuesta.server.webhooks.directory import Directory
+from cuesta.server.settings import AcceptedTokens, NodeSettings
+from cuesta.server.webhooks.admission import Admission
+from cuesta.server.webhooks.directory import LOOKUP_PROCEDURE, Directory
 from cuesta.server.webhooks.downlinks import QueueWriters
-from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
+from cuesta.server.webhooks.endpoint import WebhookEndpoint
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Ingestion
-from cuesta.server.webhooks.pacing import BatchPacer
+from cuesta.server.webhooks.outcomes import OutcomeCounts
+from cuesta.server.webhooks.priorities import Classifier
 from cuesta.server.webhooks.receipts import Receipts
+from cuesta.server.webhooks.webhook import Webhook
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
 from cuesta.storage.connection.replication import count_streaming_standbys
 from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.maintenance.schema import list_migration_ids
 
 REGISTRATION_INTERVAL_S = 5.0
 REGISTRATION_LIFETIME_S = 3600.0  # A failed node is listed as down for this long, and is then forgotten.
 STANDBY_POLL_INTERVAL_S = 5.0
 STARTUP_RETRY_INTERVAL_S = 0.2
 SHUTDOWN_WRITE_TIMEOUT_S = 2.0
+# A node of another schema version does not answer this path, so nothing is forwarded to it.
+PEER_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/peer"
+_CONNECT_PROCEDURE = "connect_peer"
+_USED_RANCHES_PROCEDURE = "list_recently_used"
 
 
 class Node:
@@ -53,28 +73,42 @@ class Node:
         self.settings = settings
         self.clock = VerifiedClock(clock)  # For every decision. Estimates and gauges read `clock` itself.
         self.is_serving = False
-        self.interactive_request_count = 0  # Those that this process is relaying to its API workers.
         self.metrics = metrics = Metrics()
         self._is_registered = self._is_draining = self._has_clock_fault = False
         self.database = database = Database(settings.database_url, DELIVERY_POOL_SIZE)
         self.tasks = tasks = BackgroundTasks(metrics.registry)
         self.network_server = NetworkServer(settings, tasks, metrics)
         self._store_monitor = StoreMonitor(database, settings, metrics)
-        ownership = Ownership(settings.node_address)
+        self._ownership = ownership = Ownership(settings.node_address)
+        self._hints, self._classifier, outcomes = Hints(), Classifier(), OutcomeCounts()
         self.ranches = ranches = Ranches(
-            settings, database, ownership, tasks, lambda ranch: self.queue_writers.start_removals(ranch)
+            settings,
+            database,
+            ownership,
+            tasks,
+            self._hints,
+            lambda ranch: self.queue_writers.start_removals(ranch),
         )
-        self.peers = peers = Peers(settings, tasks, self.get_status, self._update_ring)
-        self.directory = Directory(database, ranches, peers, tasks)
+        tls_context = settings.tls.create_client_context() if settings.tls else None
+        peer_settings = ConnectionSettings(
+            PEER_PATH, settings.node_token, tls_context, settings.tls_server_name
+        )
+        self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
+        self._directory = Directory(database, ranches, peers, tasks)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
-        self._loop_monitor = LoopMonitor(lambda: self.webhook_endpoint.queue.length, ranches.invalidate_all)
+        self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
+        self.connections = InboundConnections(self._admission, outcomes, tasks, self.get_status)
+        self._loop_monitor = LoopMonitor(
+            self._admission.queue, self.connections.is_shedding, self._recover_from_pause
+        )
         self.get_running_duration = self._loop_monitor.get_running_duration
+        self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock
         )
         receipts = Receipts(database, settings.fleet_key, tasks, metrics, settings.batch_interval_s)
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
-        self._links = links.GatewayLinks(database, ranches, self.clock)
+        self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
             self.network_server, self._leases, self.clock, tasks, metrics
         )
@@ -84,42 +118,86 @@ class Node:
             self.queue_writers,
             CounterReads(settings.delivery, ranches, self.network_server, tasks, self.clock),
             self._loop_monitor,
-            peers,
             self.clock,
         )
-        webhook_path = WEBHOOK_PREFIX + settings.delivery.network_server
-        router = WebhookRouter(webhook_path, ownership, ingestion, self.directory, peers)
-        pacer = BatchPacer(settings.batch_interval_s, self._may_sleep)
-        self.webhook_endpoint: WebhookEndpoint = WebhookEndpoint(settings, router, pacer, metrics)
+        self._router = WebhookRouter(
+            ownership, ranches, ingestion, self._directory, peers, outcomes, self._hints
+        )
+        self.webhook_tokens = AcceptedTokens(settings.webhook_token, settings.webhook_token_alternate)
+        self.webhook_endpoint = WebhookEndpoint(
+            Dialect(settings.delivery.network_server),
+            self.webhook_tokens,
+            self._classifier,
+            self._admission.add_webhook,
+            outcomes,
+        )
+        self._add_procedures()
+        metrics.registry.register(WebhookCollector(outcomes, self.connections))
         metrics.registry.register(
             StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
         )
 
-    def get_status(self) -> NodeStatus:
-        return NodeStatus(
-            self.settings.node_address,
-            self.is_serving and not self._has_clock_fault,
-            self._loop_monitor.is_overloaded,
-            *self.ranches.owned_counts,
-            has_clock_skew=self.clock.detect_skew(),
+    def _add_procedures(self) -> None:
+        add_procedure = self.connections.add_procedure
+        add_procedure(PLACEMENT_PROCEDURE, None, lambda _: self.peers.placement)
+        add_procedure(coordinator.LOAD_PROCEDURE, None, lambda _: self._coordinator.build_load_report())
+        add_procedure(
+            _CONNECT_PROCEDURE, NodeAddress, lambda address: self.peers.add_address(address).connect_now()
         )
+        add_procedure(_USED_RANCHES_PROCEDURE, float, self.ranches.list_recently_used)
+        add_procedure(LOOKUP_PROCEDURE, list[str], self._directory.find_in_memory)
+        add_procedure(RANCH_VIEW_PROCEDURE, RanchQuery, self.live_view.build_ranch_view)
+        add_procedure(SURVEY_PROCEDURE, str, self.live_view.build_survey)
+
+    def get_status(self) -> NodeStatus:
+        ranch_count, collar_count = self.ranches.owned_counts
+        return NodeStatus(
+            address=self.settings.node_address,
+            is_serving=self.is_serving and not self._has_clock_fault,
+            ranch_count=ranch_count,
+            collar_count=collar_count,
+            has_clock_skew=self.clock.detect_skew(),
+            placement_version=self.peers.placement.version,
+            peer_addresses=list(self.peers.connections),
+        )
+
+    def update_owners(self) -> None:
+        own_address, addresses = self.settings.node_address, self.peers.get_live_addresses()
+        if self._is_draining or self._has_clock_fault:
+            addresses = addresses or [own_address]
+        elif self.is_serving:
+            addresses.append(own_address)
+        else:  # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
+            addresses = [own_address, *self.peers.connections]
+        self.ranches.set_placement(self.peers.placement, addresses)
+        self.connections.send_status()
+
+    def record_status(self, status: NodeStatus) -> None:
+        self.clock.record_peer_report(status.address, status.has_clock_skew)
+
+    def record_hints(self, hints: Hints) -> None:
+        self._classifier.update_pending(hints.is_pending)
+
+    def reroute_webhook(self, webhook: Webhook) -> None:
+        """`forwarding` sends the webhook to the next owner."""
+        webhook.respond(build_unavailable_error("it is no longer live"))
 
     async def prepare(self) -> None:
         """Migrate the database and load this node's ranches, retrying while the database is unavailable."""
-        self.tasks.start_periodic(self._loop_monitor.record_tick, TICK_INTERVAL_S)
+        self.tasks.start_periodic(self._run_tick, TICK_INTERVAL_S)
         warning = ThrottledWarning("waiting_for_store")
         while True:
             try:
                 await self._store_monitor.open_store()
                 await self.clock.measure_skew(self.database)
-                addresses = await self._exchange_registrations()
-                # Peers that are starting too are not live yet. Counting them avoids loading their ranches.
-                self.ranches.set_nodes([self.settings.node_address, *addresses])
+                await self._exchange_registrations()
+                await self._coordinator.load_placement()
+                self.update_owners()
                 await self._links.load_cells()
                 await self._leases.renew_reserve()
                 await self.ranches.poll_store()
                 if self.ranches.is_store_available:
-                    await self.peers.send_heartbeats()
+                    await self.peers.connect_now()
                     return
             except StoreUnavailableError as error:
                 warning.log(reason=str(error))
@@ -128,8 +206,10 @@ class Node:
     async def join_cluster(self) -> None:
         """Call once the port is open."""
         self.is_serving = True
-        self._update_ring()
+        self.update_owners()
         for function, interval_s in [
+            (self._send_heartbeats, HEARTBEAT_INTERVAL_S),
+            (self._update_placement, coordinator.UPDATE_INTERVAL_S),
             (self._poll_store, POLL_INTERVAL_S),
             (self._measure_clock_skew, MEASUREMENT_INTERVAL_S),
             (self._renew_registration, REGISTRATION_INTERVAL_S),
@@ -145,7 +225,10 @@ class Node:
         ]:
             self.tasks.start_periodic(function, interval_s)
         await self._renew_registration()
-        await self.peers.send_heartbeats()
+        await self.peers.connect_now()
+        await self.peers.call_reachable(
+            _CONNECT_PROCEDURE, self.settings.node_address, object, SILENCE_TIMEOUT_S
+        )
         logger.info("node_started", address=self.settings.node_address)
         if not self.settings.network_server_url and not self.settings.network_server_urls:
             logger.warning("delivery_disabled", reason="CUESTA_NETWORK_SERVER_URL is not set")
@@ -157,8 +240,7 @@ class Node:
             # The successors load these contacts, and so recognise copies of uplinks that were handled here.
             await asyncio.wait_for(self._writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
         self.is_serving, self._is_draining = False, True
-        self._update_ring()
-        await self.peers.send_heartbeats()
+        self.update_owners()
 
     async def aclose(self) -> None:
         await self.tasks.aclose()
@@ -172,23 +254,38 @@ class Node:
         await self.database.close()
         await self.tasks.aclose()  # A change notification may have started a load.
         await self.network_server.aclose()
-        await self.peers.aclose()
 
-    def _may_sleep(self) -> bool:
-        """A sleep between batches would delay each round trip of this work."""
-        return not (
-            self.database.operation_count
-            or self.ranches.load_count
-            or self.network_server.removal_count
-            or self.interactive_request_count
+    def _handle_batch(self, batch: list[Webhook]) -> None:
+        self._router.handle_batch(batch)
+
+    async def _run_tick(self) -> None:
+        self._loop_monitor.record_tick()
+        self._admission.adjust_pace()
+        self.peers.check_connections()
+        if self._hints.is_pending or self._hints.ranch_ids:
+            hints = Hints(self._hints.is_pending, self._hints.ranch_ids)
+            self._hints.is_pending, self._hints.ranch_ids = {}, {}
+            self.record_hints(hints)
+            self.connections.send_hints(hints)
+
+    async def _send_heartbeats(self) -> None:
+        self.connections.send_status()
+
+    async def _update_placement(self) -> None:
+        if self.is_serving and not self._has_clock_fault and self.ranches.is_store_available:
+            await self._coordinator.update_placement()
+
+    def _recover_from_pause(self, pause_s: float) -> None:
+        self.ranches.recover_from_pause(self._list_used_ranches(pause_s))
+
+    async def _list_used_ranches(self, pause_s: float) -> list[str]:
+        """List the ranches whose webhooks a peer may have handled during a pause of this node."""
+        replies = await self.peers.call_reachable(
+            _USED_RANCHES_PROCEDURE, pause_s + LOOKUP_TIMEOUT_S, list[str], LOOKUP_TIMEOUT_S
         )
-
-    def _update_ring(self) -> None:
-        addresses = self.peers.get_live_addresses()
-        if self.is_serving and not self._has_clock_fault:
-            self.ranches.set_nodes([self.settings.node_address, *addresses])
-        elif self._is_draining or self._has_clock_fault:
-            self.ranches.set_nodes(addresses or [self.settings.node_address])
+        if replies.keys() != self.peers.connections.keys():
+            return self._ownership.list_ranch_ids()
+        return [ranch_id for ranch_ids in replies.values() for ranch_id in ranch_ids]
 
     async def _poll_store(self) -> None:
         await self.ranches.poll_store()
@@ -203,7 +300,7 @@ class Node:
         fault = self.clock.find_fault()
         if bool(fault) != self._has_clock_fault:
             self._has_clock_fault = bool(fault)
-            self._update_ring()
+            self.update_owners()
             if fault:
                 logger.error("clock_skew", reason=fault)
             else:
@@ -222,8 +319,8 @@ class Node:
         with suppress(StoreUnavailableError):
             await self._exchange_registrations()
 
-    async def _exchange_registrations(self) -> list[str]:
-        """Register this node, and monitor and return the other registered nodes."""
+    async def _exchange_registrations(self) -> None:
+        """Register this node, and connect to the other registered nodes."""
         await register_node(self.database, self.settings.node_address)
         self._is_registered = True
         addresses = [
@@ -232,4 +329,3 @@ class Node:
             if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
         ]
         self.peers.set_addresses(addresses)
-        return addresses

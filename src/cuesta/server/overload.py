@@ -1,6 +1,6 @@
-"""The node's overload policy: each limit on queued and concurrent work, and what is refused beyond it.
+"""The overload policy: each limit on queued and concurrent work, and what is refused beyond it.
 
-Other modules count their work and ask here. docs/operations.md states the policy, and journal/overload.md and
+Other modules count their work and ask here. docs/operations.md states the policy, and journal/ingress.md and
 journal/api-isolation.md have the measurements.
 """
 
@@ -17,19 +17,31 @@ from cuesta.server.http.asgi import HttpError
 
 LISTEN_QUEUE_LENGTH = 4096
 
+# Every timeout of a webhook is a share of this one, after which both network servers abandon it. In the worst
+# case that can still succeed, its owner falls silent, the standby reloads the ranch, and the commit is slow.
+WEBHOOK_BUDGET_S = 5.0
+HEARTBEAT_INTERVAL_S = 0.1 * WEBHOOK_BUDGET_S
+SILENCE_TIMEOUT_S = 0.4 * WEBHOOK_BUDGET_S
+CATCH_UP_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
+COMMIT_TIMEOUT_S = 0.3 * WEBHOOK_BUDGET_S
+RESPONSE_TIMEOUT_S = SILENCE_TIMEOUT_S + CATCH_UP_TIMEOUT_S + COMMIT_TIMEOUT_S
+LOOKUP_TIMEOUT_S = CATCH_UP_TIMEOUT_S / 2  # For the database, and again for the peers.
+# A receipt or an escape stays in a queue for as long as it could still be committed in time.
+DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - COMMIT_TIMEOUT_S
+# Other webhooks wait out a burst. Once that was not enough, a long queue would only make every fragment late,
+# so the short timeout applies until nothing has been shed for a heartbeat interval.
+QUEUE_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
+SHEDDING_QUEUE_TIMEOUT_S = 0.02 * WEBHOOK_BUDGET_S
+TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # The resolution of these timeouts.
+
 # Webhooks.
-MAX_BATCH_SIZE = 64  # Per iteration of the event loop; about 3 ms of work.
-# Below what the load balancers admit for three nodes (nginx.conf.j2). It must fit in the listen queue, or a
-# connection times out, the node is marked as failed, and its peers forward all its webhooks.
-MAX_QUEUE_LENGTH = 3072
-MAX_QUEUED_PER_RANCH = 512  # One ranch's flood delays the others by about 30 ms.
-OVERLOAD_QUEUE_LENGTH = 256  # A mean delay of about 20 ms. ChirpStack waits 100 ms for an enqueue.
-# After this wait, an uplink without a new acknowledgement is refused. A refusal also costs CPU time, so this
-# exceeds the work that the load balancers admit. With the commit timeout of 1.5 s, it must stay below their
-# read timeout of 2.5 s.
-MAX_QUEUE_DELAY_S = 0.9
+MAX_QUEUE_LENGTH = 8192  # Of each queue. A further webhook displaces one of a lower priority, or is refused.
+# The webhooks that one connection may have waiting in a node. The node varies it between these limits, so
+# that its queue holds at most a tick's work and the excess waits in the ingress.
+MIN_CREDIT, MAX_CREDIT = 16, 512
+MAX_BATCH_SIZE = 32  # Per iteration of a node's event loop, which delays all its other work by about 3 ms.
 # Only a flood or a replay has this many in progress. The limit keeps one ranch from filling the commit queue.
-MAX_WAITING_WEBHOOKS_PER_RANCH = 256
+MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
 MAX_AWAITED_QUEUE_UPDATES = 64
 MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
@@ -57,22 +69,13 @@ _BULK_PATH = re.compile(
 )
 
 
-def _build_overload_error(detail: str) -> HttpError:
+def build_overload_error(detail: str) -> HttpError:
     return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "overloaded", detail)
 
 
-def check_queue_capacity(queue_length: int, ranch_id: str, ranch_count: int) -> None:
-    """An empty `ranch_id` stands for any number of ranches."""
-    if queue_length >= MAX_QUEUE_LENGTH or (ranch_count >= MAX_QUEUED_PER_RANCH and ranch_id):
-        raise _build_overload_error(f"{queue_length} webhooks are queued, {ranch_count} of them for this URL")
-
-
-def check_ranch_capacity(ranch_id: str, waiting_count: int, is_late_report: bool) -> None:
-    """`is_late_report` is true for an uplink with nothing to commit after `MAX_QUEUE_DELAY_S`."""
-    if is_late_report:
-        raise _build_overload_error("the node is behind, and handles only acknowledgements and escapes")
+def check_ranch_capacity(ranch_id: str, waiting_count: int) -> None:
     if waiting_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
-        raise _build_overload_error(f"ranch {ranch_id!r} has {waiting_count} webhooks in progress")
+        raise build_overload_error(f"ranch {ranch_id!r} has {waiting_count} webhooks in progress")
 
 
 def should_defer_contacts(is_overloaded: bool, deferral_s: float) -> bool:

@@ -11,7 +11,7 @@ from cuesta.reconciler.settings import DeliverySettings
 
 KEY_BYTES = 32
 MIN_TOKEN_LENGTH = 16
-DEFAULT_BATCH_INTERVAL_MS = 30
+DEFAULT_BATCH_INTERVAL_MS = 20
 NODE_ADDRESS_PATTERN = r"\A(\[[0-9A-Fa-f:]+\]|[A-Za-z0-9._-]+):[0-9]{1,5}\Z"
 
 _WILDCARD_HOSTS = ("0.0.0.0:", "[::]:")
@@ -69,6 +69,7 @@ class NodeSettings:
     webhook_token_alternate: str | None = None
     node_token_alternate: str | None = None
     tls: TlsFiles | None = None  # The port and the requests to peers then use only TLS.
+    tls_server_name: str | None = None  # In the peers' certificates. By default, that is their address.
     network_server_url: str | None = None
     network_server_urls: Mapping[str, str] = field(default_factory=dict)
     network_server_key: str = ""
@@ -95,12 +96,16 @@ class NodeSettings:
             if alternate and alternate != token
         }
         for name, token in tokens.items():
-            if not re.fullmatch(rf"[!-~]{{{MIN_TOKEN_LENGTH},}}", token):
-                raise ValueError(
-                    f"{name} must have at least {MIN_TOKEN_LENGTH} printable ASCII characters and no space"
-                )
+            validate_token(name, token)
         if len(set(tokens.values())) < len(tokens):
             raise ValueError(f"{', '.join(tokens)} must differ, because each grants different access")
+
+
+def validate_token(name: str, token: str) -> None:
+    if not re.fullmatch(rf"[!-~]{{{MIN_TOKEN_LENGTH},}}", token):
+        raise ValueError(
+            f"{name} must have at least {MIN_TOKEN_LENGTH} printable ASCII characters and no space"
+        )
 
 
 def parse_key(name: str, text: str) -> bytes:

@@ -17,9 +17,9 @@ from cuesta.cli.operations.deploy_services import translate_cluster_errors
 from cuesta.deploy.archive.bootstrap import RecoveryTarget
 from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.files import read_environment, read_state
-from cuesta.deploy.hosts.installation import install_host
+from cuesta.deploy.hosts.installation import install_host, uninstall_added_host
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH
-from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, SETTINGS_FILE, write_deployment
+from cuesta.deploy.hosts.rendering import ARCHIVE_FILE, SETTINGS_FILE, remove_added_host, write_deployment
 from cuesta.deploy.hosts.reset import reset_host
 from cuesta.deploy.hosts.rotation import RotatableSecret, advance_rotation
 from cuesta.deploy.process import Command, run_command
@@ -39,7 +39,10 @@ _OutputOption = Annotated[
 @app.command("render")
 @translate_cluster_errors()
 def render_configuration(
-    hosts: Annotated[list[str], typer.Argument(help="The private IPv4 addresses of the three hosts.")],
+    hosts: Annotated[
+        list[str],
+        typer.Argument(help="Private IPv4 addresses: the three database hosts, then backend hosts to add."),
+    ],
     output_directory: _OutputOption,
     https_port: Annotated[int, typer.Option(min=1, max=65535, help="The public port of each host.")] = 443,
 ) -> None:
@@ -61,6 +64,25 @@ def install_this_host(
     """Install or upgrade this host, and restart the services that have changed."""
     install_host(host_directory, force=force, report=stderr.print)
     print(f"Installed. When all hosts are, run: {BIN_DIRECTORY}/cuesta deploy check")
+
+
+@app.command("remove-host")
+@translate_cluster_errors()
+def remove_host(
+    host: Annotated[str, typer.Argument(help="The address of a backend host without a database.")],
+    output_directory: _OutputOption,
+) -> None:
+    """Remove an added backend host from the configuration."""
+    remove_added_host(host, output_directory)
+    print(f"Run `cuesta deploy uninstall` on {host}. Then render, and install on the three database hosts.")
+
+
+@app.command("uninstall")
+@translate_cluster_errors()
+def uninstall_this_host() -> None:
+    """Hand over the ranches of this added backend host, stop its node, and delete its secrets."""
+    uninstall_added_host(report=stderr.print)
+    print("Uninstalled. The programs in /opt/cuesta can be deleted.")
 
 
 @app.command("check")

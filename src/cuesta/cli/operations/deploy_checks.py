@@ -13,6 +13,7 @@ from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts import checks, layout
 from cuesta.deploy.hosts.installation import run_program
+from cuesta.deploy.hosts.units import INGRESS_ADDRESS
 from cuesta.deploy.probes import PROBE_TIMEOUT_S, create_client, fetch_json
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.proof.signing import derive_public_key
@@ -26,7 +27,8 @@ MAX_BACKUP_AGES = BackupAges(base_backup_s=BASE_BACKUP_INTERVAL_S + 7200, archiv
 
 
 async def run_checks() -> dict[str, list[str]]:
-    hosts = read_state(layout.MANIFEST_PATH, layout.HostManifest).hosts
+    manifest = read_state(layout.MANIFEST_PATH, layout.HostManifest)
+    hosts = manifest.hosts
     config = read_state(layout.DATABASE_START_PATH, DatabaseStartConfig)
     generated_settings, operator_settings = map(read_environment, layout.BACKEND_ENVIRONMENT_PATHS)
     settings = generated_settings | operator_settings
@@ -35,7 +37,7 @@ async def run_checks() -> dict[str, list[str]]:
             checks.list_version_differences(client, hosts),
             checks.list_clock_offsets(config),
             checks.list_store_problems(client, hosts),
-            _check_nodes(hosts, settings),
+            _check_nodes([*hosts, *manifest.added_hosts], settings),
             _check_database(settings),
             check_network_server(settings),
         )
@@ -57,9 +59,11 @@ async def _check_nodes(hosts: list[str], settings: dict[str, str]) -> list[str]:
     identity = TlsIdentity.from_directory(Path(settings["CUESTA_TLS_DIRECTORY"]))
     expected_key = derive_public_key(bytes.fromhex(settings["CUESTA_SIGNING_KEY"]))
     problems = []
-    async with create_client(identity, settings["CUESTA_ADMIN_TOKEN"]) as client:
+    async with create_client(identity, settings["CUESTA_ADMIN_TOKEN"], checks_address=False) as client:
+        ingress_status = await fetch_json(client, f"http://{INGRESS_ADDRESS}/readyz")
         for host in hosts:
-            url = f"https://{host}:{layout.PORTS['backend']}"
+            address = f"{host}:{layout.PORTS['backend']}"
+            url = f"https://{address}"
             if not (description := await fetch_json(client, f"{url}/openapi.json")):
                 problems.append(f"the node on {host} does not answer; see journalctl -u cuesta-backend there")
             elif (release := description["info"]["version"]) != version("cuesta"):
@@ -68,6 +72,10 @@ async def _check_nodes(hosts: list[str], settings: dict[str, str]) -> list[str]:
                 problems.append(f"the node on {host} refuses this host's administrator token")
             elif (await fetch_json(client, f"{url}/v1/proof-key")).get("public_key") != expected_key:
                 problems.append(f"the node on {host} does not report this host's signing key")
+            elif address not in ingress_status.get("nodes", []):
+                problems.append(
+                    f"this host's ingress does not reach {host}; see journalctl -u cuesta-ingress"
+                )
     return problems
 
 

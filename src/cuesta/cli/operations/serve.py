@@ -3,12 +3,13 @@
 import difflib
 import os
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 import typer
 
 from cuesta.cli.common.errors import CommandError
+from cuesta.cli.operations.variables import build_option
 from cuesta.integrations.dialect import Dialect
 from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import RegionName
@@ -31,81 +32,100 @@ _MIN_TYPO_SIMILARITY = 0.88  # The variables of other commands, such as CUESTA_T
 _ALTERNATE_HELP = "Also accepted, during a rotation."
 
 
-def _option(variable: str, description: str, **limits: Any) -> Any:
-    return typer.Option(envvar=f"CUESTA_{variable}", help=description, **limits)
-
-
 def serve(
     context: typer.Context,  # A program that embeds this command can supply a `Clock` as its `obj`.
-    database_url: Annotated[str, _option("DATABASE_URL", "postgresql://USER:PASSWORD@HOST:PORT,.../NAME")],
-    admin_token: Annotated[str, _option("ADMIN_TOKEN", "Grants access to the whole API.")],
-    webhook_token: Annotated[str, _option("WEBHOOK_TOKEN", "Authenticates the network server.")],
-    node_token: Annotated[str, _option("NODE_TOKEN", "Authenticates the other nodes.")],
-    fleet_key: Annotated[str, _option("FLEET_KEY", "Derives collar keys; 64 hexadecimal digits.")],
-    signing_key: Annotated[str, _option("SIGNING_KEY", "Signs proofs of arrival; 64 hexadecimal digits.")],
-    host: Annotated[str, _option("HOST", "The address to listen on.")] = "127.0.0.1",
-    port: Annotated[int, _option("PORT", "The port to listen on.", min=1, max=65535)] = 8000,
+    database_url: Annotated[
+        str, build_option("DATABASE_URL", "postgresql://USER:PASSWORD@HOST:PORT,.../NAME")
+    ],
+    admin_token: Annotated[str, build_option("ADMIN_TOKEN", "Grants access to the whole API.")],
+    webhook_token: Annotated[str, build_option("WEBHOOK_TOKEN", "Authenticates the network server.")],
+    node_token: Annotated[str, build_option("NODE_TOKEN", "Authenticates the other nodes.")],
+    fleet_key: Annotated[str, build_option("FLEET_KEY", "Derives collar keys; 64 hexadecimal digits.")],
+    signing_key: Annotated[
+        str, build_option("SIGNING_KEY", "Signs proofs of arrival; 64 hexadecimal digits.")
+    ],
+    host: Annotated[str, build_option("HOST", "The address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, build_option("PORT", "The port to listen on.", min=1, max=65535)] = 8000,
     node_address: Annotated[
-        str | None, _option("NODE_ADDRESS", "HOST:PORT as in nginx's upstream; default: the listen address.")
+        str | None, build_option("NODE_ADDRESS", "How peers reach it; default: the listen address.")
     ] = None,
     tls_directory: Annotated[
-        Path | None, _option("TLS_DIRECTORY", "Holds authority.crt, member.crt and member.key; enables TLS.")
+        Path | None,
+        build_option("TLS_DIRECTORY", "Holds authority.crt, member.crt and member.key; enables TLS."),
     ] = None,
-    admin_token_alternate: Annotated[str | None, _option("ADMIN_TOKEN_ALTERNATE", _ALTERNATE_HELP)] = None,
+    tls_server_name: Annotated[
+        str | None,
+        build_option("TLS_SERVER_NAME", "The name in peers' certificates; default: their address."),
+    ] = None,
+    admin_token_alternate: Annotated[
+        str | None, build_option("ADMIN_TOKEN_ALTERNATE", _ALTERNATE_HELP)
+    ] = None,
     webhook_token_alternate: Annotated[
-        str | None, _option("WEBHOOK_TOKEN_ALTERNATE", _ALTERNATE_HELP)
+        str | None, build_option("WEBHOOK_TOKEN_ALTERNATE", _ALTERNATE_HELP)
     ] = None,
-    node_token_alternate: Annotated[str | None, _option("NODE_TOKEN_ALTERNATE", _ALTERNATE_HELP)] = None,
-    network_server: Annotated[Dialect, _option("NETWORK_SERVER", "The server's dialect.")] = Dialect.TTS,
+    node_token_alternate: Annotated[str | None, build_option("NODE_TOKEN_ALTERNATE", _ALTERNATE_HELP)] = None,
+    network_server: Annotated[Dialect, build_option("NETWORK_SERVER", "The server's dialect.")] = Dialect.TTS,
     network_server_url: Annotated[
-        str | None, _option("NETWORK_SERVER_URL", "The downlink API. It may contain {ranch_id}.")
+        str | None, build_option("NETWORK_SERVER_URL", "The downlink API. It may contain {ranch_id}.")
     ] = None,
     network_server_urls: Annotated[
-        str, _option("NETWORK_SERVER_URLS", "A JSON object of other downlink APIs, by ranch id.")
+        str, build_option("NETWORK_SERVER_URLS", "A JSON object of other downlink APIs, by ranch id.")
     ] = "{}",
-    network_server_key: Annotated[str, _option("NETWORK_SERVER_KEY", "The key of the downlink API.")] = "",
+    network_server_key: Annotated[
+        str, build_option("NETWORK_SERVER_KEY", "The key of the downlink API.")
+    ] = "",
     gateway_broker_url: Annotated[
-        str | None, _option("GATEWAY_BROKER_URL", "ChirpStack's MQTT broker, for group frames.")
+        str | None, build_option("GATEWAY_BROKER_URL", "ChirpStack's MQTT broker, for group frames.")
     ] = None,
     gateway_broker_urls: Annotated[
-        str, _option("GATEWAY_BROKER_URLS", "A JSON object of other MQTT brokers, by ranch id.")
+        str, build_option("GATEWAY_BROKER_URLS", "A JSON object of other MQTT brokers, by ranch id.")
     ] = "{}",
-    region: Annotated[RegionName, _option("REGION", "The LoRaWAN region.")] = _DEFAULTS.region,
+    region: Annotated[RegionName, build_option("REGION", "The LoRaWAN region.")] = _DEFAULTS.region,
     rx2_spreading_factor: Annotated[
-        int, _option("RX2_SPREADING_FACTOR", "As configured in the network server.", min=7, max=12)
+        int, build_option("RX2_SPREADING_FACTOR", "As configured in the network server.", min=7, max=12)
     ] = _DEFAULTS.rx2_spreading_factor,
     rx1_delay_s: Annotated[
-        int, _option("RX1_DELAY_S", "The Things Stack's RX1 delay; 0 never waits for RX2.", min=0, max=15)
+        int,
+        build_option("RX1_DELAY_S", "The Things Stack's RX1 delay; 0 never waits for RX2.", min=0, max=15),
     ] = _DEFAULTS.rx1_delay_s,
     rx_window: Annotated[
-        int, _option("RX_WINDOW", "ChirpStack's rx_window: 1 for RX1 only, 2 for RX2 only.", min=0, max=2)
+        int,
+        build_option("RX_WINDOW", "ChirpStack's rx_window: 1 for RX1 only, 2 for RX2 only.", min=0, max=2),
     ] = _DEFAULTS.rx_window,
     basics_station: Annotated[
-        bool, _option("BASICS_STATION", "The gateways run LoRa Basics Station with its duty cycle enabled.")
+        bool,
+        build_option("BASICS_STATION", "The gateways run LoRa Basics Station with its duty cycle enabled."),
     ] = _DEFAULTS.basics_station,
     max_downlinks_per_minute: Annotated[
-        int, _option("MAX_DOWNLINKS_PER_MINUTE", "A gateway's limit; 0 learns it, if there is one.", min=0)
+        int,
+        build_option("MAX_DOWNLINKS_PER_MINUTE", "A gateway's limit; 0 learns it, if there is one.", min=0),
     ] = _DEFAULTS.max_downlinks_per_minute,
     duty_cycle_model: Annotated[
-        DutyCycleModel, _option("DUTY_CYCLE_MODEL", "How gateways account for their duty cycle.")
+        DutyCycleModel, build_option("DUTY_CYCLE_MODEL", "How gateways account for their duty cycle.")
     ] = _DEFAULTS.duty_cycle_model,
     network_enforces_duty_cycle: Annotated[
-        bool | None, _option("NETWORK_ENFORCES_DUTY_CYCLE", "Default: true for tts, false for chirpstack.")
+        bool | None,
+        build_option("NETWORK_ENFORCES_DUTY_CYCLE", "Default: true for tts, false for chirpstack."),
     ] = None,
-    scheduler: Annotated[SchedulerName, _option("SCHEDULER", "The downlink policy.")] = _DEFAULTS.scheduler,
-    encoding: Annotated[EncodingName, _option("ENCODING", "The fence encoding.")] = _DEFAULTS.encoding,
+    scheduler: Annotated[
+        SchedulerName, build_option("SCHEDULER", "The downlink policy.")
+    ] = _DEFAULTS.scheduler,
+    encoding: Annotated[EncodingName, build_option("ENCODING", "The fence encoding.")] = _DEFAULTS.encoding,
     poll_hints: Annotated[
-        bool, _option("POLL_HINTS", "Tell collars when to report next.")
+        bool, build_option("POLL_HINTS", "Tell collars when to report next.")
     ] = _DEFAULTS.poll_hints,
     large_fragments: Annotated[
-        bool, _option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")
+        bool, build_option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")
     ] = _DEFAULTS.large_fragments,
     batch_interval_ms: Annotated[
-        int, _option("BATCH_INTERVAL_MS", "The delay that a busy node may add to save CPU.", min=0, max=40)
+        int,
+        build_option("BATCH_INTERVAL_MS", "The delay that a busy node may add to save CPU.", min=0, max=40),
     ] = DEFAULT_BATCH_INTERVAL_MS,
-    tile_url: Annotated[str | None, _option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")] = None,
-    tile_attribution: Annotated[str, _option("TILE_ATTRIBUTION", "The credit shown on the map.")] = "",
-    log_level: Annotated[LogLevel, _option("LOG_LEVEL", "The lowest level to log.")] = LogLevel.INFO,
+    tile_url: Annotated[
+        str | None, build_option("TILE_URL", "Map tiles: https://HOST/{z}/{x}/{y}.png")
+    ] = None,
+    tile_attribution: Annotated[str, build_option("TILE_ATTRIBUTION", "The credit shown on the map.")] = "",
+    log_level: Annotated[LogLevel, build_option("LOG_LEVEL", "The lowest level to log.")] = LogLevel.INFO,
     check: Annotated[bool, typer.Option("--check", help="Only validate the settings.")] = False,
 ) -> None:
     """Run one backend node against any PostgreSQL.
@@ -141,6 +161,7 @@ def serve(
             webhook_token_alternate=webhook_token_alternate,
             node_token_alternate=node_token_alternate,
             tls=TlsFiles(tls_directory) if tls_directory else None,
+            tls_server_name=tls_server_name,
             fleet_key=parse_key("CUESTA_FLEET_KEY", fleet_key),
             signing_key=parse_key("CUESTA_SIGNING_KEY", signing_key),
             network_server_url=network_server_url,

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import typer
 import uvloop
 
-from cuesta.bench.plan import LoadPlan, Mix, Target, Traffic
+from cuesta.bench.plan import RANCHES_PER_CELL, LoadPlan, Mix, Target, Traffic
 from cuesta.bench.report import BenchReport, PhaseReport
 from cuesta.bench.run import BenchOptions, LocalSetup, RemoteSetup, run_bench
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
@@ -56,8 +56,12 @@ def bench(
         float, typer.Option(min=0, max=1, help="The share of collars with the older firmware.")
     ] = Traffic.protocol_1_fraction,
     ranch_in_url: Annotated[
-        bool, typer.Option(help="Let the load balancer route to owners, so that nodes do not forward.")
+        bool, typer.Option(help="Otherwise the ingress must learn the ranch of each collar.")
     ] = True,
+    ranches_per_cell: Annotated[
+        int, typer.Option(min=1, max=100, help="The number of ranches that share a gateway.")
+    ] = RANCHES_PER_CELL,
+    large_ranch: Annotated[int, typer.Option(min=0, help="Put this many of the collars in one ranch.")] = 0,
     seed: Annotated[int, typer.Option(min=0, max=0xFFFF, help="Selects ranch sizes, fences and ids.")] = 1,
     as_json: JsonOption = False,
     nodes: Annotated[
@@ -73,11 +77,14 @@ def bench(
         int | None, typer.Option(min=0, help="Kill a node after this many seconds.", rich_help_panel=_LOCAL)
     ] = None,
     tls: Annotated[
-        bool,
-        typer.Option(help="Encrypt node and database traffic, as in production.", rich_help_panel=_LOCAL),
-    ] = False,
+        bool | None,
+        typer.Option(help="Encrypt internal traffic, as in production. Default: on.", rich_help_panel=_LOCAL),
+    ] = None,
     url: Annotated[
         list[str] | None, typer.Option(help="A load balancer; repeatable.", rich_help_panel=_REMOTE)
+    ] = None,
+    webhook_url: Annotated[
+        str | None, typer.Option(help="An ingress; default: the load balancers.", rich_help_panel=_REMOTE)
     ] = None,
     queue_url: Annotated[
         str | None,
@@ -96,21 +103,25 @@ def bench(
     load = LoadPlan(list(rate or [DEFAULT_UPLINK_RATE * traffic.copy_count]), duration)
     if not any(load.rates):
         raise CommandError("at least one --rate must be above 0")
+    if large_ranch > collars:
+        raise CommandError(f"--large-ranch {large_ranch} exceeds --collars {collars}")
     setup: LocalSetup | RemoteSetup
-    if url or queue_url:
-        if cores is not None or kill_node_at is not None or tls:
+    if url or queue_url or webhook_url:
+        if cores is not None or kill_node_at is not None or tls is not None:
             raise CommandError(
                 "--cores, --kill-node-at and --tls apply only to a local cluster, without --url"
             )
-        setup, generator_count = _parse_remote_setup(url, queue_url), 1
+        setup, generator_count = _parse_remote_setup(url, webhook_url, queue_url), 1
     else:
-        setup = LocalSetup(nodes, database_nodes, cores, kill_node_at, tls)
+        setup = LocalSetup(nodes, database_nodes, cores, kill_node_at, is_encrypted=tls is not False)
         _validate_local_setup(setup, load)
         uplink_rate = max(load.rates) / traffic.copy_count
         generator_count = min(
             math.ceil(uplink_rate / UPLINK_RATE_PER_GENERATOR[mix]), _count_spare_cpus(setup)
         )
-    report = _run_with_progress(BenchOptions(collars, seed, generator_count, load, traffic, setup))
+    report = _run_with_progress(
+        BenchOptions(collars, seed, generator_count, load, traffic, setup, ranches_per_cell, large_ranch)
+    )
     if as_json:
         print_json(report)
     else:
@@ -135,7 +146,9 @@ def _count_spare_cpus(setup: LocalSetup) -> int:
     return len(os.sched_getaffinity(0)) - (setup.core_count or 0)
 
 
-def _parse_remote_setup(urls: list[str] | None, queue_url: str | None) -> RemoteSetup:
+def _parse_remote_setup(
+    urls: list[str] | None, webhook_url: str | None, queue_url: str | None
+) -> RemoteSetup:
     if not urls or not queue_url:
         raise CommandError("a running cluster requires both --url and --queue-url")
     names = "CUESTA_ADMIN_TOKEN", "CUESTA_WEBHOOK_TOKEN", "CUESTA_NETWORK_SERVER_KEY"
@@ -143,7 +156,9 @@ def _parse_remote_setup(urls: list[str] | None, queue_url: str | None) -> Remote
         raise CommandError(f"--url requires these variables: {', '.join(missing)}")
     admin_token, webhook_token, queue_key = (os.environ[name] for name in names)
     try:
-        target = Target(list(map(validate_base_url, urls)), admin_token, webhook_token)
+        api_urls = list(map(validate_base_url, urls))
+        webhook_urls = [validate_base_url(webhook_url)] if webhook_url else api_urls
+        target = Target(api_urls, webhook_urls, admin_token, webhook_token)
         queue = urlsplit(validate_base_url(queue_url))
     except ValueError as error:
         raise CommandError(str(error)) from None
@@ -170,8 +185,6 @@ def _print_report(report: BenchReport) -> None:
         _print_phase(phase)
     for status, count in sorted(report.failure_statuses.items()):
         stdout.print(f"{count:,} webhooks got {f'status {status}' if status else 'no response'}.")
-    if report.slow_path_count is not None:
-        stdout.print(f"{report.slow_path_count:,} webhooks missed the nodes' fast path.")
     correct_count = report.collar_count - len(report.violations)
     stdout.print(
         f"{report.confirmation_count:,} fences confirmed. "

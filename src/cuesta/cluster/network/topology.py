@@ -54,11 +54,13 @@ class Network:
         self._proxy = ProxyProcess(data_directory / "logs" / "proxy.log") if partitionable else None
         self._state = ProxyState(routes=[], partitions=[])
 
-    def create_endpoint(self, service: Service, purpose: str, *, is_fixed: bool = False) -> Endpoint:
+    def create_endpoint(
+        self, service: Service, purpose: str, *, is_fixed: bool = False, is_proxied: bool = True
+    ) -> Endpoint:
         """Allocate an endpoint, which is usable after `apply_changes`."""
         name = f"{service.name}.{purpose}"
         port = listen_port = self._ports.reserve_port(name, is_fixed=is_fixed)
-        if self._proxy:
+        if self._proxy and is_proxied:
             listen_port = self._ports.reserve_port(f"{name}.listen")
             self._state.routes.append(Route(port, listen_port, service.name))
         return Endpoint(f"{LOOPBACK_HOST}:{port}", f"{LOOPBACK_HOST}:{listen_port}")

@@ -21,18 +21,17 @@ ACTIVE_WORKER_TITLE = "nginx: worker process"
 
 @dataclass
 class Upstreams:
-    """The backend nodes of all load balancers. A drained node gets no new requests."""
+    """The nodes and the ingress of all load balancers. A drained node gets no new requests."""
 
     addresses: list[str]
-    load_balancer_count: int
+    ingress_address: str
     drained_addresses: set[str] = field(default_factory=set)
 
 
 class LoadBalancer(Service):
-    def __init__(self, name: str, context: ClusterContext, upstreams: Upstreams, worker_count: int) -> None:
+    def __init__(self, name: str, context: ClusterContext, upstreams: Upstreams) -> None:
         super().__init__(name, context.data_directory)
         self._upstreams = upstreams
-        self._worker_count = worker_count
         self._tls_files = {AUTHORITY_FILE: context.identity.authority} if context.is_encrypted else {}
         self.endpoint = context.network.create_endpoint(self, "http")
         self.url = f"http://{self.endpoint.address}"
@@ -70,8 +69,7 @@ class LoadBalancer(Service):
             listen_address=self.endpoint.listen_address,
             node_addresses=self._upstreams.addresses,
             drained_addresses=self._upstreams.drained_addresses,
-            worker_count=self._worker_count,
-            load_balancer_count=self._upstreams.load_balancer_count,
+            ingress_address=self._upstreams.ingress_address,
             tls_directory=None,
             node_authority_path=AUTHORITY_FILE if self._tls_files else None,
         )

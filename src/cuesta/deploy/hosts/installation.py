@@ -3,11 +3,12 @@
 import asyncio
 import hashlib
 import os
+import re
 import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from importlib.metadata import version
 from pathlib import Path
 
@@ -30,8 +31,12 @@ UNIT_PROGRAMS = {
     "database": ["patroni", "postgres"],
     "maintenance": ["cuesta"],
     "backend": ["cuesta"],
+    "ingress": ["cuesta"],
     "nginx": ["nginx"],
 }
+# The lines of patroni.yml and nginx.conf that list the hosts. Both services apply them on SIGHUP.
+HOST_LINE_PATTERN = re.compile(rb"^ +(- hostssl|server \d).*\n", re.MULTILINE)
+RELOADED_UNITS = ("database", "nginx")
 
 
 def install_host(directory: Path, *, force: bool, report: Callable[[str], None]) -> None:
@@ -50,7 +55,8 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
         asyncio.run(_wait_for_other_hosts(directory, manifest))
     replace_link(BIN_DIRECTORY / "cuesta", Path(sys.executable).with_name("cuesta"))
     _copy_files(directory)
-    run_program("systemctl", "daemon-reload")
+    # As late as possible: on the network server's host, the ingress takes the port of an earlier nginx.
+    _remove_units(UNIT_PROGRAMS.keys() - manifest.unit_accounts.keys(), report)
     restarted_units = [
         f"cuesta-{name}"
         for name, account in manifest.unit_accounts.items()
@@ -60,6 +66,27 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
     if restarted_units:
         _verify_running(restarted_units)
     remove_other_releases(layout.RELEASE_ROOT, Path(sys.prefix))
+
+
+def uninstall_added_host(report: Callable[[str], None]) -> None:
+    """Stop this host's node, which hands over its ranches, and delete its secrets."""
+    if os.geteuid() != 0 or not layout.MANIFEST_PATH.exists():
+        raise ClusterError("run this command as root, on an installed host")
+    manifest = read_state(layout.MANIFEST_PATH, HostManifest)
+    if manifest.address not in manifest.added_hosts:
+        raise ClusterError("only a backend host without a database can be uninstalled")
+    _remove_units(manifest.unit_accounts, report)
+    layout.TMPFILES_PATH.unlink(missing_ok=True)
+    shutil.rmtree(CONFIG_ROOT)
+
+
+def _remove_units(names: Iterable[str], report: Callable[[str], None]) -> None:
+    for name in names:
+        if (unit_path := layout.UNIT_DIRECTORY / f"cuesta-{name}.service").exists():
+            report(f"Removing {unit_path.stem}")
+            run_program("systemctl", "disable", "--now", unit_path.name)
+            unit_path.unlink()
+    run_program("systemctl", "daemon-reload")
 
 
 def remove_other_releases(release_root: Path, current_environment: Path) -> None:
@@ -83,7 +110,7 @@ def validate_host_directory(directory: Path, root: Path) -> HostManifest:
     for name in ("CUESTA_HOST", "CUESTA_FLEET_KEY"):
         if installed and rendered.get(name) != installed[name]:
             raise ClusterError(f"{directory} belongs to another host or deployment: its {name} differs")
-    for name in ("public.crt", "public.key") if manifest.address else ():
+    for name in ("public.crt", "public.key") if manifest.address in manifest.hosts else ():
         if not any(rebase_path(base, CONFIG_ROOT / "nginx" / name).exists() for base in (directory, root)):
             raise ClusterError(f"{name} is missing; add it to the output directory, and render again")
     addresses = {entry.address for entries in psutil.net_if_addrs().values() for entry in entries}
@@ -129,14 +156,21 @@ def _restart_if_changed(name: str, account: str, report: Callable[[str], None]) 
     unit = f"cuesta-{name}"
     paths = [layout.UNIT_DIRECTORY / f"{unit}.service", *sorted((CONFIG_ROOT / account).iterdir())]
     programs = [bytes((BIN_DIRECTORY / program).resolve()) for program in UNIT_PROGRAMS[name]]
-    digest = hashlib.sha256(b"\0".join([*programs, *map(Path.read_bytes, paths)])).hexdigest()
+    content = b"\0".join([*programs, *map(Path.read_bytes, paths)])
+    digest, digest_without_hosts = (
+        hashlib.sha256(each).hexdigest() for each in (content, HOST_LINE_PATTERN.sub(b"", content))
+    )
     digest_path = DIGEST_DIRECTORY / name
-    is_changed = not digest_path.exists() or digest_path.read_text() != digest
-    report(f"{'Restarting' if is_changed else 'Unchanged:'} {unit}")
+    applied_digests = digest_path.read_text().split() if digest_path.exists() else []
+    is_changed = digest not in applied_digests and digest_without_hosts not in applied_digests
+    must_reload = not is_changed and digest not in applied_digests and name in RELOADED_UNITS
+    report(f"{'Restarting' if is_changed else 'Reloading' if must_reload else 'Unchanged:'} {unit}")
     run_program("systemctl", "enable", unit)
     run_program("systemctl", "restart" if is_changed else "start", unit)
+    if must_reload:
+        run_program("systemctl", "kill", "--kill-who=main", "--signal=HUP", unit)
     DIGEST_DIRECTORY.mkdir(exist_ok=True)
-    write_private_file(digest_path, digest)
+    write_private_file(digest_path, f"{digest} {digest_without_hosts}")
     return is_changed
 
 

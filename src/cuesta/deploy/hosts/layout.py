@@ -20,17 +20,27 @@ ARCHIVE_PATH = CONFIG_ROOT / "database/archive.json"
 ARCHIVE_ENVIRONMENT_PATH = CONFIG_ROOT / "database/archive.env"
 BACKEND_ENVIRONMENT_PATHS = CONFIG_ROOT / "backend/generated.env", CONFIG_ROOT / "backend/settings.env"
 
-PORTS = {"backend": 8000, "postgres": 5432, "patroni": 8008, "etcd_client": 2379, "etcd_peer": 2380}
+PORTS = {
+    "backend": 8000,
+    "ingress": 8480,
+    "postgres": 5432,
+    "patroni": 8008,
+    "etcd_client": 2379,
+    "etcd_peer": 2380,
+}
 
 
 class HostManifest(msgspec.Struct, frozen=True):
     version: str
     """Of the release that rendered the host's directory."""
     hosts: list[str]
+    """The three that run the database."""
     address: str | None
     """None for the network server's host."""
     unit_accounts: dict[str, str]
     """The account and configuration directory of each unit, in the order of installation."""
+    added_hosts: list[str] = []
+    """Those that run only a backend node."""
 
 
 def rebase_path(root: Path, host_path: Path) -> Path:

@@ -1,6 +1,7 @@
 """Writes one directory per host, laid out like the host's root directory."""
 
 import ipaddress
+import shutil
 from collections.abc import Sequence
 from importlib.metadata import version
 from pathlib import Path
@@ -10,13 +11,20 @@ import msgspec
 from cuesta.deploy.configuration import REPLICATED_NODE_COUNT, render_template
 from cuesta.deploy.credentials import TlsIdentity, load_credentials
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import format_environment, load_state, read_environment, write_private_file
+from cuesta.deploy.files import (
+    format_environment,
+    load_state,
+    read_environment,
+    read_state,
+    write_private_file,
+    write_state,
+)
 from cuesta.deploy.hosts import layout
 from cuesta.deploy.hosts.units import NODE_AUTHORITY_PATH, Deployment, Unit
 
-# A network server takes a single webhook URL, so its host gets a load balancer of its own.
+# A network server takes a single webhook URL, so its host gets an ingress of its own.
 NETWORK_SERVER_DIRECTORY = "network-server"
-NETWORK_SERVER_LISTEN_ADDRESS = "127.0.0.1:8480"
+HOSTS_FILE = "hosts.json"
 SETTINGS_FILE = layout.BACKEND_ENVIRONMENT_PATHS[1].name
 ARCHIVE_FILE = layout.ARCHIVE_ENVIRONMENT_PATH.name
 # The operator writes these into the output directory. Each is copied to the service that reads it.
@@ -29,33 +37,56 @@ OPERATOR_FILES = {
 
 
 def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: int) -> list[Path]:
-    """Write a directory for each host and one for the network server's host, and return them."""
+    """Write a directory for each host and one for the network server's host, and return them.
+
+    The first three of `hosts` run the database. Further ones are added to those of earlier calls.
+    """
     _validate_options(hosts, https_port)
     archive_url = _read_archive_url(output_directory / ARCHIVE_FILE)
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    initial_hosts = load_state(output_directory / "hosts.json", list[str], lambda: list(hosts))
-    if initial_hosts != list(hosts):
+    known_hosts = load_state(output_directory / HOSTS_FILE, list[str], lambda: list(hosts))
+    all_hosts = list(dict.fromkeys([*known_hosts, *hosts]))
+    initial_hosts, added_hosts = all_hosts[:REPLICATED_NODE_COUNT], all_hosts[REPLICATED_NODE_COUNT:]
+    if initial_hosts != list(hosts[:REPLICATED_NODE_COUNT]):
         raise ClusterError(
             f"{output_directory} holds the certificate of hosts {' '.join(initial_hosts)}, in that order; "
             "a replacement machine has to take over the address of its predecessor"
         )
-    secrets, identity = load_credentials(output_directory, hosts)
+    write_state(output_directory / HOSTS_FILE, all_hosts)
+    secrets, identity = load_credentials(output_directory, initial_hosts)
     node_identity = load_state(
-        output_directory / "node-tls.json", TlsIdentity, lambda: TlsIdentity.generate(hosts)
+        output_directory / "node-tls.json", TlsIdentity, lambda: TlsIdentity.generate(initial_hosts)
     )
     (output_directory / NODE_AUTHORITY_PATH.name).write_text(node_identity.authority)  # For Prometheus.
-    deployment = Deployment(hosts, secrets, identity, node_identity, https_port, archive_url)
-    load_balancer = deployment.build_nginx_unit(NETWORK_SERVER_LISTEN_ADDRESS, None, load_balancer_count=1)
-    directories = [
-        _write_host_directory(output_directory, hosts, host, deployment.build_host_units(index))
-        for index, host in enumerate(hosts)
+    settings = read_environment(output_directory / SETTINGS_FILE)
+    deployment = Deployment(
+        initial_hosts, added_hosts, secrets, identity, node_identity, https_port, archive_url, settings
+    )
+    units_by_host: list[tuple[str | None, list[Unit]]] = [
+        *((host, deployment.build_host_units(index)) for index, host in enumerate(initial_hosts)),
+        *((host, [deployment.build_backend_unit(host)]) for host in added_hosts),
+        (None, [deployment.build_ingress_unit()]),
     ]
-    return [*directories, _write_host_directory(output_directory, hosts, None, [load_balancer])]
+    return [_write_host_directory(output_directory, deployment, host, units) for host, units in units_by_host]
+
+
+def remove_added_host(host: str, output_directory: Path) -> None:
+    """Delete the directory of `host`, and omit the host from later renderings."""
+    hosts = read_state(output_directory / HOSTS_FILE, list[str])
+    if host not in (added_hosts := hosts[REPLICATED_NODE_COUNT:]):
+        raise ClusterError(
+            f"only a host without a database can be removed ({' '.join(added_hosts) or 'there is none'}), "
+            f"not {host}"
+        )
+    write_state(output_directory / HOSTS_FILE, [each for each in hosts if each != host])
+    shutil.rmtree(output_directory / host, ignore_errors=True)
 
 
 def _validate_options(hosts: Sequence[str], https_port: int) -> None:
-    if not len(hosts) == len(set(hosts)) == REPLICATED_NODE_COUNT:
-        raise ClusterError(f"expected {REPLICATED_NODE_COUNT} distinct hosts, but got: {' '.join(hosts)}")
+    if not len(hosts) == len(set(hosts)) >= REPLICATED_NODE_COUNT:
+        raise ClusterError(
+            f"expected {REPLICATED_NODE_COUNT} distinct hosts or more, but got: {' '.join(hosts)}"
+        )
     for host in hosts:
         try:
             address = ipaddress.IPv4Address(host)
@@ -84,10 +115,12 @@ def _read_operator_file(path: Path) -> str:
 
 
 def _write_host_directory(
-    output_directory: Path, hosts: Sequence[str], address: str | None, units: Sequence[Unit]
+    output_directory: Path, deployment: Deployment, address: str | None, units: Sequence[Unit]
 ) -> Path:
     unit_accounts = {unit.name: unit.account for unit in units}
-    manifest = layout.HostManifest(version("cuesta"), list(hosts), address, unit_accounts)
+    manifest = layout.HostManifest(
+        version("cuesta"), list(deployment.hosts), address, unit_accounts, list(deployment.added_hosts)
+    )
     owners = [unit for unit in units if unit.name == unit.account]
     public_files = {
         layout.MANIFEST_PATH: msgspec.json.encode(manifest).decode(),
@@ -97,7 +130,7 @@ def _write_host_directory(
     private_files = {
         layout.CONFIG_ROOT / account / name: _read_operator_file(output_directory / name)
         for name, account in OPERATOR_FILES.items()
-        if address and (output_directory / name).exists()
+        if account in unit_accounts.values() and (output_directory / name).exists()
     }
     for unit in units:
         unit_path = layout.UNIT_DIRECTORY / f"cuesta-{unit.name}.service"

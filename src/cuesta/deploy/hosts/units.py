@@ -16,7 +16,14 @@ from cuesta.deploy.configuration import (
     render_patroni_files,
     render_template,
 )
-from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE, Secrets, TlsIdentity
+from cuesta.deploy.credentials import (
+    AUTHORITY_FILE,
+    CERTIFICATE_FILE,
+    NODE_SERVER_NAME,
+    PRIVATE_KEY_FILE,
+    Secrets,
+    TlsIdentity,
+)
 from cuesta.deploy.endpoint import Endpoint
 from cuesta.deploy.files import format_environment
 from cuesta.deploy.hosts import layout
@@ -27,6 +34,14 @@ from cuesta.deploy.recovery.peer import Peer
 
 DATABASE_AUTHORITY_PATH = CONFIG_ROOT / "backend/database-authority.crt"
 NODE_AUTHORITY_PATH = CONFIG_ROOT / "nginx/node-authority.crt"
+INGRESS_ADDRESS = f"127.0.0.1:{PORTS['ingress']}"
+# The variables of the nodes that an ingress needs too.
+INGRESS_VARIABLES = (
+    "CUESTA_WEBHOOK_TOKEN",
+    "CUESTA_WEBHOOK_TOKEN_ALTERNATE",
+    "CUESTA_NETWORK_SERVER",
+    "CUESTA_LOG_LEVEL",
+)
 TLS_PARAMETERS = build_tls_parameters(f"{CONFIG_ROOT}/database")
 
 
@@ -45,33 +60,53 @@ class Unit:
 @dataclass(frozen=True)
 class Deployment:
     hosts: Sequence[str]
+    added_hosts: Sequence[str]
+    """They run only a backend node."""
     secrets: Secrets
     identity: TlsIdentity
     node_identity: TlsIdentity
     """Separate from `identity`, so that a backend node has no access to etcd and Patroni."""
     https_port: int
     archive_url: str | None
+    settings: Mapping[str, str]
+    """The operator's variables for the nodes."""
 
     def build_host_units(self, index: int) -> list[Unit]:
         return [
             self._build_etcd_unit(index),
             self._build_database_unit(index),
             Unit("maintenance", "database", "database maintenance", "cuesta deploy maintain"),
-            self._build_backend_unit(index),
-            self.build_nginx_unit(str(self.https_port), f"{CONFIG_ROOT}/nginx", len(self.hosts)),
+            self.build_backend_unit(self.hosts[index]),
+            self.build_ingress_unit(),
+            self._build_nginx_unit(),
         ]
 
-    def build_nginx_unit(
-        self, listen_address: str, tls_directory: str | None, load_balancer_count: int
-    ) -> Unit:
+    def build_ingress_unit(self) -> Unit:
+        directory = CONFIG_ROOT / "ingress"
+        node_variables = {**self.secrets.to_environment(), **self.settings}
+        variables = {
+            # They name the added hosts, so adding one restarts no ingress.
+            "CUESTA_NODES": ",".join(self._list_addresses("backend")),
+            "CUESTA_INGRESS_PORT": str(PORTS["ingress"]),
+            "CUESTA_NODE_AUTHORITY": str(directory / NODE_AUTHORITY_PATH.name),
+            "CUESTA_TLS_SERVER_NAME": NODE_SERVER_NAME,
+            **{name: node_variables[name] for name in INGRESS_VARIABLES if name in node_variables},
+        }
+        files = {
+            "generated.env": format_environment(variables),
+            NODE_AUTHORITY_PATH.name: self.node_identity.authority,
+        }
+        directives = [f"EnvironmentFile={directory}/generated.env"]
+        return Unit("ingress", "ingress", "webhook ingress", "cuesta ingress", files, directives)
+
+    def _build_nginx_unit(self) -> Unit:
         config = render_template(
             "nginx.conf",
-            listen_address=listen_address,
-            node_addresses=self._list_addresses("backend"),
+            listen_address=self.https_port,
+            node_addresses=[f"{host}:{PORTS['backend']}" for host in (*self.hosts, *self.added_hosts)],
             drained_addresses=(),
-            worker_count=1,
-            load_balancer_count=load_balancer_count,
-            tls_directory=tls_directory,
+            ingress_address=INGRESS_ADDRESS,
+            tls_directory=f"{CONFIG_ROOT}/nginx",
             node_authority_path=NODE_AUTHORITY_PATH,
         )
         return Unit(
@@ -127,7 +162,7 @@ class Deployment:
             api=self._get_endpoint(index, "patroni"),
             postgres=self._get_endpoint(index, "postgres"),
             etcd_addresses=self._list_addresses("etcd_client"),
-            client_hosts=self.hosts,
+            client_hosts=[*self.hosts, *self.added_hosts],
             secrets=self.secrets,
             local_parameters=TLS_PARAMETERS | (archive.build_parameters() if archive else {}),
             bin_directory=BIN_DIRECTORY,
@@ -167,13 +202,14 @@ class Deployment:
             required_parameters=TLS_PARAMETERS,
         )
 
-    def _build_backend_unit(self, index: int) -> Unit:
+    def build_backend_unit(self, host: str) -> Unit:
         addresses, password = self._list_addresses("postgres"), self.secrets.database_password
         variables = {
-            "CUESTA_HOST": self.hosts[index],
+            "CUESTA_HOST": host,
             "CUESTA_PORT": str(PORTS["backend"]),
-            "CUESTA_NODE_ADDRESS": self._get_endpoint(index, "backend").address,
+            "CUESTA_NODE_ADDRESS": f"{host}:{PORTS['backend']}",
             "CUESTA_TLS_DIRECTORY": f"{CONFIG_ROOT}/backend",
+            "CUESTA_TLS_SERVER_NAME": NODE_SERVER_NAME,  # The certificate lacks the addresses of added hosts.
             "CUESTA_DATABASE_URL": format_database_url(
                 addresses, "cuesta", password, DATABASE_AUTHORITY_PATH
             ),

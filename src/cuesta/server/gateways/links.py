@@ -7,6 +7,7 @@ from math import inf
 from cuesta.domain.clock import Clock
 from cuesta.reconciler.airtime.gateways import GatewayLink
 from cuesta.server.membership.cells import assign_cells
+from cuesta.server.membership.coordinator import Coordinator
 from cuesta.server.ranches.registry import Ranches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways import links
@@ -20,9 +21,10 @@ _MAX_POLL_GAP_S = 60.0  # During a longer one, a pause or clock skew may have ke
 
 
 class GatewayLinks:
-    def __init__(self, database: Database, ranches: Ranches, clock: Clock) -> None:
+    def __init__(self, database: Database, ranches: Ranches, coordinator: Coordinator, clock: Clock) -> None:
         self._database = database
         self._ranches = ranches
+        self._coordinator = coordinator
         self._clock = clock
         self._writes: dict[str, tuple[float, int]] = {}  # The time and link count of each ranch's latest.
         self._owned_since: dict[str, float] = {}
@@ -59,7 +61,7 @@ class GatewayLinks:
         async with self._cell_lock:
             revision = await links.fetch_link_revision(self._database)
             if revision != self._link_revision:
-                self._ranches.set_cells(assign_cells(await links.list_neighbours(self._database)))
+                await self._coordinator.set_cells(assign_cells(await links.list_neighbours(self._database)))
                 self._link_revision = revision
 
     async def poll_store(self) -> None:

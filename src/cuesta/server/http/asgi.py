@@ -9,8 +9,6 @@ from starlette.types import Message, Receive, Send
 
 from cuesta.schema.base import Problem
 
-BODY_TIMEOUT_S = 5.0  # Both network servers abandon a webhook after this time.
-
 _NO_CONTENT_START = {"type": "http.response.start", "status": HTTPStatus.NO_CONTENT.value}
 _EMPTY_BODY = {"type": "http.response.body"}
 _STATUS_HEADERS: dict[HTTPStatus, Sequence[tuple[bytes, bytes]]] = {
@@ -41,7 +39,7 @@ async def receive_within(receive: Receive, timeout_s: float) -> Message:
         raise HttpError(HTTPStatus.REQUEST_TIMEOUT, "request_timeout", detail) from None
 
 
-async def read_body(receive: Receive, max_bytes: int, timeout_s: float = BODY_TIMEOUT_S) -> bytes:
+async def read_body(receive: Receive, max_bytes: int, timeout_s: float) -> bytes:
     body = b""
     while True:
         message = await receive_within(receive, timeout_s)

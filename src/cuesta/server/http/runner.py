@@ -2,31 +2,21 @@
 
 import asyncio
 import gc
-import resource
 import signal
 import socket
-from functools import partial
-from typing import cast
 
 import uvicorn
 import uvloop
 
+from cuesta.server.connections.messages import MAX_MESSAGE_BYTES
 from cuesta.server.http.app import NodeApp
-from cuesta.server.http.protocol import NodeProtocol
+from cuesta.server.http.listening import bind_socket, configure_server, duplicate_listener
 from cuesta.server.node import Node
 from cuesta.server.observability.logs import logger
-from cuesta.server.overload import LISTEN_QUEUE_LENGTH
 from cuesta.server.runtime.garbage_collection import limit_collection_pauses
 from cuesta.server.workers.fork_server import ForkServer
 from cuesta.server.workers.pool import WorkerPool
 from cuesta.server.workers.worker import ApiWorker
-
-KEEP_ALIVE_TIMEOUT_S = 75  # Above that of nginx and of the peers, so that the client closes first.
-LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
-GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
-# libuv accepts one connection per listening descriptor and loop iteration. With a single descriptor, a new
-# connection to an overloaded node waited about 10 s.
-LISTENER_COUNT = 64
 
 
 class NodeServer(uvicorn.Server):
@@ -36,32 +26,19 @@ class NodeServer(uvicorn.Server):
         self._fork_server = ForkServer(ApiWorker(node.settings, node.clock).run)
         self._workers = WorkerPool(self._fork_server, node)
         tls = node.settings.tls
-        config = uvicorn.Config(
+        config = configure_server(
             NodeApp(node, self._workers),
             ssl_certfile=tls.certificate_path if tls else None,
             ssl_keyfile=tls.key_path if tls else None,
-            http=cast(type[NodeProtocol], partial(NodeProtocol, node.webhook_endpoint)),
-            ws="none",
-            backlog=LISTEN_QUEUE_LENGTH,
-            lifespan="off",
-            log_config=None,
-            access_log=False,
-            proxy_headers=False,
-            server_header=False,
-            date_header=False,
-            timeout_keep_alive=KEEP_ALIVE_TIMEOUT_S,
-            timeout_lame_duck=LAME_DUCK_S,
-            timeout_graceful_shutdown=GRACEFUL_SHUTDOWN_TIMEOUT_S,
+            ws="websockets-sansio",
+            ws_max_size=MAX_MESSAGE_BYTES,
+            ws_per_message_deflate=False,
         )
         super().__init__(config)
         self._node = node
-        self._socket = socket.socket(socket.AF_INET6 if ":" in node.settings.host else socket.AF_INET)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._socket.bind((node.settings.host, node.settings.port))
+        self._socket = bind_socket(node.settings.host, node.settings.port)
 
     def run_node(self) -> None:
-        # Each queued webhook holds a connection, and the usual soft limit is 1,024.
-        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         gc.freeze()  # Later collections skip the imported modules, so the workers keep sharing their pages.
         with self._fork_server.run(self._socket):
             uvloop.run(self._serve_node())
@@ -86,7 +63,7 @@ class NodeServer(uvicorn.Server):
             await asyncio.wait([preparation])
             if not self.should_exit:
                 preparation.result()
-                await self.serve([self._socket, *(self._socket.dup() for _ in range(LISTENER_COUNT - 1))])
+                await self.serve(duplicate_listener(self._socket))
         finally:
             await self._node.aclose()
         logger.info("node_stopped")

@@ -1,162 +1,146 @@
-"""Node-to-node requests, and failure detection that does not depend on the database.
+"""The nodes as one process sees them: its connection to each, which are live, and the newest placement.
 
-A peer is live from a successful heartbeat until a request to it fails or it announces that it is draining.
-Only requests that this node sent count as evidence, because that is the direction in which it forwards.
-Nodes may disagree about who is live. That gives a ranch two owners, which wastes airtime and nothing else.
+None of this depends on the database. Nodes may disagree about who is live. That gives a ranch two owners,
+which wastes airtime and nothing else.
 """
 
 import asyncio
-import zlib
-from collections.abc import Callable, Collection
-from dataclasses import dataclass
-from functools import partial
-from http import HTTPStatus
-from typing import Annotated, TypeVar
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from typing import Protocol
 
-import msgspec
-
-from cuesta.network.http1 import Http1Client
+from cuesta.server.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeStatus
+from cuesta.server.connections.outbound import CallError, ConnectionSettings, OutboundConnection, Result
+from cuesta.server.membership.placement import Placement
 from cuesta.server.observability.logs import logger
+from cuesta.server.overload import SILENCE_TIMEOUT_S
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.server.settings import NODE_ADDRESS_PATTERN, NodeSettings
-from cuesta.storage.maintenance.schema import list_migration_ids
-
-# A paused or partitioned peer is detected within the sum of these two. A killed one refuses the next request.
-HEARTBEAT_INTERVAL_S = 0.5
-HEARTBEAT_TIMEOUT_S = 1.5
-# A node of another schema version does not answer this path, so nothing is forwarded to it.
-HEARTBEAT_PATH = f"/internal/schema-{zlib.crc32(' '.join(list_migration_ids()).encode()):08x}/heartbeat"
-
-Reply = TypeVar("Reply")
+from cuesta.server.webhooks.outcomes import OutcomeCounts
+from cuesta.server.webhooks.webhook import Webhook
 
 
-class NodeStatus(msgspec.Struct, frozen=True):
-    """Both the request and the response of a heartbeat."""
+class PeerListener(Protocol):
+    def update_owners(self) -> None:
+        """The reachable nodes, the live nodes or the placement have changed."""
 
-    address: Annotated[str, msgspec.Meta(pattern=NODE_ADDRESS_PATTERN)]
-    is_serving: bool
-    is_overloaded: bool
-    ranch_count: int
-    collar_count: int
-    has_clock_skew: bool = False
+    def record_status(self, status: NodeStatus) -> None: ...
 
+    def record_hints(self, hints: Hints) -> None: ...
 
-class PeerError(Exception):
-    """A peer gave no valid response."""
-
-
-@dataclass
-class _Peer:
-    client: Http1Client
-    heartbeat_task: asyncio.Task[None]
-    status: NodeStatus | None = None  # None unless the peer is live.
+    def reroute_webhook(self, webhook: Webhook) -> None:
+        """Take back a webhook whose node is no longer live."""
 
 
 class Peers:
     def __init__(
         self,
-        settings: NodeSettings,
+        settings: ConnectionSettings,
+        listener: PeerListener,
+        outcomes: OutcomeCounts,
         tasks: BackgroundTasks,
-        get_own_status: Callable[[], NodeStatus],
-        on_change: Callable[[], None],
     ) -> None:
-        self.is_any_overloaded = False
+        self.placement = Placement()
+        self.connections: dict[str, OutboundConnection] = {}
+        self._settings = settings
+        self._listener = listener
+        self._outcomes = outcomes
         self._tasks = tasks
-        self._get_own_status = get_own_status
-        self._on_change = on_change
-        self._peers: dict[str, _Peer] = {}
-        self._token = settings.node_token
-        self._tls_context = settings.tls.create_client_context() if settings.tls else None
+        self._connection_tasks: dict[str, asyncio.Task[None]] = {}
+        self._is_live_by_address: dict[str, bool] = {}  # Of the reachable nodes.
+        self._is_fetching_placement = False
 
     def get_statuses(self) -> dict[str, NodeStatus | None]:
-        return {address: peer.status for address, peer in self._peers.items()}
+        """Return each known node's status, or None if it is not live."""
+        return {address: each.status if each.is_live else None for address, each in self.connections.items()}
 
     def get_live_addresses(self) -> list[str]:
-        return [address for address, peer in self._peers.items() if peer.status]
+        return [address for address, is_live in self._is_live_by_address.items() if is_live]
+
+    def get_reachable_addresses(self) -> list[str]:
+        return list(self._is_live_by_address)
+
+    def add_address(self, address: str) -> OutboundConnection:
+        if address not in self.connections:
+            connection = OutboundConnection(address, self._settings, self, self._outcomes)
+            self.connections[address] = connection
+            self._connection_tasks[address] = self._tasks.start(connection.maintain_connection())
+        return self.connections[address]
 
     def set_addresses(self, addresses: Collection[str]) -> None:
-        """Monitor the registered peers `addresses`, and forget every other peer that is not live."""
+        """Connect to `addresses`, and forget every other node that is not reachable."""
         for address in addresses:
-            self._add_peer(address)
-        for address, status in self.get_statuses().items():
-            if status is None and address not in addresses:
-                peer = self._peers.pop(address)
-                peer.heartbeat_task.cancel()
-                peer.client.close()
+            self.add_address(address)
+        for address in self.connections.keys() - addresses - self._is_live_by_address.keys():
+            del self.connections[address]
+            self._connection_tasks.pop(address).cancel()
 
-    async def send_heartbeats(self) -> None:
-        """Exchange statuses with every peer now."""
-        await asyncio.gather(*map(self._send_heartbeat, self._peers))
+    def adopt_placement(self, placement: Placement) -> None:
+        if placement.version > self.placement.version:
+            self.placement = placement
+            self._listener.update_owners()
 
-    def receive_heartbeat(self, status: NodeStatus) -> NodeStatus:
-        peer = self._add_peer(status.address)
-        if not status.is_serving:
-            self._set_status(status.address, None, "the peer is not serving")
-        elif peer.status is None:
-            self._tasks.start(self._send_heartbeat(status.address))
-        return self._get_own_status()
+    async def connect_now(self) -> None:
+        await asyncio.gather(*(connection.connect_now() for connection in self.connections.values()))
 
-    async def post(
-        self, address: str, target: bytes, body: bytes, content_type: bytes, timeout_s: float
-    ) -> tuple[int, bytes]:
-        """Return the status and body of the response. A connection failure marks the peer as failed."""
-        try:
-            response = await self._add_peer(address).client.send_request(
-                b"POST", target, content_type, body, timeout_s
-            )
-        except TimeoutError:
-            raise PeerError(f"{address} did not answer within {timeout_s} s") from None
-        except OSError as error:
-            self._set_status(address, None, str(error))
-            raise PeerError(f"request to {address} failed: {error}") from error
-        return response.status, response.body
+    def check_connections(self) -> None:
+        """Call once per tick."""
+        now = time.monotonic()
+        for connection in list(self.connections.values()):
+            connection.record_tick(now)
+
+    def send_webhook(self, address: str, webhook: Webhook) -> None:
+        if address in self._is_live_by_address:
+            self.connections[address].send_webhook(webhook)
+        else:
+            self._listener.reroute_webhook(webhook)
 
     async def call(
-        self, address: str, path: str, message: object, reply_type: type[Reply], timeout_s: float
-    ) -> Reply:
-        status, body = await self.post(
-            address, path.encode(), msgspec.json.encode(message), b"application/json", timeout_s
-        )
-        if status != HTTPStatus.OK:
-            raise PeerError(f"{address}{path} returned {status}")
-        try:
-            return msgspec.json.decode(body, type=reply_type)
-        except ValueError as error:
-            raise PeerError(f"{address}{path} returned an invalid body: {error}") from error
+        self, address: str, procedure: str, argument: object, result_type: type[Result], timeout_s: float
+    ) -> Result:
+        """Raise CallError unless the node replies within `timeout_s`."""
+        return await self.add_address(address).call(procedure, argument, result_type, timeout_s)
 
-    async def aclose(self) -> None:
-        for peer in self._peers.values():
-            peer.client.close()
+    async def call_reachable(
+        self, procedure: str, argument: object, result_type: type[Result], timeout_s: float
+    ) -> dict[str, Result]:
+        """Call every reachable node, and return the results of those that reply, by address."""
+        results = {}
 
-    def _add_peer(self, address: str) -> _Peer:
-        if address not in self._peers:
-            task = self._tasks.start_periodic(partial(self._send_heartbeat, address), HEARTBEAT_INTERVAL_S)
-            url = f"{'https' if self._tls_context else 'http'}://{address}"
-            self._peers[address] = _Peer(Http1Client(url, self._token, self._tls_context), task)
-        return self._peers[address]
+        async def call_node(address: str) -> None:
+            with suppress(CallError):
+                results[address] = await self.call(address, procedure, argument, result_type, timeout_s)
 
-    async def _send_heartbeat(self, address: str) -> None:
-        try:
-            own_status = self._get_own_status()
-            status = await self.call(address, HEARTBEAT_PATH, own_status, NodeStatus, HEARTBEAT_TIMEOUT_S)
-        except PeerError as error:
-            self._set_status(address, None, str(error))
-        else:
-            is_live = status.is_serving and status.address == address
-            self._set_status(address, status if is_live else None, "the peer is not serving")
+        await asyncio.gather(*map(call_node, self._is_live_by_address))
+        return results
 
-    def _set_status(self, address: str, status: NodeStatus | None, failure_reason: str) -> None:
-        peer = self._peers.get(address)
-        if peer is None:
+    def handle_hints(self, hints: Hints) -> None:
+        self._listener.record_hints(hints)
+
+    def handle_status(self, connection: OutboundConnection) -> None:
+        address, status = connection.address, connection.status
+        was_live = self._is_live_by_address.pop(address, None)
+        if status:
+            self._is_live_by_address[address] = connection.is_live
+            self._listener.record_status(status)
+            if status.placement_version > self.placement.version and not self._is_fetching_placement:
+                self._is_fetching_placement = True
+                self._tasks.start(self._fetch_placement(connection))
+        if was_live == self._is_live_by_address.get(address):
             return
-        was_live, peer.status = peer.status is not None, status
-        self.is_any_overloaded = any(
-            each.status and each.status.is_overloaded for each in self._peers.values()
-        )
-        if was_live == (status is not None):
-            return
-        if was_live:
-            logger.warning("peer_down", peer=address, reason=failure_reason)
-        else:
+        if connection.is_live:
             logger.info("peer_up", peer=address)
-        self._on_change()
+        elif was_live:
+            logger.warning("peer_down", peer=address, reason=connection.failure_reason)
+        self._listener.update_owners()
+        if not connection.is_live:
+            for webhook in connection.withdraw_webhooks():
+                self._listener.reroute_webhook(webhook)
+
+    async def _fetch_placement(self, connection: OutboundConnection) -> None:
+        try:
+            with suppress(CallError):  # The next status repeats the attempt.
+                placement = await connection.call(PLACEMENT_PROCEDURE, None, Placement, SILENCE_TIMEOUT_S)
+                self.adopt_placement(placement)
+        finally:
+            self._is_fetching_placement = False

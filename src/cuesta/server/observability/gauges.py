@@ -1,16 +1,18 @@
-"""Gauges that are computed from the node's state when Prometheus scrapes it."""
+"""Metrics that are computed from the node's state when Prometheus scrapes it."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cuesta.domain.clock import Clock
+from cuesta.server.connections.inbound import InboundConnections
 from cuesta.server.membership.peers import Peers
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
+from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.storage.connection.database import Database
 
 # Each maps a metric name to a field of GatewayLoad and a description.
@@ -32,7 +34,7 @@ class StateCollector(Collector):
     clock: Clock
     verified_clock: VerifiedClock
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         owned, is_disk_full = self.ranches.list_owned(), self.database.is_disk_full
         is_available = self.ranches.is_store_available and not is_disk_full
         for name, description, value in [
@@ -42,11 +44,16 @@ class StateCollector(Collector):
             ("clock_skew_seconds", "Lead over the database's clock.", self.verified_clock.get_skew_s()),
             ("event_loop_lag_seconds", "Mean delay of the event loop.", self.loop_monitor.mean_lag_s),
             ("queued_webhooks", "Mean length of the admission queue.", self.loop_monitor.mean_queue_length),
-            ("overloaded", "1 while the node defers contact writes.", self.loop_monitor.is_overloaded),
+            ("overloaded", "1 while the node's webhooks are shed.", self.loop_monitor.is_overloaded),
+            ("placement_version", "Changes when a cell is placed or moved.", self.peers.placement.version),
             ("owned_ranches", "Ranches that this node owns.", len(owned)),
             ("owned_collars", "Collars of the owned ranches.", sum(r.reconciler.collar_count for r in owned)),
         ]:
             yield GaugeMetricFamily(f"cuesta_{name}", description, value)
+        description = "Loads of all collars of a ranch, as after a takeover."
+        yield CounterMetricFamily(
+            "cuesta_complete_ranch_loads", description, self.ranches.complete_load_count
+        )
         peers = GaugeMetricFamily("cuesta_peer_up", "1 if this node reaches the peer.", labels=["peer"])
         for address, status in self.peers.get_statuses().items():
             peers.add_metric([address], status is not None)
@@ -69,3 +76,18 @@ class StateCollector(Collector):
                 if (value := getattr(load, field_name)) is not None:
                     family.add_metric([ranch_id, load.gateway_id], value)
             yield family
+
+
+@dataclass(eq=False)
+class WebhookCollector(Collector):
+    outcomes: OutcomeCounts
+    connections: InboundConnections
+
+    def collect(self) -> Iterator[Metric]:
+        webhooks = CounterMetricFamily("cuesta_webhooks", "Webhooks received.", labels=["outcome"])
+        # The alert CuestaNoWebhooks needs its series before the first webhook.
+        for outcome, count in {"handled": 0, **self.outcomes.counts}.items():
+            webhooks.add_metric([outcome], count)
+        yield webhooks
+        description = "Connections accepted from ingresses and peers."
+        yield CounterMetricFamily("cuesta_accepted_connections", description, self.connections.opened_count)

@@ -12,12 +12,8 @@ class Metrics:
     def __init__(self) -> None:
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
-        self.webhooks = self._add_counter("webhooks", "Webhooks received.")
         self.queue_updates = self._add_counter("queue_updates", "Requests to the downlink queue API.")
         self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
-        self.slow_path_webhooks = Counter(
-            "cuesta_slow_path_webhooks", "Webhooks that missed the fast path.", registry=self.registry
-        )
         self.api_responses = Counter(
             "cuesta_api_responses", "Responses of the public API.", ["status"], registry=self.registry
         )

@@ -9,8 +9,10 @@ from cuesta.domain.clock import Clock
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.links.survey import RanchSurvey
+from cuesta.server.connections.messages import NodeStatus
+from cuesta.server.connections.outbound import CallError
 from cuesta.server.membership.ownership import Ownership
-from cuesta.server.membership.peers import NodeStatus, PeerError, Peers
+from cuesta.server.membership.peers import Peers
 from cuesta.server.ranches.live_view import (
     LIVE_VIEW_TIMEOUT_S,
     SURVEY_TIMEOUT_S,
@@ -20,8 +22,8 @@ from cuesta.server.ranches.live_view import (
 )
 from cuesta.server.ranches.registry import Ranches
 
-RANCH_VIEW_PATH = "/internal/ranch-view"
-SURVEY_PATH = "/internal/survey"
+RANCH_VIEW_PROCEDURE = "build_ranch_view"
+SURVEY_PROCEDURE = "build_survey"
 
 
 class RanchQuery(Struct, frozen=True):
@@ -60,8 +62,8 @@ class OwnerView:
         if (owner := self._find_remote_owner(ranch_id)) is None:
             return self.build_survey(ranch_id)
         try:
-            return await self._peers.call(owner, SURVEY_PATH, ranch_id, RanchSurvey, SURVEY_TIMEOUT_S)
-        except PeerError:
+            return await self._peers.call(owner, SURVEY_PROCEDURE, ranch_id, RanchSurvey, SURVEY_TIMEOUT_S)
+        except CallError:
             return None
 
     def build_survey(self, ranch_id: str) -> RanchSurvey:
@@ -76,8 +78,8 @@ class OwnerView:
         if (owner := self._find_remote_owner(query.ranch_id)) is None:
             return await self.build_ranch_view(query)
         try:
-            return await self._peers.call(owner, RANCH_VIEW_PATH, query, RanchView, LIVE_VIEW_TIMEOUT_S)
-        except PeerError:
+            return await self._peers.call(owner, RANCH_VIEW_PROCEDURE, query, RanchView, LIVE_VIEW_TIMEOUT_S)
+        except CallError:
             return None
 
     async def get_nodes(self) -> list[NodeView]:

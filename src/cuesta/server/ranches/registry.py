@@ -2,7 +2,9 @@
 
 - A change notification loads a ranch's changed collars at once. Polling repairs a missed notification.
 - A copy is stale if another node may have handled the ranch's uplinks since its last complete load: when a
-  standby takes over, and after this node was paused or partitioned. It is reloaded before it is used.
+  standby takes over, and after this node was partitioned. It is reloaded before it is used.
+- After a pause, that applies only to the ranches that a peer has used. The others continue from their
+  revision.
 - If that reload does not finish within `CATCH_UP_TIMEOUT_S`, the stale copy is used. It holds only fences
   that the database confirmed, and a collar ignores a version older than its own.
 """
@@ -10,8 +12,8 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from msgspec import structs
@@ -19,8 +21,11 @@ from msgspec import structs
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
+from cuesta.server.connections.messages import Hints
 from cuesta.server.membership.ownership import Ownership
+from cuesta.server.membership.placement import Placement
 from cuesta.server.observability.logs import logger
+from cuesta.server.overload import CATCH_UP_TIMEOUT_S
 from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
@@ -30,8 +35,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import NotFoundError, StoreUnavailableError
 
 POLL_INTERVAL_S = 1.0
-CATCH_UP_TIMEOUT_S = 1.0
-# A peer with another view of the ring can send the uplinks of a ranch that this node does not own.
+# A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
 
 
@@ -45,15 +49,18 @@ class LoadedRanch:
     loaded_version: int = 0  # Every assignment up to this version is known to be loaded.
     is_active: bool = False  # This node handles the ranch's uplinks. False on the standby.
     is_stale: bool = True
+    needs_complete_load: bool = True  # Receipts and contacts may have changed, which no revision shows.
     invalidation_count: int = 0
     catch_up_deadline: float | None = None
     used_at: float = 0.0
+    webhook_count: int = 0  # Since the latest load report.
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
     is_load_requested: bool = False
 
-    def invalidate(self) -> None:
+    def invalidate(self, needs_complete_load: bool = True) -> None:
         self.is_stale = True
+        self.needs_complete_load |= needs_complete_load
         self.invalidation_count += 1
         self.catch_up_deadline = None
 
@@ -74,10 +81,11 @@ class Ranches:
         database: Database,
         ownership: Ownership,
         tasks: BackgroundTasks,
+        hints: Hints,
         start_removals: Callable[[LoadedRanch], None],
     ) -> None:
         self.is_store_available = True
-        self.load_count = 0  # In progress.
+        self.complete_load_count = 0
         self.owned_counts = (0, 0)  # Ranches and collars, as of the latest poll.
         self.unwritten_contacts: dict[str, Contact] = {}  # Drained from reconcilers, by DevEUI.
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
@@ -89,6 +97,10 @@ class Ranches:
         self._start_removals = start_removals
         self._ranches: dict[str, LoadedRanch] = {}
         self._load_slots = RanchSlots()
+        self._hints = hints
+        self._pause_check: asyncio.Task[None] | None = None
+        self._started_at = time.monotonic()
+        self._unloaded_use_times: dict[str, float] = {}  # The `used_at` of each ranch that was unloaded.
         database.add_change_listener(self._handle_notification)
 
     def list_all(self) -> list[LoadedRanch]:
@@ -107,7 +119,9 @@ class Ranches:
         """Wait until `ranch` is reloaded. Callers share one deadline, so an outage delays them only once."""
         deadline = ranch.catch_up_deadline = ranch.catch_up_deadline or time.monotonic() + CATCH_UP_TIMEOUT_S
         while ranch.is_stale and (remaining_s := deadline - time.monotonic()) > 0:
-            await asyncio.wait([ranch.load_task or self.start_load(ranch)], timeout=remaining_s)
+            await asyncio.wait(
+                [self._pause_check or ranch.load_task or self.start_load(ranch)], timeout=remaining_s
+            )
 
     def start_load(self, ranch: LoadedRanch) -> asyncio.Task[None]:
         """Return a task that ends after an attempt to load all changes committed before this call."""
@@ -121,20 +135,50 @@ class Ranches:
         records = [record for dev_eui in dev_euis if (record := ranch.unapplied_records.pop(dev_eui, None))]
         for record in records:
             ranch.reconciler.update_collar(record)
+            if record.assignments:
+                self._hints.is_pending[record.dev_eui] = ranch.reconciler.is_pending(record.dev_eui)
         self._start_removals(ranch)
 
-    def invalidate_all(self) -> None:
+    def is_pending(self, ranch_id: str, dev_eui: str) -> bool:
+        return self._ranches[ranch_id].reconciler.is_pending(dev_eui)
+
+    def invalidate_all(self, needs_complete_load: bool = True) -> None:
         for ranch in self._ranches.values():
             if ranch.is_active:
-                ranch.invalidate()
+                ranch.invalidate(needs_complete_load)
 
-    def set_nodes(self, addresses: list[str]) -> None:
-        with self._change_ownership():
-            self._ownership.set_nodes(addresses)
+    def list_recently_used(self, duration_s: float) -> list[str]:
+        """List the ranches that this node owns, or may have used within `duration_s`."""
+        since = time.monotonic() - duration_s
+        if since < self._started_at:
+            return self._ownership.list_ranch_ids()
+        use_times = self._unloaded_use_times | {key: ranch.used_at for key, ranch in self._ranches.items()}
+        return [key for key, used_at in use_times.items() if used_at > since or self._ownership.is_owned(key)]
 
-    def set_cells(self, cell_ids: dict[str, str]) -> None:
-        with self._change_ownership():
-            self._ownership.set_cells(cell_ids)
+    def recover_from_pause(self, used_ranch_ids: Awaitable[Collection[str]]) -> None:
+        """Make each active ranch stale, until it is known to be current and not among `used_ranch_ids`."""
+        self.invalidate_all(needs_complete_load=self._pause_check is not None)
+        self._pause_check = self._tasks.start(self._check_after_pause(used_ranch_ids))
+
+    async def _check_after_pause(self, used_ranch_ids: Awaitable[Collection[str]]) -> None:
+        try:
+            for ranch_id in self._ranches.keys() & await used_ranch_ids:
+                if self._ranches[ranch_id].is_active:
+                    self._ranches[ranch_id].invalidate()
+            with suppress(StoreUnavailableError):
+                revisions = await list_revisions(self._database)
+                for ranch in self._ranches.values():
+                    if not ranch.needs_complete_load and ranch.revision == revisions.get(ranch.ranch_id):
+                        ranch.is_stale = False
+        finally:
+            self._pause_check = None
+
+    def set_placement(self, placement: Placement, live_addresses: list[str]) -> None:
+        """A ranch that this node gains or loses is reloaded before its next use."""
+        previously_owned = set(self.list_owned())
+        self._ownership.set_placement(placement, live_addresses)
+        for ranch in previously_owned.symmetric_difference(self.list_owned()):
+            ranch.set_active(False)
 
     async def poll_store(self) -> None:
         """Load, one at a time, each held ranch that is behind the database, and release the other ranches."""
@@ -158,14 +202,6 @@ class Ranches:
         owned = self.list_owned()
         self.owned_counts = len(owned), sum(ranch.reconciler.collar_count for ranch in owned)
 
-    @contextmanager
-    def _change_ownership(self) -> Iterator[None]:
-        """A ranch that this node gains or loses is reloaded before its next use."""
-        previously_owned = set(self.list_owned())
-        yield
-        for ranch in previously_owned.symmetric_difference(self.list_owned()):
-            ranch.set_active(False)
-
     def _create_reconciler(self, ranch_id: str) -> RanchReconciler:
         return RanchReconciler(self._settings.delivery, self.gateways[ranch_id])
 
@@ -173,6 +209,7 @@ class Ranches:
         ranch = self._ranches.get(ranch_id)
         if ranch is None:
             ranch = self._ranches[ranch_id] = LoadedRanch(ranch_id, self._create_reconciler(ranch_id))
+            ranch.used_at = self._unloaded_use_times.pop(ranch_id, 0.0)
         return ranch
 
     def _release_unowned(self) -> None:
@@ -185,7 +222,8 @@ class Ranches:
                     self._unload_ranch(ranch.ranch_id)
 
     def _unload_ranch(self, ranch_id: str) -> None:
-        self._ranches.pop(ranch_id, None)
+        if ranch := self._ranches.pop(ranch_id, None):
+            self._unloaded_use_times[ranch_id] = ranch.used_at
         self.gateways[ranch_id].clear_pending()
 
     def drain_contacts(self, ranch: LoadedRanch) -> None:
@@ -199,7 +237,6 @@ class Ranches:
 
     async def _run_requested_loads(self, ranch: LoadedRanch) -> None:
         has_failed = ranch.ranch_id in self._load_slots.failing_ranch_ids
-        self.load_count += 1
         try:
             while ranch.is_load_requested:
                 async with self._load_slots.acquire(ranch.ranch_id):
@@ -215,23 +252,26 @@ class Ranches:
             self._ownership.remove_ranch(ranch.ranch_id)
             self._unload_ranch(ranch.ranch_id)
         finally:
-            self.load_count -= 1
             ranch.load_task = None
 
     async def _load_changes(self, ranch: LoadedRanch) -> None:
+        if self._pause_check:
+            await asyncio.wait([self._pause_check])
         invalidation_count = ranch.invalidation_count
-        since_revision = 0 if ranch.is_stale else ranch.revision or 0
+        since_revision = 0 if ranch.needs_complete_load else ranch.revision or 0
         changes = await load_ranch(self._database, ranch.ranch_id, self._settings.fleet_key, since_revision)
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
         self._store_changes(ranch, changes, records)
         await self._apply_all_records(ranch)
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count
+        ranch.needs_complete_load &= ranch.is_stale
 
     def _store_changes(
         self, ranch: LoadedRanch, changes: RanchChanges, records: dict[str, CollarRecord]
     ) -> None:
         if changes.is_complete:
+            self.complete_load_count += 1
             self.drain_contacts(ranch)
             ranch.reconciler.downlinks.cancel_unwritten()
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)

@@ -4,34 +4,43 @@ import time
 from collections.abc import Callable
 from math import inf
 
-from cuesta.server.membership.peers import HEARTBEAT_TIMEOUT_S
 from cuesta.server.observability.logs import logger
-from cuesta.server.overload import OVERLOAD_QUEUE_LENGTH
+from cuesta.server.overload import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S, TICK_INTERVAL_S
+from cuesta.server.webhooks.queue import WebhookQueue
 
-TICK_INTERVAL_S = 0.05
-# A mean covers about half a second, so that one slow callback is not an overload.
+_MIN_PAUSE_S = SILENCE_TIMEOUT_S - HEARTBEAT_INTERVAL_S
+# A mean covers about half a second.
 _SAMPLE_WEIGHT = 0.1
 
 
 class LoopMonitor:
-    """Calls `on_pause` after a stall so long that the peers may have taken over this node's ranches."""
+    """Calls `on_pause` with the length of a stall in which peers may have taken over this node's ranches."""
 
-    def __init__(self, get_queue_length: Callable[[], int], on_pause: Callable[[], None]) -> None:
-        self.is_overloaded = False
+    def __init__(
+        self,
+        queue: WebhookQueue,
+        is_sender_shedding: Callable[[float], bool],
+        on_pause: Callable[[float], None],
+    ) -> None:
+        self.is_overloaded = False  # Some of this node's webhooks are being shed.
+        self.disturbed_at = -inf  # The time of the latest overload or pause.
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
-        self._get_queue_length = get_queue_length
+        self._queue = queue
+        self._is_sender_shedding = is_sender_shedding
         self._on_pause = on_pause
         self._ticked_at = time.monotonic()
         self._resumed_at = -inf
 
-    async def record_tick(self) -> None:
+    def record_tick(self) -> None:
         now = time.monotonic()
         self.detect_pause(now)
         lag_s = max(0.0, now - self._ticked_at - TICK_INTERVAL_S)
         self.mean_lag_s += _SAMPLE_WEIGHT * (lag_s - self.mean_lag_s)
-        self.mean_queue_length += _SAMPLE_WEIGHT * (self._get_queue_length() - self.mean_queue_length)
-        self.is_overloaded = self.mean_queue_length > OVERLOAD_QUEUE_LENGTH
+        self.mean_queue_length += _SAMPLE_WEIGHT * (self._queue.length - self.mean_queue_length)
+        self.is_overloaded = self._queue.is_shedding(now) or self._is_sender_shedding(now)
+        if self.is_overloaded:
+            self.disturbed_at = now
         self._ticked_at = now
 
     def get_running_duration(self) -> float:
@@ -42,7 +51,7 @@ class LoopMonitor:
 
     def detect_pause(self, now: float) -> None:
         """Call before using ranch state: a resumed process can read requests before its timers run."""
-        if now - self._ticked_at > HEARTBEAT_TIMEOUT_S:
-            logger.warning("node_resumed", pause_s=round(now - self._ticked_at, 3))
-            self._ticked_at = self._resumed_at = now
-            self._on_pause()
+        if (pause_s := now - self._ticked_at) > _MIN_PAUSE_S:
+            logger.warning("node_resumed", pause_s=round(pause_s, 3))
+            self._ticked_at = self._resumed_at = self.disturbed_at = now
+            self._on_pause(pause_s)

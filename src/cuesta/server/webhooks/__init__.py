@@ -1,7 +1,9 @@
-"""The stages of a network server event, in order. It passes through each once.
+"""The stages of a network server event, in order.
 
-1. `endpoint` authenticates the request, and parses it when `admission` releases it from the queue.
-2. `forwarding` finds the collar's ranch, with `directory` if the URL names another, and that ranch's owner.
-3. `ingestion` gives the event to the ranch's reconciler.
-4. `receipts` and `downlinks` carry out the reconciler's commands, concurrently.
+1. `endpoint` authenticates and parses the request, and `priorities` classifies it. This normally happens in
+   an ingress, which sends the result to a node over one of its `connections`.
+2. `admission` releases it from the node's `queue`.
+3. `forwarding` finds the collar's ranch, with `directory` if the URL names another, and that ranch's owner.
+4. `ingestion` gives the event to the ranch's reconciler.
+5. `receipts` and `downlinks` carry out the reconciler's commands, concurrently.
 """

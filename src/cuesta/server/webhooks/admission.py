@@ -1,68 +1,77 @@
-"""Queues webhooks, and hands them on in batches, at most one per iteration of the event loop.
+"""Paces the webhooks of one node: how many its senders may send, how often, and when they are handled.
 
-A batch is whatever arrived since the previous one, so it grows with the load, and the cost per webhook
-falls (journal/webhook-cost.md). Its limit protects edits and receipts, which need an iteration for each of
-their database round trips.
-
-The queue is FIFO with a limit per ranch. Round-robin would give the largest ranch the whole backlog, and its
-timeouts would make the load balancer mark the node as failed (journal/overload.md).
+One batch is handled per iteration of the event loop, so heartbeats, commits and API requests never wait
+behind the queue.
 """
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Callable
-
-from msgspec import Struct
+from functools import partial
 
 from cuesta.server import overload
-from cuesta.server.http.asgi import HttpError
-from cuesta.server.webhooks.pacing import BatchPacer
+from cuesta.server.webhooks.outcomes import OutcomeCounts
+from cuesta.server.webhooks.queue import WebhookQueue
+from cuesta.server.webhooks.webhook import Webhook
+
+# The first webhooks of a batch find the processor's caches cold, and cost twice as much as the later ones.
+# That matters in proportion to the rate, so senders collect webhooks for 10 ms per 1,000 a second.
+_BATCH_INTERVAL_PER_RATE = 1e-5
+_RATE_WINDOW_S = 0.25
+_CREDIT_INCREMENT = 8
+_CREDIT_REDUCTION_FACTOR = 0.75
 
 
-class Webhook(Struct, gc=False):
-    """An authenticated request. `respond` takes the error to answer with, or None for 204."""
-
-    ranch_id: str  # From the URL; may be empty.
-    query: bytes
-    content_type: bytes
-    body: bytes
-    is_forwarded: bool
-    respond: Callable[[HttpError | None], None]
-    queued_at: float = 0.0
-    is_late: bool = False
-
-
-class AdmissionQueue:
-    def __init__(self, handle_batch: Callable[[list[Webhook]], None], pacer: BatchPacer) -> None:
+class Admission:
+    def __init__(
+        self,
+        handle_batch: Callable[[list[Webhook]], None],
+        outcomes: OutcomeCounts,
+        max_batch_interval_s: float,
+    ) -> None:
+        self.credit = overload.MAX_CREDIT
+        self.batch_interval_s = 0.0
+        refusal = overload.build_overload_error("the node is behind, and has more urgent webhooks")
+        self._refuse_webhook = partial(outcomes.refuse_webhook, refusal)
+        self.queue = WebhookQueue(self._shed_webhook)
         self._handle_batch = handle_batch
-        self._pacer = pacer
-        self._webhooks: deque[Webhook] = deque()
-        self._counts_by_ranch: dict[str, int] = {}
-
-    @property
-    def length(self) -> int:
-        return len(self._webhooks)
+        self._max_batch_interval_s = max_batch_interval_s
+        self._is_batch_scheduled = False
+        self._handled_count = self._min_queue_length = 0  # Since the previous tick.
+        self._window_count, self._window_started_at = 0, 0.0
 
     def add_webhook(self, webhook: Webhook) -> None:
-        """Raise HttpError if the queue is full."""
-        ranch_id = webhook.ranch_id
-        ranch_count = self._counts_by_ranch.get(ranch_id, 0)
-        overload.check_queue_capacity(len(self._webhooks), ranch_id, ranch_count)
-        webhook.queued_at = time.monotonic()
-        self._webhooks.append(webhook)
-        self._counts_by_ranch[ranch_id] = ranch_count + 1
-        if len(self._webhooks) == 1:
-            self._pacer.schedule_batch(self._run_batch)
+        self.queue.add_webhook(webhook)
+        if not self._is_batch_scheduled:
+            self._is_batch_scheduled = True
+            asyncio.get_running_loop().call_soon(self._run_batch)
+
+    def adjust_pace(self) -> None:
+        """Call once per tick."""
+        now = time.monotonic()
+        self.queue.shed_late_webhooks(now)
+        if self._min_queue_length > self._handled_count // 2:
+            self.credit = max(overload.MIN_CREDIT, int(self.credit * _CREDIT_REDUCTION_FACTOR))
+        else:
+            self.credit = min(overload.MAX_CREDIT, self.credit + _CREDIT_INCREMENT)
+        self._window_count += self._handled_count
+        self._handled_count, self._min_queue_length = 0, self.queue.length
+        if (elapsed_s := now - self._window_started_at) > _RATE_WINDOW_S:
+            interval_s = round(_BATCH_INTERVAL_PER_RATE * self._window_count / elapsed_s, 3)
+            self.batch_interval_s = min(interval_s, self._max_batch_interval_s)
+            self._window_count, self._window_started_at = 0, now
 
     def _run_batch(self) -> None:
-        batch = [self._webhooks.popleft() for _ in range(min(len(self._webhooks), overload.MAX_BATCH_SIZE))]
-        if self._webhooks:
+        batch = self.queue.take_webhooks(overload.MAX_BATCH_SIZE)
+        self._handled_count += len(batch)
+        self._min_queue_length = min(self._min_queue_length, self.queue.length)
+        self._is_batch_scheduled = self.queue.length > 0
+        if self._is_batch_scheduled:
             asyncio.get_running_loop().call_soon(self._run_batch)
-        self._pacer.record_batch(len(batch))
-        late_before = time.monotonic() - overload.MAX_QUEUE_DELAY_S
         for webhook in batch:
-            webhook.is_late = webhook.queued_at < late_before
-            if remaining_count := self._counts_by_ranch.pop(webhook.ranch_id) - 1:
-                self._counts_by_ranch[webhook.ranch_id] = remaining_count
+            webhook.return_credit()
         self._handle_batch(batch)
+
+    def _shed_webhook(self, webhook: Webhook) -> None:
+        webhook.return_credit()
+        self._refuse_webhook(webhook)

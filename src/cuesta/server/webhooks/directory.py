@@ -8,7 +8,8 @@ import sys
 from collections.abc import Sequence
 from contextlib import suppress
 
-from cuesta.server.membership.peers import PeerError, Peers
+from cuesta.server.membership.peers import Peers
+from cuesta.server.overload import LOOKUP_TIMEOUT_S
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -16,8 +17,7 @@ from cuesta.storage.collars.collar_states import find_ranch_ids
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 
-LOOKUP_PATH = "/internal/collars"
-LOOKUP_TIMEOUT_S = 0.5  # For the database, and again for the peers.
+LOOKUP_PROCEDURE = "find_collars"
 MIN_LOOKUP_INTERVAL_S = 0.01
 NOT_REGISTERED = ""
 
@@ -55,14 +55,10 @@ class Directory:
                 found = await asyncio.wait_for(find_ranch_ids(self._database, dev_euis), LOOKUP_TIMEOUT_S)
                 return [found.get(dev_eui, NOT_REGISTERED) for dev_eui in dev_euis]
         found = self.find_in_memory(dev_euis)
-
-        async def ask_peer(address: str) -> None:
-            with suppress(PeerError):
-                reply = await self._peers.call(
-                    address, LOOKUP_PATH, dev_euis, dict[str, str], LOOKUP_TIMEOUT_S
-                )
-                found.update(reply)
-
         if len(found) < len(dev_euis):
-            await asyncio.gather(*map(ask_peer, self._peers.get_live_addresses()))
+            replies = await self._peers.call_reachable(
+                LOOKUP_PROCEDURE, dev_euis, dict[str, str], LOOKUP_TIMEOUT_S
+            )
+            for ranch_ids in replies.values():
+                found.update(ranch_ids)
         return [found.get(dev_eui) for dev_eui in dev_euis]

@@ -1,4 +1,4 @@
-"""Takes a webhook to the owner of its collar's ranch.
+"""Takes a webhook to the owner of its collar's ranch, which is normally this node.
 
 The ranch in a webhook's URL only saves a lookup: a collar that is not in that ranch is looked up by DevEUI.
 A forwarded webhook is handled by the node that receives it, so nodes that disagree cannot form a loop.
@@ -7,74 +7,131 @@ A forwarded webhook is handled by the node that receives it, so nodes that disag
 import asyncio
 from http import HTTPStatus
 
-from cuesta.lorawan.events import NetworkEvent
+from cuesta.lorawan.events import Uplink
+from cuesta.server.connections.messages import Hints
 from cuesta.server.http.asgi import HttpError
 from cuesta.server.membership.ownership import Ownership
-from cuesta.server.membership.peers import PeerError, Peers
-from cuesta.server.webhooks.admission import Webhook
+from cuesta.server.membership.peers import Peers
+from cuesta.server.observability.logs import logger
+from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.clock import ClockSkewError
 from cuesta.server.webhooks.directory import NOT_REGISTERED, Directory
 from cuesta.server.webhooks.ingestion import Attempt, Ingestion, await_attempt
+from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.pending import Outcome, build_store_error
+from cuesta.server.webhooks.webhook import Priority, Webhook
 
-FORWARD_TIMEOUT_S = 2.0
+
+def build_clock_error(fault: str) -> HttpError:
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "clock_skew", fault)
 
 
 class WebhookRouter:
+    """Records in `hints` what the sender of a webhook had wrong."""
+
     def __init__(
-        self, path: str, ownership: Ownership, ingestion: Ingestion, directory: Directory, peers: Peers
+        self,
+        ownership: Ownership,
+        ranches: Ranches,
+        ingestion: Ingestion,
+        directory: Directory,
+        peers: Peers,
+        outcomes: OutcomeCounts,
+        hints: Hints,
     ) -> None:
-        self.path = path
         self._ownership = ownership
+        self._ranches = ranches
         self._ingestion = ingestion
         self._directory = directory
         self._peers = peers
+        self._outcomes = outcomes
+        self._hints = hints
+        self._waiting: dict[asyncio.Future[Outcome], Webhook] = {}
 
-    def route_webhook(self, webhook: Webhook, event: NetworkEvent) -> Outcome | asyncio.Future[Outcome]:
-        """Return a future only if the webhook causes I/O."""
-        cached_ranch_id = None if webhook.is_forwarded else self._directory.get_cached(event.dev_eui)
-        attempt = self._send_to_owner(cached_ranch_id or webhook.ranch_id, webhook, event)
-        if isinstance(attempt, (str, asyncio.Future)):
-            return attempt
-        return asyncio.create_task(self._finish_attempt(attempt, webhook, event))
+    def handle_batch(self, batch: list[Webhook]) -> None:
+        """A webhook that causes no I/O is answered at once, and needs no task."""
+        counts = self._outcomes.counts
+        for webhook in batch:
+            known_ranch_id = (
+                None if webhook.is_forwarded else self._directory.get_cached(webhook.event.dev_eui)
+            )
+            try:
+                attempt = self._send_to_owner(known_ranch_id or webhook.ranch_id, webhook)
+            except Exception as error:
+                self._refuse_webhook(webhook, error)
+                continue
+            if isinstance(attempt, str):
+                counts[attempt] += 1
+                webhook.respond(None)
+                continue
+            if not isinstance(attempt, asyncio.Future):
+                attempt = asyncio.create_task(self._finish_attempt(attempt, webhook))
+            self._waiting[attempt] = webhook
+            attempt.add_done_callback(self._finish_webhook)
 
-    async def _finish_attempt(self, attempt: Attempt, webhook: Webhook, event: NetworkEvent) -> Outcome:
+    def _finish_webhook(self, outcome: asyncio.Future[Outcome]) -> None:
+        webhook = self._waiting.pop(outcome)
+        if outcome.cancelled():  # The node is exiting.
+            return
+        try:
+            self._outcomes.counts[outcome.result()] += 1
+        except Exception as error:
+            self._refuse_webhook(webhook, error)
+        else:
+            webhook.respond(None)
+
+    def _refuse_webhook(self, webhook: Webhook, error: Exception) -> None:
+        if isinstance(error, ClockSkewError):
+            error = build_clock_error(str(error))
+        elif not isinstance(error, HttpError):
+            logger.error("webhook_failed", exc_info=error)
+            error = HttpError(
+                HTTPStatus.INTERNAL_SERVER_ERROR, "internal_error", "the node's log has the cause"
+            )
+        # The traceback's frames would form a reference cycle with the caller's.
+        self._outcomes.refuse_webhook(error.with_traceback(None), webhook)
+
+    async def _finish_attempt(self, attempt: Attempt, webhook: Webhook) -> Outcome:
         """Wait for `attempt`, and look the collar up if it is not in the assumed ranch."""
         if outcome := await await_attempt(attempt):
             return outcome
+        event = webhook.event
         ranch_id = await self._directory.look_up(event.dev_eui)
         if ranch_id == NOT_REGISTERED:  # The owner gets here first, and its leases must reflect the airtime.
             self._ingestion.counter_reads.record_unknown_device(webhook.ranch_id, event)
             return "unknown_collar"
         if webhook.is_forwarded:
             raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
-        if ranch_id and (outcome := await await_attempt(self._send_to_owner(ranch_id, webhook, event))):
+        if ranch_id and (outcome := await await_attempt(self._send_to_owner(ranch_id, webhook))):
             return outcome
         raise build_store_error(f"collar {event.dev_eui} is not loaded")
 
-    def _send_to_owner(self, ranch_id: str, webhook: Webhook, event: NetworkEvent) -> Attempt:
+    def _send_to_owner(self, ranch_id: str, webhook: Webhook) -> Attempt:
         owner = self._ownership.get_owner(ranch_id)
         if owner is None:
             return None
-        if owner == self._ownership.own_address or webhook.is_forwarded:
-            return self._ingestion.ingest_event(ranch_id, event, webhook.is_late)
-        return self._send_to_peer(owner, ranch_id, webhook, event)
+        event, priority = webhook.event, webhook.priority
+        if ranch_id != webhook.ranch_id:
+            self._hints.ranch_ids[event.dev_eui] = ranch_id
+        if owner != self._ownership.own_address and not webhook.is_forwarded:
+            return self._send_to_peer(owner, ranch_id, webhook)
+        attempt = self._ingestion.ingest_event(ranch_id, event)
+        if Priority.IDLE <= priority <= Priority.DELIVERY and isinstance(event, Uplink):
+            is_pending = self._ranches.is_pending(ranch_id, event.dev_eui)
+            if is_pending != (priority is Priority.DELIVERY):
+                self._hints.is_pending[event.dev_eui] = is_pending
+        return attempt
 
-    async def _send_to_peer(
-        self, owner: str, ranch_id: str, webhook: Webhook, event: NetworkEvent
-    ) -> Outcome | None:
-        try:
-            return await self._forward_webhook(owner, ranch_id, webhook)
-        except PeerError as error:
-            if self._ownership.get_owner(ranch_id) == owner:
-                raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "owner_unavailable", str(error)) from error
-        return await await_attempt(self._send_to_owner(ranch_id, webhook, event))
-
-    async def _forward_webhook(self, owner: str, ranch_id: str, webhook: Webhook) -> Outcome | None:
-        target = f"{self.path}/{ranch_id}?".encode() + webhook.query
-        content_type = webhook.content_type or b"application/json"
-        status, _ = await self._peers.post(owner, target, webhook.body, content_type, FORWARD_TIMEOUT_S)
-        if status == HTTPStatus.NO_CONTENT:
+    async def _send_to_peer(self, owner: str, ranch_id: str, webhook: Webhook) -> Outcome | None:
+        response: asyncio.Future[HttpError | None] = asyncio.Future()
+        copy = Webhook(ranch_id, webhook.event, webhook.priority, response.set_result, webhook.arrived_at)
+        self._peers.send_webhook(owner, copy)
+        error = await asyncio.shield(response)
+        webhook.send_count += 1
+        if error is None:
             return "forwarded"
-        if status == HTTPStatus.MISDIRECTED_REQUEST:
+        if error.status == HTTPStatus.MISDIRECTED_REQUEST:
             return None
-        raise PeerError(f"{owner}, the owner of ranch {ranch_id!r}, returned {status}")
+        if self._ownership.get_owner(ranch_id) == owner or webhook.send_count > 1:
+            raise HttpError(error.status, error.code, f"{owner}, the owner of ranch {ranch_id!r}: {error}")
+        return await await_attempt(self._send_to_owner(ranch_id, webhook))

@@ -9,12 +9,11 @@ import time
 from collections.abc import Awaitable
 
 from cuesta.domain.clock import Clock
-from cuesta.lorawan.events import NetworkEvent, Uplink
+from cuesta.lorawan.events import NetworkEvent
 from cuesta.reconciler.ranch import Commands
 from cuesta.server import overload
 from cuesta.server.gateways.counter_reads import CounterReads
-from cuesta.server.membership.peers import Peers
-from cuesta.server.ranches.registry import CATCH_UP_TIMEOUT_S, LoadedRanch, Ranches
+from cuesta.server.ranches.registry import LoadedRanch, Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.webhooks.downlinks import QueueWriters
 from cuesta.server.webhooks.pending import Deadlines, Outcome, PendingOutcome, build_store_error
@@ -32,7 +31,6 @@ class Ingestion:
         queue_writers: QueueWriters,
         counter_reads: CounterReads,
         loop_monitor: LoopMonitor,
-        peers: Peers,
         clock: Clock,
     ) -> None:
         self.counter_reads = counter_reads
@@ -41,47 +39,41 @@ class Ingestion:
         self._receipts = receipts
         self._queue_writers = queue_writers
         self._loop_monitor = loop_monitor
-        self._peers = peers
         self._deadlines = Deadlines()
 
-    def ingest_event(self, ranch_id: str, event: NetworkEvent, is_late: bool) -> Attempt:
+    def ingest_event(self, ranch_id: str, event: NetworkEvent) -> Attempt:
         started_at = time.monotonic()
         self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
         ranch.used_at = started_at
+        ranch.webhook_count += 1
         if ranch.load_task and not (ranch.is_stale or ranch.has_collar(event.dev_eui)):
-            return self._finish_load_and_apply(ranch, event, is_late, started_at)
-        return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(
-            ranch, event, is_late, started_at
-        )
+            return self._finish_load_and_apply(ranch, event, started_at)
+        return (self._catch_up_and_apply if ranch.is_stale else self._apply_event)(ranch, event, started_at)
 
     async def _catch_up_and_apply(
-        self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
+        self, ranch: LoadedRanch, event: NetworkEvent, started_at: float
     ) -> Outcome | None:
         await self._ranches.catch_up(ranch)
         if ranch.revision is None:
             raise build_store_error(f"ranch {ranch.ranch_id!r} is not loaded yet")
-        return await await_attempt(self._apply_event(ranch, event, is_late, started_at))
+        return await await_attempt(self._apply_event(ranch, event, started_at))
 
     async def _finish_load_and_apply(
-        self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
+        self, ranch: LoadedRanch, event: NetworkEvent, started_at: float
     ) -> Outcome | None:
         """The load in progress can be that of the collar's registration."""
         if ranch.load_task and self._ranches.is_store_available:
-            await asyncio.wait([ranch.load_task], timeout=CATCH_UP_TIMEOUT_S)
-        return await await_attempt(self._apply_event(ranch, event, is_late, started_at))
+            await asyncio.wait([ranch.load_task], timeout=overload.CATCH_UP_TIMEOUT_S)
+        return await await_attempt(self._apply_event(ranch, event, started_at))
 
-    def _apply_event(
-        self, ranch: LoadedRanch, event: NetworkEvent, is_late: bool, started_at: float
-    ) -> Attempt:
+    def _apply_event(self, ranch: LoadedRanch, event: NetworkEvent, started_at: float) -> Attempt:
         if ranch.unapplied_records:
             self._ranches.apply_records(ranch, [event.dev_eui])
         if not ranch.reconciler.has_collar(event.dev_eui):
             return None
-        is_late_report = is_late and isinstance(event, Uplink) and not ranch.reconciler.needs_commit(event)
-        overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count, is_late_report)
-        # One node's backlog makes the load balancers refuse the webhooks of all nodes.
-        is_overloaded = self._loop_monitor.is_overloaded or self._peers.is_any_overloaded
+        overload.check_ranch_capacity(ranch.ranch_id, ranch.waiting_webhook_count)
+        is_overloaded = self._loop_monitor.is_overloaded
         commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:
             self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)

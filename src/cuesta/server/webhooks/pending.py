@@ -6,13 +6,10 @@ from http import HTTPStatus
 from typing import Any, Literal
 
 from cuesta.server.http.asgi import HttpError
+from cuesta.server.overload import COMMIT_TIMEOUT_S, TICK_INTERVAL_S
 from cuesta.server.ranches.registry import LoadedRanch
 
-# From the arrival of a webhook. The load balancer tries another node after 2.5 s.
-RESPONSE_TIMEOUT_S = 1.5
-_EXPIRY_INTERVAL_S = 0.05
-
-Outcome = Literal["handled", "forwarded", "unknown_collar", "ignored"]
+Outcome = Literal["handled", "forwarded", "unknown_collar"]
 
 
 def build_store_error(consequence: str) -> HttpError:
@@ -29,7 +26,7 @@ class PendingOutcome:
         self, ranch: LoadedRanch, commits: list[asyncio.Future[Any]], awaits_update: bool, started_at: float
     ) -> None:
         self.future: asyncio.Future[Outcome] = asyncio.Future()
-        self.deadline = started_at + RESPONSE_TIMEOUT_S
+        self.deadline = started_at + COMMIT_TIMEOUT_S
         self._ranch, self._commits = ranch, commits
         self._awaits_update = awaits_update
         ranch.waiting_webhook_count += 1
@@ -60,7 +57,7 @@ class Deadlines:
 
     def add_outcome(self, outcome: PendingOutcome) -> None:
         if not self._outcomes:
-            asyncio.get_running_loop().call_later(_EXPIRY_INTERVAL_S, self._expire_outcomes)
+            asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._expire_outcomes)
         self._outcomes.append(outcome)
 
     def _expire_outcomes(self) -> None:

@@ -154,7 +154,6 @@ class WorkerPool:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
         is_interactive = not overload.is_bulk_request(scope)
         worker = self._select_interactive_worker(ranch_id) if is_interactive else self._bulk_worker
-        self._node.interactive_request_count += is_interactive
         try:
             is_urgent, receive = await detect_urgency(scope, receive)
             refuse_stalled_write(scope, self._node.get_running_duration())
@@ -163,8 +162,6 @@ class WorkerPool:
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)
-        finally:
-            self._node.interactive_request_count -= is_interactive
 
     def _select_interactive_worker(self, ranch_id: str) -> _Worker:
         return min(

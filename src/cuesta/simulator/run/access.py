@@ -14,7 +14,9 @@ SINGLE_ATTEMPT = RetryPolicy(timeout_s=0, attempt_timeout_s=10)
 
 class BackendAccess(Struct, frozen=True):
     load_balancer_urls: list[str]
+    webhook_url: str
     node_urls: list[str]  # These reach a node even while it is partitioned from the rest of the cluster.
+    node_authority: str | None  # The certificate that verifies `node_urls`, if they use TLS.
     admin_token: str
     webhook_token: str
     fleet_key: bytes
@@ -25,7 +27,9 @@ class BackendAccess(Struct, frozen=True):
         node_urls = [node.direct_url for node in cluster.nodes]
         return cls(
             cluster.urls,
+            cluster.webhook_url,
             node_urls,
+            cluster.context.identity.authority if cluster.config.is_encrypted else None,
             secrets.admin_token,
             secrets.webhook_token,
             bytes.fromhex(secrets.fleet_key),

@@ -7,9 +7,12 @@ from pathlib import Path
 from typing import Any
 
 from cuesta.cluster.local import ClusterConfig
+from cuesta.deploy.configuration import REPLICATED_NODE_COUNT
 from cuesta.simulator.run.options import RunOptions
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.scenario import Scenario
+
+_INGRESS_WORKER_COUNT = 2  # Together they take more webhooks than the cells can generate.
 
 
 def describe_network(scenario: Scenario) -> dict[str, Any]:
@@ -57,6 +60,8 @@ def configure_cluster(
         scenario.backend.database_node_count,
         environment={f"CUESTA_{name.upper()}": str(value) for name, value in settings.items()},
         partitionable=any(fault.action == "partition" for fault in scenario.faults),
+        is_encrypted=scenario.backend.database_node_count == REPLICATED_NODE_COUNT,  # As in production.
+        ingress_worker_count=_INGRESS_WORKER_COUNT,
     )
     if node_clock:
         config = node_clock.configure_nodes(config)

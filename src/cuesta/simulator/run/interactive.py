@@ -54,7 +54,7 @@ class InteractiveFleet:
         self.cluster = cluster
         self._access = BackendAccess.from_cluster(cluster)
         self.client = self._access.create_client()
-        self._sender = WebhookSender(cluster.urls, self._access.webhook_token, scenario.network_server)
+        self._sender = WebhookSender(cluster.webhook_url, self._access, scenario.network_server)
         self._scenario = scenario
         self._cells = cells
         self._node_clock = node_clock

@@ -98,7 +98,7 @@ class Probes:
 
     async def send_probes(self, access: BackendAccess) -> None:
         """Send probes until cancelled."""
-        sender = WebhookSender(access.load_balancer_urls, access.webhook_token, self._scenario.network_server)
+        sender = WebhookSender(access.webhook_url, access, self._scenario.network_server)
         async with (
             contextlib.aclosing(sender),
             access.create_client(SINGLE_ATTEMPT) as client,

@@ -9,7 +9,7 @@ from http import HTTPStatus
 from cuesta.checker import events
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, ClientError, UnavailableError
-from cuesta.simulator.run.access import SINGLE_ATTEMPT
+from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.world.layout import RanchLayout
 
@@ -19,7 +19,7 @@ _READ_BACK_SERVER = "load balancer"
 
 async def poll_status(
     node_url: str,
-    token: str,
+    access: BackendAccess,
     recorder: Recorder,
     ranches: list[RanchLayout],
     interval_s: float,
@@ -33,7 +33,9 @@ async def poll_status(
         for herd in ranch.herds
         for collar in herd.collars
     ]
-    async with CuestaClient(node_url, token, retry=SINGLE_ATTEMPT) as client:
+    async with CuestaClient(
+        node_url, access.admin_token, retry=SINGLE_ATTEMPT, authority=access.node_authority
+    ) as client:
         while not stop.is_set():
             await asyncio.sleep(random.expovariate(1 / interval_s))
             is_recent = recorder.recent_collars and random.random() < _RECENT_READ_PROBABILITY

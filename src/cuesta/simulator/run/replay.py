@@ -53,7 +53,7 @@ class Replayer:
             yield events.Replay(time.monotonic(), ranch_id, accepted_count, enqueued, changes)
 
     async def _send_webhooks(self, node_url: str, webhooks: Iterator[Webhook]) -> None:
-        sender = WebhookSender([node_url], self._access.webhook_token, self._scenario.network_server)
+        sender = WebhookSender(node_url, self._access, self._scenario.network_server)
         async with contextlib.aclosing(sender):
             for webhook in webhooks:
                 status = await sender.send_webhook(webhook)

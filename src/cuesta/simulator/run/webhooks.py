@@ -1,8 +1,9 @@
 """Sends the simulated network server's webhooks."""
 
-from collections.abc import Sequence
+import ssl
 
 from cuesta.network.http1 import Http1Client
+from cuesta.simulator.run.access import BackendAccess
 from cuesta.simulator.scenario import NetworkServerSettings
 from cuesta.simulator.world.messages import Webhook
 
@@ -12,30 +13,27 @@ def is_success(status: int | None) -> bool:
 
 
 class WebhookSender:
-    """Treats `base_urls` like the addresses of one host name.
+    """`base_url` is that of the ingress, or of a node."""
 
-    A refused connection moves the same request to the next address. A request that fails after connecting is
-    lost, and only later requests use the next address.
-    """
-
-    def __init__(self, base_urls: Sequence[str], token: str, settings: NetworkServerSettings) -> None:
-        self._clients = [Http1Client(f"{url}/v1/webhooks/{settings.dialect}", token) for url in base_urls]
-        self._client_index = 0
+    def __init__(self, base_url: str, access: BackendAccess, settings: NetworkServerSettings) -> None:
+        tls_context = (
+            ssl.create_default_context(cadata=access.node_authority) if access.node_authority else None
+        )
+        self._client = Http1Client(
+            f"{base_url}/v1/webhooks/{settings.dialect}", access.webhook_token, tls_context
+        )
         self._timeout_s = settings.webhook_timeout_s
 
     async def aclose(self) -> None:
-        for client in self._clients:
-            client.close()
+        self._client.close()
 
     async def send_webhook(self, webhook: Webhook) -> int | None:
         """Return the response's status, or None if there was no response."""
-        request = f"/{webhook.ranch_id}?{webhook.query}".encode(), webhook.content_type.encode(), webhook.body
-        for _ in self._clients:
-            index = self._client_index
-            try:
-                return (await self._clients[index].send_request(b"POST", *request, self._timeout_s)).status
-            except OSError as error:
-                self._client_index = (index + 1) % len(self._clients)
-                if not isinstance(error, ConnectionRefusedError):
-                    break
-        return None
+        target, content_type = f"/{webhook.ranch_id}?{webhook.query}".encode(), webhook.content_type.encode()
+        try:
+            response = await self._client.send_request(
+                b"POST", target, content_type, webhook.body, self._timeout_s
+            )
+        except OSError:
+            return None
+        return response.status

@@ -104,7 +104,7 @@ class Worker:
     async def create_cells(self, access: BackendAccess, epoch: float) -> None:
         """Create the cells, with stopped clocks. `epoch` is the Unix time of simulated time 0."""
         plan, recorder = self._plan, self._recorder
-        sender = WebhookSender(access.load_balancer_urls, access.webhook_token, plan.scenario.network_server)
+        sender = WebhookSender(access.webhook_url, access, plan.scenario.network_server)
         self._resources.push_async_callback(sender.aclose)
         client = await self._resources.enter_async_context(access.create_client(SINGLE_ATTEMPT))
         for layout in plan.layouts:
@@ -123,7 +123,7 @@ class Worker:
             asyncio.create_task(
                 poll_status(
                     url,
-                    access.admin_token,
+                    access,
                     recorder,
                     self._ranches,
                     plan.status_interval_s,

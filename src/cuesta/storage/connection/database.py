@@ -62,7 +62,6 @@ class Database:
 
     def __init__(self, url: str, pool_size: int = 8) -> None:
         self.disk_full_at = -inf  # The monotonic time at which the server last reported a full disk.
-        self.operation_count = 0  # In progress.
         self._finder = PrimaryFinder(url, pool_size)
         self._primary: Primary | None = None
         self._discovery: asyncio.Task[Primary] | None = None
@@ -164,7 +163,6 @@ class Database:
 
     @asynccontextmanager
     async def _use_primary(self, timeout_s: float | None) -> AsyncIterator[Primary]:
-        self.operation_count += 1
         try:
             async with asyncio.timeout(timeout_s):
                 yield await self._get_primary()
@@ -176,8 +174,6 @@ class Database:
             if isinstance(error, asyncpg.DiskFullError):
                 self.disk_full_at = time.monotonic()
             raise StoreUnavailableError(f"the database is unavailable: {describe_error(error)}") from error
-        finally:
-            self.operation_count -= 1
 
     async def _get_primary(self) -> Primary:
         if self._primary and self._primary.is_open:

@@ -26,3 +26,28 @@ async def read_database_time(database: Database) -> float:
 async def remove_node(database: Database, address: str) -> None:
     async with database.write() as connection:
         await connection.execute("DELETE FROM nodes WHERE address = $1", address)
+
+
+async def fetch_placement(database: Database, known_version: int) -> tuple[int, bytes] | None:
+    """Return the version and encoded cells of the placement table, if it is newer than `known_version`."""
+    rows = await database.fetch("SELECT version, cells FROM placement WHERE version > $1", known_version)
+    return (rows[0]["version"], rows[0]["cells"]) if rows else None
+
+
+async def replace_placement(database: Database, known_version: int, cells: bytes) -> int | None:
+    """Store `cells` and return their version, or return None if the table is newer than `known_version`.
+
+    A version is at least the time in microseconds, so it exceeds those that are cached from before a restore.
+    """
+    async with database.write() as connection:
+        version: int | None = await connection.fetchval(
+            """
+            INSERT INTO placement (version, cells)
+            VALUES (greatest($1::bigint + 1, (1e6 * date_part('epoch', now()))::bigint), $2)
+            ON CONFLICT (is_only_row) DO UPDATE SET version = excluded.version, cells = excluded.cells
+            WHERE placement.version <= $1 RETURNING version
+            """,
+            known_version,
+            cells,
+        )
+    return version

@@ -1,0 +1,78 @@
+"""The messages of a connection, in MessagePack. Both ends number its webhooks from 0, in the order sent."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Raw, Struct
+
+from cuesta.lorawan.events import NetworkEvent
+from cuesta.server.settings import NODE_ADDRESS_PATTERN
+from cuesta.server.webhooks.webhook import Priority
+
+INGRESS_PATH = "/internal/ingress-1"  # Raise the number after an incompatible change of a message or event.
+MAX_MESSAGE_BYTES = 2**27  # Above a whole credit of the largest webhooks.
+PLACEMENT_PROCEDURE = "get_placement"
+
+NodeAddress = Annotated[str, msgspec.Meta(pattern=NODE_ADDRESS_PATTERN)]
+
+
+class NodeStatus(Struct, frozen=True):
+    address: NodeAddress
+    is_serving: bool
+    ranch_count: int
+    collar_count: int
+    has_clock_skew: bool
+    placement_version: int
+    peer_addresses: list[NodeAddress]
+
+
+class Hints(Struct):
+    """What helps an ingress to classify and route webhooks, by DevEUI."""
+
+    is_pending: dict[str, bool] = {}
+    ranch_ids: dict[str, str] = {}
+
+
+class Call(Struct, frozen=True, array_like=True):
+    call_id: int
+    procedure: str
+    argument: Raw
+
+
+class Reply(Struct, frozen=True, array_like=True):
+    call_id: int
+    result: Raw
+    error: str | None = None
+
+
+class Refusal(Struct, frozen=True, array_like=True):
+    number: int
+    status: int
+    code: str
+    detail: str
+
+
+class Request(Struct, omit_defaults=True):
+    """A message to a node. An empty one is a heartbeat."""
+
+    webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each starts with its ranch id.
+    calls: list[Call] = []
+    is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
+    outcome_counts: dict[str, int] = {}  # Of the webhooks that an ingress has answered itself.
+
+
+class Response(Struct, omit_defaults=True):
+    """A message from a node. It does not correspond to one request."""
+
+    credit_limit: int = 0  # The sender may send the webhooks whose numbers are below this.
+    batch_interval_s: float = 0.0
+    accepted_numbers: list[int] = []
+    refusals: list[Refusal] = []
+    replies: list[Reply] = []
+    hints: list[Hints] = []
+    status: NodeStatus | None = None
+
+
+encode_message = msgspec.msgpack.Encoder().encode
+decode_request = msgspec.msgpack.Decoder(Request).decode
+decode_response = msgspec.msgpack.Decoder(Response).decode

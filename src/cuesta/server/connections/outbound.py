@@ -1,0 +1,256 @@
+"""The sender's end of a connection to one node.
+
+A node is reachable from its first status until the connection closes or stays silent for `SILENCE_TIMEOUT_S`.
+Silence is counted in the sender's own ticks, so a sender that was stalled itself suspects nobody. It does not
+close the connection: a paused node is reachable again with its next message.
+"""
+
+import asyncio
+import socket
+import ssl
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from http import HTTPStatus
+from itertools import count
+from typing import Any, Protocol, TypeVar
+
+import msgspec
+from websockets.asyncio.client import ClientConnection, connect
+from websockets.exceptions import ConnectionClosed, InvalidStatus, WebSocketException
+
+from cuesta.server import overload
+from cuesta.server.connections import messages
+from cuesta.server.connections.messages import Call, Hints, NodeStatus, Reply, Request, Response
+from cuesta.server.http.asgi import HttpError
+from cuesta.server.webhooks.outcomes import OutcomeCounts
+from cuesta.server.webhooks.queue import WebhookQueue
+from cuesta.server.webhooks.webhook import Webhook
+
+_RECONNECT_INTERVAL_S = overload.HEARTBEAT_INTERVAL_S / 2
+_HEARTBEAT_TICK_COUNT = round(overload.HEARTBEAT_INTERVAL_S / overload.TICK_INTERVAL_S)
+_SILENCE_TICK_COUNT = round(overload.SILENCE_TIMEOUT_S / overload.TICK_INTERVAL_S)
+
+Result = TypeVar("Result")
+
+
+class CallError(Exception):
+    """A node gave no valid reply."""
+
+
+def build_unavailable_error(detail: str) -> HttpError:
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "node_unavailable", detail)
+
+
+@dataclass(frozen=True, repr=False)
+class ConnectionSettings:
+    path: str
+    token: str
+    tls_context: ssl.SSLContext | None
+    tls_server_name: str | None  # By default, a certificate must name the node's address.
+
+
+class ConnectionListener(Protocol):
+    def handle_status(self, connection: "OutboundConnection") -> None:
+        """`connection.status` was received, or has become None."""
+
+    def handle_hints(self, hints: Hints) -> None: ...
+
+
+class OutboundConnection:
+    def __init__(
+        self,
+        address: str,
+        settings: ConnectionSettings,
+        listener: ConnectionListener,
+        outcomes: OutcomeCounts,
+    ) -> None:
+        self.address = address
+        self.status: NodeStatus | None = None  # None unless the node is reachable.
+        self.failure_reason = "no connection was attempted"
+        self.is_rejected = False  # A server answers at the address, but not to this path and token.
+        self._settings = settings
+        self._listener = listener
+        self._outcomes = outcomes
+        refusal = overload.build_overload_error(f"node {address} is behind, and has more urgent webhooks")
+        self._queue = WebhookQueue(partial(outcomes.refuse_webhook, refusal))
+        self._sent: dict[int, Webhook] = {}  # Those without a response, by number.
+        self._replies: dict[int, asyncio.Future[Reply | None]] = {}
+        self._call_ids = count()
+        self._request = Request()
+        self._next_number = self._credit_limit = self._tick_count = self._silent_tick_count = 0
+        self._batch_interval_s = 0.0
+        self._has_output = asyncio.Event()
+        self._should_reconnect = asyncio.Event()
+        self._attempt_ended = asyncio.Event()
+
+    @property
+    def is_live(self) -> bool:
+        """Whether the node can own ranches."""
+        return self.status is not None and self.status.is_serving and self.status.address == self.address
+
+    def send_webhook(self, webhook: Webhook) -> None:
+        self._queue.add_webhook(webhook)
+        if self._next_number < self._credit_limit:
+            self._has_output.set()
+
+    def send_outcome_counts(self, counts: dict[str, int]) -> None:
+        for outcome, added_count in counts.items():
+            self._request.outcome_counts[outcome] = self._request.outcome_counts.get(outcome, 0) + added_count
+
+    def withdraw_webhooks(self) -> list[Webhook]:
+        """Return the unsent webhooks and, if the node is unreachable, the unanswered ones."""
+        webhooks = []
+        if self.status is None:
+            webhooks, self._sent = list(self._sent.values()), {}
+        return webhooks + self._queue.take_webhooks(self._queue.length)
+
+    async def call(
+        self, procedure: str, argument: object, result_type: type[Result], timeout_s: float
+    ) -> Result:
+        reply = None
+        if self.status:
+            call_id = next(self._call_ids)
+            self._request.calls.append(
+                Call(call_id, procedure, msgspec.Raw(messages.encode_message(argument)))
+            )
+            self._has_output.set()
+            future = self._replies[call_id] = asyncio.Future()
+            try:
+                async with asyncio.timeout(timeout_s):
+                    reply = await future
+            except TimeoutError:
+                raise CallError(f"{self.address} did not answer {procedure} within {timeout_s} s") from None
+            finally:
+                del self._replies[call_id]
+        if reply is None or reply.error:
+            reason = reply.error if reply else self.failure_reason
+            raise CallError(f"{procedure} failed on {self.address}: {reason}")
+        try:
+            return msgspec.msgpack.decode(reply.result, type=result_type)
+        except msgspec.DecodeError as error:
+            raise CallError(f"{procedure} on {self.address} returned an invalid result: {error}") from error
+
+    async def connect_now(self) -> None:
+        """Unless the node is reachable, skip the delay before the next attempt, and wait for its result."""
+        if self.status is None:
+            self._attempt_ended.clear()
+            self._should_reconnect.set()
+            await _wait_for_event(self._attempt_ended, overload.SILENCE_TIMEOUT_S)
+
+    def record_tick(self, now: float) -> None:
+        self._tick_count += 1
+        self._silent_tick_count += 1
+        if self._tick_count % _HEARTBEAT_TICK_COUNT == 0:
+            self._has_output.set()
+        if self._queue.length:
+            self._queue.shed_late_webhooks(now)
+        cutoff = now - overload.RESPONSE_TIMEOUT_S
+        for number in [number for number, webhook in self._sent.items() if webhook.arrived_at < cutoff]:
+            error = build_unavailable_error(f"node {self.address} did not answer in time")
+            self._outcomes.refuse_webhook(error, self._sent.pop(number))
+        if self.status and self._silent_tick_count > _SILENCE_TICK_COUNT:
+            self._set_unreachable(f"it has been silent for {overload.SILENCE_TIMEOUT_S:g} s")
+
+    async def maintain_connection(self) -> None:
+        """Connect, and reconnect whenever the connection is closed, until cancelled."""
+        while True:
+            self._should_reconnect.clear()
+            try:
+                await self._run_connection()
+            except (OSError, EOFError, WebSocketException, msgspec.DecodeError) as error:
+                self.is_rejected = isinstance(error, InvalidStatus)
+                self._set_unreachable(str(error) or repr(error))
+            if not self._should_reconnect.is_set():
+                self._attempt_ended.set()
+                await _wait_for_event(self._should_reconnect, _RECONNECT_INTERVAL_S)
+
+    async def _run_connection(self) -> None:
+        settings = self._settings
+        tls_options: dict[str, Any] = (
+            {"server_hostname": settings.tls_server_name} if settings.tls_server_name else {}
+        )
+        websocket = await connect(
+            f"{'wss' if settings.tls_context else 'ws'}://{self.address}{settings.path}",
+            additional_headers={"Authorization": f"Bearer {settings.token}"},
+            ssl=settings.tls_context,
+            proxy=None,
+            compression=None,
+            ping_interval=None,
+            open_timeout=overload.WEBHOOK_BUDGET_S,
+            max_size=messages.MAX_MESSAGE_BYTES,
+            **tls_options,
+        )
+        self._next_number = self._credit_limit = 0
+        writer = asyncio.create_task(self._send_requests(websocket))
+        try:
+            # The kernel of a busy or paused node still acknowledges data. If it does not, retransmissions
+            # back off so far that a new connection succeeds sooner.
+            websocket.transport.get_extra_info("socket").setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * overload.WEBHOOK_BUDGET_S)
+            )
+            while True:
+                self._handle_response(messages.decode_response(await websocket.recv(decode=False)))
+        finally:
+            writer.cancel()
+            websocket.transport.abort()
+
+    async def _send_requests(self, websocket: ClientConnection) -> None:
+        with suppress(ConnectionClosed):  # The reader reports it.
+            while True:
+                await self._has_output.wait()
+                if self._batch_interval_s:
+                    # All processes of an ingress send at the same instants, so the node gets one batch.
+                    await asyncio.sleep(-time.monotonic() % self._batch_interval_s)
+                self._has_output.clear()
+                await websocket.send(messages.encode_message(self._take_request()))
+
+    def _take_request(self) -> Request:
+        request, self._request = self._request, Request()
+        request.is_shedding = self._queue.is_shedding(time.monotonic())
+        for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
+            request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event))
+            webhook.send_count += 1
+            self._sent[self._next_number] = webhook
+            self._next_number += 1
+        return request
+
+    def _handle_response(self, response: Response) -> None:
+        self._silent_tick_count = 0
+        self._credit_limit, self._batch_interval_s = response.credit_limit, response.batch_interval_s
+        for number in response.accepted_numbers:
+            if webhook := self._sent.pop(number, None):
+                webhook.respond(None)
+        for refusal in response.refusals:
+            if webhook := self._sent.pop(refusal.number, None):
+                webhook.respond(HttpError(HTTPStatus(refusal.status), refusal.code, refusal.detail))
+        for reply in response.replies:
+            self._resolve_call(reply.call_id, reply)
+        for hints in response.hints:
+            self._listener.handle_hints(hints)
+        if response.status:
+            self.status, self.is_rejected = response.status, False
+            self.failure_reason = "the node is not serving"
+            self._attempt_ended.set()
+            self._listener.handle_status(self)
+        if self._queue.length and self._next_number < self._credit_limit:
+            self._has_output.set()
+
+    def _resolve_call(self, call_id: int, reply: Reply | None) -> None:
+        if (future := self._replies.get(call_id)) and not future.done():
+            future.set_result(reply)
+
+    def _set_unreachable(self, reason: str) -> None:
+        was_reachable, self.status, self.failure_reason = self.status is not None, None, reason
+        self._request.calls.clear()
+        for call_id in self._replies:
+            self._resolve_call(call_id, None)
+        if was_reachable:
+            self._listener.handle_status(self)
+
+
+async def _wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
