@@ -31,3 +31,11 @@ def test_200_collars_confirm_a_fence_and_a_redraw_while_a_node_is_killed(dialect
     report = run_scenario("interop", dialect, tmp_path)
     assert (report["assignment_count"], report["unconfirmed_count"], report["violations"]) == (400, 0, [])
     assert [(fault["action"], fault["target"]) for fault in report["faults"]] == [("kill", "backend")]
+
+
+@pytest.mark.timeout(6300)
+@pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
+def test_mixed_herds_get_a_move_and_a_redraw_by_group_frames(dialect, tmp_path):
+    report = run_scenario("mixed-groups", dialect, tmp_path)
+    assert (report["assignment_count"], report["unconfirmed_count"], report["violations"]) == (160, 0, [])
+    assert report["groups"]["assignment_count"] > 80  # More than either edit has.

@@ -40,6 +40,7 @@ class Handovers(Struct, frozen=True):
 
 
 class GroupDelivery(Struct, frozen=True):
+    assignment_count: int
     frame_count: int
     received_fragment_count: int
     received_unicast_fragment_count: int

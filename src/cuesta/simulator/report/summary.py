@@ -85,6 +85,7 @@ def build_report(
         transmit_s_per_collar_day=compute_ratio(transmit_s, collar_days),
         radio_mah_per_collar_day=compute_ratio(radio_mah, collar_days),
         groups=GroupDelivery(
+            assignment_count=sum(each.has_group_fragment for result in edits for each in result.assignments),
             frame_count=sum(cell.radio_use.group_frame_count for cell in cells),
             received_fragment_count=sum(cell.radio_use.group_fragment_count for cell in cells),
             received_unicast_fragment_count=sum(cell.radio_use.unicast_fragment_count for cell in cells),

@@ -121,7 +121,7 @@ class CollarApplication:
         is_named = self.firmware.receive_group_frame(data, self._context.epoch + self._events.time_s)
         if is_named and (membership := self.firmware.flash.membership):
             fragment, _ = decode_group_fragment(membership.group, data)
-            self._record_transfer(fragment.transfer)
+            self._record_transfer(fragment.transfer, is_multicast=True)
         self._observe_enforcement()
         self._start_activation_timer()
         return is_named
@@ -180,11 +180,13 @@ class CollarApplication:
             transfer = decode_fragment(data).transfer
         except DecodeError:
             return
-        self._record_transfer(transfer)
+        self._record_transfer(transfer, is_multicast=False)
 
-    def _record_transfer(self, transfer: Transfer) -> None:
+    def _record_transfer(self, transfer: Transfer, *, is_multicast: bool) -> None:
         self._last_fragment_version = transfer.version
-        self._context.rollout.record_fragment(self._dev_eui, transfer.version, transfer.fragment_count)
+        self._context.rollout.record_fragment(
+            self._dev_eui, transfer.version, transfer.fragment_count, is_multicast=is_multicast
+        )
 
     def _apply_due_faults(self, time_s: float) -> bool:
         if time_s >= self._storage_loss_at_s:

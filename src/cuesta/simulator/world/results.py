@@ -25,6 +25,7 @@ class AssignmentResult(Struct, frozen=True, gc=False):
     spreading_factor: int  # At the start of the run.
     is_protocol_1: bool = False
     has_groups: bool = False  # The firmware's capability, whether or not the collar is a member.
+    has_group_fragment: bool = False  # A group frame brought a fragment of exactly this version.
 
 
 class PredictedTimes(NamedTuple):

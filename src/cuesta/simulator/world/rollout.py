@@ -50,6 +50,7 @@ class _CollarProgress:
     delivered: _VersionLog = field(default_factory=_VersionLog)
     enforced: _VersionLog = field(default_factory=_VersionLog)
     fragment_counts: dict[float, int] = field(default_factory=dict)  # By version.
+    group_versions: tuple[float, ...] = ()  # Those of which a group frame brought a fragment.
     pending_edits: list["_EditProgress"] = field(default_factory=list)
     scheduled_edits: list["_EditProgress"] = field(default_factory=list)
     has_measured_edit: bool = False
@@ -165,8 +166,13 @@ class RolloutTracker:
             collar.is_protocol_1 = is_protocol_1
             collar.has_groups = has_groups
 
-    def record_fragment(self, dev_eui: str, version: int, fragment_count: int) -> None:
-        self._collars[dev_eui].fragment_counts[version] = fragment_count
+    def record_fragment(
+        self, dev_eui: str, version: int, fragment_count: int, *, is_multicast: bool = False
+    ) -> None:
+        collar = self._collars[dev_eui]
+        collar.fragment_counts[version] = fragment_count
+        if is_multicast and version not in collar.group_versions:
+            collar.group_versions += (version,)
 
     def record_payload_size(self, payload_bytes: int) -> None:
         self.traffic.max_downlink_payload_bytes = max(self.traffic.max_downlink_payload_bytes, payload_bytes)
@@ -274,4 +280,5 @@ def _build_assignment_result(
         spreading_factor=spreading_factor,
         is_protocol_1=collar.is_protocol_1,
         has_groups=collar.has_groups,
+        has_group_fragment=version in collar.group_versions,
     )
