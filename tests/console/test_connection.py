@@ -101,7 +101,7 @@ def test_view_that_failed_to_load_offers_a_reload_which_uses_cached_modules(ranc
 
 def test_view_that_loads_after_its_page_has_closed_is_not_opened(ranch, desktop):
     held_routes = []
-    desktop.route("**/views/ranch/people.js", lambda route: held_routes.append(route))
+    desktop.route("**/views/people/people.js", lambda route: held_routes.append(route))
     ranch.sign_in(desktop, role="owner")
     follow_link(desktop, "More", "People")
     expect(desktop.locator(".loading")).to_be_visible()

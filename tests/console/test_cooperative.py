@@ -15,7 +15,7 @@ from tests.support.console_ranch import ORIGIN
 class WebhookHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.send_response(204)
+        self.send_response(410 if self.path.endswith("/gone") else 204)
         self.end_headers()
 
 
@@ -92,7 +92,8 @@ def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, r
     expect(page.get_by_role("heading", name="Cooperative")).to_be_visible()
     page.goto(f"{ranch.console_url}#/ranches/{ranch.id}/notifications")
     click_button(page, "Add destination")
-    page.get_by_label("Name").fill("Ana")
+    page.get_by_label("Name").fill("Office")
+    page.get_by_label("Belongs to").select_option(label="Ana (Farmer)")
     page.get_by_label("Apprise URL").fill("nonsense")
     click_button(page, "Save")
     expect(page.get_by_role("alert")).to_contain_text("cannot send to that address")
@@ -116,3 +117,36 @@ def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, r
     [destination] = ranch.list_items("destinations")
     assert destination["language"] == "es"
     assert {"animal_outside", "battery_low"}.intersection(destination["event_types"]) == {"animal_outside"}
+
+
+def test_ranch_with_one_collar_behind_a_dead_gateway_has_an_estimate(backend, ranch, phone):
+    ranch.call_api("PUT", "", name=ranch.id)
+    ranch.move_herd("cows", "Home")
+    ranch.send_uplink("Bella")
+    ranch.send_uplink("Canción", gateway_id=f"{ranch.id}-dead")
+    phone.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    row = phone.get_by_role("link").filter(has=phone.get_by_text(ranch.id, exact=True))
+    statement = f"UPDATE gateways SET last_seen_at = last_seen_at - 3600 WHERE gateway_id = '{ranch.id}-dead'"
+    while "is down" not in row.inner_text():  # The node writes a new gateway within seconds.
+        execute_statement(backend.cluster.database.url, statement)
+        phone.wait_for_event("response", lambda response: response.url.endswith("/dawn"))
+    expect(row).to_contain_text(re.compile(r"does not apply to 1 collar behind it\d+ min"))
+    check_screen(phone, "dawn-estimate")
+
+
+def test_owner_is_shown_a_destination_that_keeps_failing(backend, ranch, page, receiver_url):
+    ranch.call_api("PUT", "/destinations/Barn", url=f"{receiver_url}/gone")
+    statement = f"UPDATE recipients SET failure_count = 10 WHERE ranch_id = '{ranch.id}'"
+    ranch.call_api("POST", "/destinations/Barn/test")
+    ranch.sign_in(page, role="owner")
+    follow_link(page, "More", "Notifications")
+    expect(page.get_by_text("Failing since")).to_be_visible()
+    execute_statement(backend.cluster.database.url, statement)
+    follow_link(page, "Herds")
+    page.reload()
+    page.get_by_role("link", name="Notifications are not arriving: Barn").click()
+    expect(page.get_by_text("Failing since")).to_be_visible()
+    check_screen(page, "failing-notifications")
+    click_button(page, "Delete")
+    confirm_dialog(page, "Delete")
+    expect(page.get_by_role("link", name="Notifications are not arriving")).to_be_hidden()

@@ -3,6 +3,7 @@
 from playwright.sync_api import expect
 
 from tests.support.browser import PHONE, check_screen, click_button, confirm_dialog, follow_link, open_page
+from tests.support.console_ranch import ConsoleRanch
 
 
 def test_wrong_token_is_explained_and_a_valid_one_signs_in(ranch, phone):
@@ -52,7 +53,7 @@ def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, p
     click_button(page, "Create link")
     link = page.get_by_label("Invitation link").input_value()
     confirm_dialog(page, "Close")
-    expect(page.locator(".row", has_text="Vet")).to_contain_text("Access until")
+    expect(page.locator(".card", has_text="Vet")).to_contain_text("Access until")
     check_screen(page, "people")
 
     with open_page(browser, PHONE) as guest:
@@ -62,7 +63,7 @@ def test_owner_invites_a_viewer_by_link_and_revokes_the_access(browser, ranch, p
         follow_link(guest, "cows")
         expect(guest.locator(".gate")).to_be_visible()
         expect(guest.locator("header button, .panel button, .panel .primary")).to_have_count(0)
-        click_button(page, "Revoke")
+        click_button(page, "End access")
         confirm_dialog(page, "Revoke")
         expect(guest.get_by_role("alert")).to_contain_text("revoked")
         guest.goto(link)
@@ -78,10 +79,51 @@ def test_revocation_names_the_access_that_ends_and_the_access_that_stays(ranch, 
     assert phone.request.post(accept_url, headers={"Authorization": f"Bearer {code}"}).ok
     ranch.sign_in(phone, role="owner")
     follow_link(phone, "More", "People")
-    click_button(phone.locator(".row", has_text="Eva"), "Revoke")
+    click_button(phone.locator(".card", has_text="Eva"), "End access")
     expect(phone.get_by_role("dialog")).to_contain_text("also stop working: Feeder.")
     expect(phone.get_by_role("dialog")).to_contain_text("keep their access: Luis.")
     check_screen(phone, "revoke")
     confirm_dialog(phone, "Revoke")
-    expect(phone.locator(".row")).to_contain_text(["Ana", "Luis"])
-    expect(phone.locator(".row")).to_have_count(2)
+    expect(phone.locator(".card")).to_contain_text(["Ana", "Luis"])
+    expect(phone.locator(".card")).to_have_count(2)
+
+
+def test_person_switches_between_two_ranches_and_keeps_one_when_the_other_ends(backend, ranch, page):
+    second = ConsoleRanch(backend, page.request)
+    second.call_api("PUT", "", name="El Prado")
+    for each, role, expected in [
+        (ranch, "farmer", "La LomaEva (Farmer)"),
+        (second, "viewer", "El PradoEva (Viewer)"),
+    ]:
+        invitation = each.call_api("POST", "/invitations", name="Eva", role=role)
+        page.goto(f"{ranch.console_url}#invitation={invitation['code']}")
+        expect(page.get_by_label("Name of this device")).to_be_visible()
+        check_screen(page, "accept")
+        click_button(page, "Accept invitation")
+        expect(page.get_by_role("banner")).to_contain_text(expected)
+    for name in ("La Loma", "El Prado"):
+        click_button(page, "Switch ranch")
+        check_screen(page, "switch")
+        follow_link(page, name)
+        expect(page.get_by_role("heading", level=1)).to_have_text(name)
+    second.call_api("DELETE", f"/people/{invitation['person_id']}")
+    expect(page.get_by_role("banner")).to_contain_text("La LomaEva (Farmer)")
+    expect(page.get_by_role("button", name="Switch ranch")).to_be_hidden()
+
+
+def test_person_adds_a_device_and_revokes_it(browser, ranch, page):
+    ranch.sign_in(page, role="viewer")
+    follow_link(page, "More", "My devices")
+    click_button(page, "Add a device")
+    click_button(page, "Create link")
+    link = page.get_by_role("textbox", name="Invitation link").input_value()
+    confirm_dialog(page, "Close")
+    with open_page(browser, PHONE) as second_device:
+        second_device.goto(link)
+        second_device.get_by_label("Name of this device").fill("Blue phone")
+        click_button(second_device, "Accept invitation")
+        expect(page.locator(".row", has_text="Blue phone")).to_contain_text("Last used")
+        check_screen(page, "devices")
+        click_button(page, "Revoke")
+        confirm_dialog(page, "Revoke")
+        expect(second_device.get_by_role("alert")).to_contain_text("revoked")

@@ -2,82 +2,33 @@
 
 import asyncio
 import contextlib
-import email
-import email.policy
 import os
+import re
 import sys
+import time
 
 import pytest
 import pytest_asyncio
-from aiosmtpd.smtp import SMTP
 from psutil import Process
-from standardwebhooks import Webhook
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.notifications import DestinationRequest
-from tests.support.api import collect_items
+from cuesta.storage.ranches.event_log import NewEvent, append_events
+from tests.support.api import allocate_dev_euis, collect_items, open_database
 from tests.support.fences import CENTER
 from tests.support.node_harness import start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 ESCAPE_DEADLINE_S = 60
-
-
-class Receiver:
-    """Accepts email and webhooks. While `is_stalling`, it reads a message and never answers."""
-
-    def __init__(self):
-        self.is_stalling = False
-        self.stalled_ports = []
-        self.status_lines = []
-        self.emails = []
-        self.webhooks = []
-
-    async def handle_DATA(self, server, session, envelope):  # noqa: N802
-        if self.is_stalling:
-            self.stalled_ports.append(session.peer[1])
-            await asyncio.Future()
-        self.emails.append(email.message_from_bytes(envelope.content, policy=email.policy.default))
-        return "250 OK"
-
-    async def handle_webhook(self, reader, writer):
-        with contextlib.closing(writer):
-            await reader.readline()
-            headers = email.message_from_bytes(await reader.readuntil(b"\r\n\r\n"))
-            body = await reader.readexactly(int(headers["content-length"]))
-            if self.is_stalling:
-                self.stalled_ports.append(writer.get_extra_info("peername")[1])
-                await reader.read()
-                return
-            status_line = self.status_lines.pop(0) if self.status_lines else "204 No Content"
-            self.webhooks.append((body, dict(headers)))
-            writer.write(f"HTTP/1.1 {status_line}\r\nContent-Length: 0\r\n\r\n".encode())
-
-    def list_events(self, secret):
-        return [event for request in self.webhooks for event in Webhook(secret).verify(*request)["events"]]
-
-    def join_texts(self):
-        return "".join(message.get_content() for message in self.emails)
+MASS_ESCAPE_COUNT = 5000
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def harness(tmp_path_factory):
     async with start_harness(tmp_path_factory.mktemp("cluster"), 3) as running_harness:
         yield running_harness
-
-
-@pytest_asyncio.fixture(loop_scope="module")
-async def receiver():
-    receiver = Receiver()
-    loop = asyncio.get_running_loop()
-    smtp = await loop.create_server(lambda: SMTP(receiver, hostname="localhost"), "127.0.0.1", 0)
-    http = await asyncio.start_server(receiver.handle_webhook, "127.0.0.1", 0)
-    smtp_port, http_port = (server.sockets[0].getsockname()[1] for server in (smtp, http))
-    receiver.email_url = f"mailto://127.0.0.1:{smtp_port}?from=cuesta@example.com&to=ana@example.com"
-    receiver.webhook_url = f"http://127.0.0.1:{http_port}/events"
-    with contextlib.closing(smtp), contextlib.closing(http):
-        yield receiver
 
 
 async def run_command(harness, collar, *arguments):
@@ -96,6 +47,18 @@ async def run_command(harness, collar, *arguments):
     return process.returncode, output.decode()
 
 
+def list_stalled_nodes(harness, receiver):
+    return [
+        node
+        for node in harness.cluster.nodes
+        if any(
+            connection.laddr.port in receiver.stalled_ports
+            for process in Process(node.pid).children(recursive=True)
+            for connection in process.net_connections("tcp")
+        )
+    ]
+
+
 async def test_a_redirect_is_a_failure_and_the_message_is_repeated(harness, receiver):
     collar = await harness.create_collar()
     receiver.status_lines = [f"307 Temporary Redirect\r\nLocation: {receiver.webhook_url}"]
@@ -105,6 +68,45 @@ async def test_a_redirect_is_a_failure_and_the_message_is_repeated(harness, rece
     assert status == 1 and "did not accept" in output
     assert await run_command(harness, collar, "test", "hook") == (0, "hook accepted the message.\n")
     assert len(receiver.webhooks) >= 2 and receiver.list_events(secret) == []
+
+
+async def test_a_mass_escape_reaches_all_despite_a_refusal_a_size_limit_and_a_killed_node(harness, receiver):
+    collar = await harness.create_collar()
+    ranch, dev_euis = collar.ranch, allocate_dev_euis(MASS_ESCAPE_COUNT)
+    ear_tags = [f"ES 0810 {index:04}" for index in range(MASS_ESCAPE_COUNT)]
+    await ranch.register_collars(
+        CollarRegistration(dev_eui=dev_eui, herd_id="herd", animal_id=ear_tag)
+        for dev_eui, ear_tag in zip(dev_euis, ear_tags, strict=True)
+    )
+    receiver.refused_addresses, receiver.max_webhook_size = {"absent@example.com"}, 20_000
+    email_url = f"{receiver.email_url},absent@example.com,luis@example.com"
+    await ranch.notifications.put_destination("family", DestinationRequest(url=email_url))
+    hook = await ranch.notifications.put_destination("hook", DestinationRequest(url=receiver.webhook_url))
+    details = {"position": [-4.5, 40.2]}
+    escapes = [
+        NewEvent(collar.ranch_id, "animal_outside", time.time(), each, None, details) for each in dev_euis
+    ]
+    receiver.stalled_webhook_index = 10
+    async with open_database(harness.cluster.database.url) as database, database.write() as connection:
+        await append_events(connection, escapes)
+
+    async def is_stalled():
+        return bool(receiver.stalled_ports)
+
+    async def have_all_arrived():
+        texts = [receiver.join_texts(f"{name}@example.com") for name in ("ana", "luis")]
+        texts.append(b"".join(body for body, _ in receiver.webhooks).decode())
+        return all(set(re.findall(r"ES 0810 \d{4}", text)) == set(ear_tags) for text in texts)
+
+    async with contextlib.AsyncExitStack() as faults, asyncio.timeout(2 * ESCAPE_DEADLINE_S):
+        await wait_until("a node is sending the webhook", is_stalled)
+        [sender] = list_stalled_nodes(harness, receiver)
+        await faults.enter_async_context(harness.inject_fault("kill", sender))
+        await wait_until("each working recipient knows every ear tag", have_all_arrived)
+
+    assert {event["animal_id"] for event in receiver.list_events(hook.webhook_secret)} == set(ear_tags)
+    family, _ = await collect_items(ranch.notifications.list_destinations())
+    assert [each.label for each in family.recipients if each.failure_count] == ["absent@example.com"]
 
 
 async def test_every_event_arrives_although_the_sending_nodes_are_killed(harness, receiver):
@@ -130,15 +132,7 @@ async def test_every_event_arrives_although_the_sending_nodes_are_killed(harness
         assert await collar.send_uplink() == 204
         await wait_until("both destinations hold a message", are_both_stalled)
         receiver.is_stalling = False
-        senders = [
-            node
-            for node in harness.cluster.nodes
-            if any(
-                connection.laddr.port in receiver.stalled_ports
-                for process in Process(node.pid).children(recursive=True)
-                for connection in process.net_connections("tcp")
-            )
-        ]
+        senders = list_stalled_nodes(harness, receiver)
         assert senders and not (receiver.emails or receiver.webhooks)
         for node in senders:
             await faults.enter_async_context(harness.inject_fault("kill", node))

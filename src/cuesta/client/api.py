@@ -15,7 +15,8 @@ from cuesta.client.people import PeopleClient
 from cuesta.client.ranch import POLL_INTERVAL_S, RanchClient
 from cuesta.client.resource import Resource
 from cuesta.client.transport import Attempt, Request, RetryPolicy, Transport
-from cuesta.schema.base import Page
+from cuesta.schema.base import MAX_PAGE_SIZE, Page
+from cuesta.schema.cooperative import CollarMatches, CooperativeEvent, EventSelection
 from cuesta.schema.dawn import Dawn
 from cuesta.schema.forecasts import Forecast, ForecastRequest
 from cuesta.schema.gateways import Gateway, GatewayLoad, GatewayRequest
@@ -97,6 +98,19 @@ class CuestaClient:
 
     def list_ranches(self) -> AsyncIterator[Ranch]:
         return (self._root / "ranches").iterate(Page[Ranch])
+
+    async def search_collars(self, text: str, limit: int | None = None) -> CollarMatches:
+        """Find a part of an ear tag or a DevEUI in all ranches."""
+        return await (self._root / "collars").get(CollarMatches, search=text, limit=limit)
+
+    def list_events(
+        self, selection: EventSelection | None = None, after: int = 0
+    ) -> AsyncIterator[CooperativeEvent]:
+        """Iterate over the events of all ranches. ``after`` is a ``stream_sequence``."""
+        query = selection.model_dump(mode="json") if selection else {}
+        return (self._root / "events").iterate(
+            Page[CooperativeEvent], after=after, limit=MAX_PAGE_SIZE, **query
+        )
 
     async def get_dawn(self) -> Dawn:
         return await (self._root / "dawn").get(Dawn)

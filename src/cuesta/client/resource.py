@@ -72,9 +72,14 @@ class Resource:
         await self.transport.send_request(Request("DELETE", self.path))
 
 
-def _encode_query(query: Mapping[str, object]) -> dict[str, str]:
+def _encode_query(query: Mapping[str, object]) -> dict[str, str | list[str]]:
+    """A list becomes a repeated parameter."""
     return {
-        name: str(value).lower() if isinstance(value, bool) else str(value)
+        name: list(map(_encode_value, value)) if isinstance(value, list) else _encode_value(value)
         for name, value in query.items()
         if value is not None
     }
+
+
+def _encode_value(value: object) -> str:
+    return str(value).lower() if isinstance(value, bool) else str(value)

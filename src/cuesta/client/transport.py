@@ -58,7 +58,7 @@ class RetryPolicy:
 class Request:
     method: str
     path: str
-    query: Mapping[str, str] = field(default_factory=dict)
+    query: Mapping[str, str | list[str]] = field(default_factory=dict)
     body: bytes | None = None
     content_type: str = "application/json"
     idempotency_key: str | None = None

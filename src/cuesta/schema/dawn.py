@@ -18,6 +18,7 @@ class RanchDelay(Ranch):
     )
     estimated_remaining_s: float | None = Field(description="The same estimate, in seconds from now.")
     cause: DelayCause | None = Field(description="Null if no collar waits.")
+    blocked_count: int = Field(description="Waiting collars whose gateway is silent.")
     gateway_id: str | None = Field(description="The gateway that `cause` refers to.")
     gateway_name: str | None = Field(description="Its name, or else its id.")
 

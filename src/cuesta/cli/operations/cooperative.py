@@ -1,17 +1,32 @@
-"""``cuesta cooperative``: the administrator's view of all ranches, gateways and nodes."""
+"""``cuesta cooperative``: the staff's view of all ranches, animals, events, gateways and nodes."""
 
-from typing import Annotated
+import asyncio
+from datetime import UTC, datetime, timedelta
+from typing import Annotated, get_args
+from zoneinfo import ZoneInfo
 
 import typer
 
-from cuesta.cli.common.errors import CommandError
-from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
+from cuesta.cli.common.output import print_json, print_table, print_warning
+from cuesta.cli.common.session import Columns, Session, api_command, format_value, parse_time
 from cuesta.cli.ranch.settings import GATEWAY_COLUMNS
+from cuesta.client.ranch import POLL_INTERVAL_S
+from cuesta.event_types import EventType
+from cuesta.schema.cooperative import CooperativeEvent, EventSelection
+from cuesta.schema.dawn import RanchDelay
 from cuesta.schema.gateways import GatewayRequest
 from cuesta.schema.ranches import Node, Ranch
 
 app = typer.Typer()
 
+_DEFAULT_EVENT_PERIOD = timedelta(days=1)
+_CAUSES = {
+    "gateway_silent": "gateway {ranch.gateway_name} is down; collars behind it: {ranch.blocked_count}",
+    "gateway_backlog": "queue at gateway {ranch.gateway_name}",
+    "awaiting_reports": "waiting for the collars to report",
+    "unreachable_collars": "unreachable collars: {ranch.unreachable_count}",
+}
 _RANCH_COLUMNS: Columns[Ranch] = {
     "Id": lambda ranch: ranch.id,
     "Name": lambda ranch: ranch.name,
@@ -31,6 +46,83 @@ _NODE_COLUMNS: Columns[Node] = {
 async def list_ranches(session: Session) -> None:
     """List all ranches with their queues."""
     await session.print_items(session.client.list_ranches(), _RANCH_COLUMNS)
+
+
+@app.command("dawn")
+@api_command
+async def print_dawn(session: Session) -> None:
+    """List the ranches that wait for fences, the last to finish first, each with the cause."""
+    dawn = await session.client.get_dawn()
+    if session.as_json:
+        print_json(dawn)
+        return
+    if waiting_ranches := [ranch for ranch in dawn.ranches if ranch.cause]:
+        print_table(
+            ["Ranch", "Waiting", "Remaining", "Done at", "Cause"], map(_build_dawn_row, waiting_ranches)
+        )
+    collar_count = sum(ranch.queue_length for ranch in dawn.ranches)
+    print(f"Collars waiting: {collar_count:,}, in {len(waiting_ranches)} of {len(dawn.ranches)} ranches.")
+
+
+@app.command("find")
+@api_command
+async def find_collars(
+    session: Session,
+    text: Annotated[str, typer.Argument(help="An ear tag or a DevEUI, or a part of one.")],
+    limit: Annotated[int, typer.Option(min=1, help="The number of collars to show.")] = 100,
+) -> None:
+    """Find an animal or a collar in any ranch."""
+    matches = await session.client.search_collars(text, limit)
+    if session.as_json:
+        print_json(matches)
+        return
+    if not matches.items:
+        raise CommandError(f"no ear tag or DevEUI contains {text!r}", EXIT_FAILURE)
+    rows = (
+        [
+            each.animal_id,
+            each.dev_eui,
+            each.ranch_id,
+            each.herd_id,
+            "retired" if each.is_retired else "active",
+        ]
+        for each in matches.items
+    )
+    print_table(["Ear tag", "DevEUI", "Ranch", "Herd", "State"], rows)
+    if matches.has_more:
+        print_warning(f"more than {limit} collars match; enter more characters, or raise --limit")
+
+
+@app.command("events")
+@api_command
+async def print_events(
+    session: Session,
+    event_types: Annotated[
+        list[str] | None, typer.Option("--type", help=f"Repeatable: {', '.join(get_args(EventType))}.")
+    ] = None,
+    animal: Annotated[str | None, typer.Option(help="An ear tag or a DevEUI.")] = None,
+    ranch_id: Annotated[str | None, typer.Option("--only-ranch", help="A ranch's id.")] = None,
+    since: Annotated[
+        str | None, typer.Option(help="A time such as 2030-05-01T06:00, on this machine.")
+    ] = None,
+    until: Annotated[str | None, typer.Option(help="A time, as for --since.")] = None,
+    after: Annotated[int | None, typer.Option(min=0, help="Resume after this number.")] = None,
+    follow: Annotated[bool, typer.Option("--follow", help="Keep printing new events.")] = False,
+) -> None:
+    """Print the events of all ranches. Without an animal, a time or a number, those of the last 24 hours."""
+    start, end = (parse_time(text).astimezone() if text else None for text in (since, until))
+    if after is None and not (animal or since or until):
+        start = datetime.now(UTC) - _DEFAULT_EVENT_PERIOD
+    selection = EventSelection.model_validate(
+        {"type": event_types or [], "animal": animal, "ranch_id": ranch_id, "since": start, "until": end}
+    )
+    while True:
+        async for event in session.client.list_events(selection, after or 0):
+            after = event.stream_sequence
+            print(event.model_dump_json() if session.as_json else _format_event(event), flush=True)
+        if not follow:
+            return
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 @app.command("gateways")
@@ -65,3 +157,21 @@ async def set_gateway(
 async def list_nodes(session: Session) -> None:
     """List the backend nodes."""
     await session.print_items(session.client.list_nodes(), _NODE_COLUMNS)
+
+
+def _build_dawn_row(ranch: RanchDelay) -> list[object]:
+    remaining_s = ranch.estimated_remaining_s
+    return [
+        ranch.id,
+        f"{ranch.queue_length}/{ranch.collar_count}",
+        None if remaining_s is None else f"{remaining_s / 60:.0f} min",
+        format_value(ranch.estimated_completion_at, ZoneInfo(ranch.time_zone)),
+        ranch.cause and _CAUSES[ranch.cause].format(ranch=ranch),
+    ]
+
+
+def _format_event(event: CooperativeEvent) -> str:
+    names = (event.details.get(key) for key in ("gateway_name", "gateway_id", "destination_id", "author"))
+    subject = event.animal_id or event.dev_eui or event.herd_id or next(filter(None, names), event.edit_id)
+    occurred_at = format_value(event.occurred_at, ZoneInfo(event.time_zone))
+    return f"{event.stream_sequence}  {occurred_at}  {event.ranch_id}  {event.type}  {subject}"

@@ -57,12 +57,14 @@ def find_delay_cause(
 
 async def _fetch_delay(context: ApiContext, ranch: Ranch, gateways: Sequence[GatewayLoad]) -> RanchDelay:
     cause, gateway = find_delay_cause(ranch, gateways)
-    is_progressing = cause in ("gateway_backlog", "awaiting_reports")
+    blocked_count = sum(each.pending_collar_count for each in gateways if each.is_silent)
+    is_progressing = ranch.queue_length > max(blocked_count, ranch.unreachable_count)
     view = await context.live_view.get_ranch(ranch.id) if is_progressing else None
     fields = {
         "estimated_completion_at": view and view.completion_time,
         "estimated_remaining_s": view and view.completion_time and view.completion_time - view.time,
         "cause": cause,
+        "blocked_count": blocked_count,
         "gateway_id": gateway and gateway.gateway_id,
         "gateway_name": gateway and (gateway.name or gateway.gateway_id),
     }

@@ -2,8 +2,9 @@
 
 from dataclasses import asdict
 from datetime import UTC, datetime
+from typing import Annotated
 
-from fastapi import Response
+from fastapi import Query, Response
 
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, Page, RanchId
 from cuesta.schema.ranches import Node, Ranch, RanchDetail, RanchRequest
@@ -27,6 +28,7 @@ async def put_ranch(
     request: RanchRequest,
     response: Response,
     attempt: KeyedAttempt,
+    create_only: Annotated[bool, Query(description="Refuse to change an existing ranch.")] = False,
 ) -> Ranch:
     """Create or update a ranch. Creating one and setting `queue_limit` require a manager."""
     if request.queue_limit is not None:
@@ -34,7 +36,7 @@ async def put_ranch(
     if not has_role(caller, "manager"):
         await ranch_records.get_ranch(context.database, ranch_id)
     if await ranch_records.put_ranch(
-        context.database, ranch_id, request.name, request.queue_limit, request.time_zone, attempt
+        context.database, ranch_id, request.name, request.queue_limit, request.time_zone, attempt, create_only
     ):
         response.status_code = 201
     return _convert_ranch(await get_ranch_summary(context.database, ranch_id, context.clock))

@@ -24,6 +24,7 @@ from cuesta.server.workers.notifier import Notifier
 from cuesta.server.workers.warm_up import load_edit_code, prepare_edit_statements
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import RequestError, StoreUnavailableError
+from cuesta.storage.ranches.event_stream import number_events
 
 # Most objects of a large response are freed before a collection sees them, and full collections, which visit
 # every cached fence, are rare.
@@ -73,6 +74,7 @@ class ApiWorker:
     async def send_notifications(self) -> None:
         with suppress(StoreUnavailableError):  # The node reports an outage.
             await self._notifier.start_deliveries()
+            await number_events(self._database)  # Readers of the stream then find little left to number.
 
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]

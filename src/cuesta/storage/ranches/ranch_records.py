@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from cuesta.storage.connection.database import Connection, Database
-from cuesta.storage.errors import NotFoundError
+from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 
 DEFAULT_QUEUE_LIMIT = 10_000  # Twice the collars of the cooperative's largest ranch.
@@ -36,12 +36,15 @@ async def put_ranch(
     queue_limit: int | None = None,
     time_zone: str | None = None,
     attempt: Attempt | None = None,
+    must_be_new: bool = False,
 ) -> bool:
     """Create or update a ranch, and return whether it was created. None keeps a value."""
     async with database.write() as connection:
         if not await claim_request(connection, attempt):
             return False
         is_created = await insert_ranch(connection, ranch_id, name or ranch_id, DEFAULT_TIME_ZONE)
+        if must_be_new and not is_created:
+            raise ConflictError(f"ranch {ranch_id!r} already exists", "ranch_exists")
         await connection.execute(
             """
             UPDATE ranches SET name = coalesce($2, name), time_zone = coalesce($3, time_zone),

@@ -25,7 +25,7 @@ export class ApiClient {
   #credentials;
   #prefix;
 
-  /** `credentials` is { getToken(), onUnauthorized?(error) }. */
+  /** `credentials` is { getToken(), onUnauthorized?(error), onForbidden?() }. */
   constructor(credentials, prefix = []) {
     this.#credentials = credentials;
     this.#prefix = prefix;
@@ -87,7 +87,9 @@ export class ApiClient {
 
   async #request(method, path, { query = {}, body, headers, signal, timeoutMs }, readBody) {
     const url = new URL(`../v1/${[...this.#prefix, ...path].map(encodeURIComponent).join("/")}`, location);
-    url.search = new URLSearchParams(Object.entries(query).filter(([, value]) => (value ?? null) !== null));
+    for (const [name, value] of Object.entries(query)) {
+      for (const item of [value ?? []].flat()) url.searchParams.append(name, item);
+    }
     const signals = [AbortSignal.timeout(timeoutMs ?? REQUEST_TIMEOUT_MS), signal].filter(Boolean);
     const response = await fetch(url, {
       method,
@@ -99,6 +101,7 @@ export class ApiClient {
     if (response.ok) return readBody(response).catch(throwNetworkError);
     const error = await parseProblem(response).catch(throwNetworkError);
     if (error.status === 401) this.#credentials.onUnauthorized?.(error);
+    if (error.status === 403) this.#credentials.onForbidden?.();
     throw error;
   }
 }

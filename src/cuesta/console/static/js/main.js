@@ -9,8 +9,11 @@ import { createCooperativePage } from "./pages/cooperative.js";
 import { createRanchPage } from "./pages/ranch.js";
 import { createFailurePage, createInvitationPage, createSignInPage } from "./pages/sign-in.js";
 import { takePrefetchedResponse } from "./prefetch.js";
+import { selectIdentity } from "./roles.js";
 import { buildHref, parseRoute } from "./router.js";
 import * as tokens from "./session.js";
+
+const LAST_RANCH_KEY = "cuesta.ranch";
 
 let session = null;
 let page = null;
@@ -42,7 +45,8 @@ async function openSession(token) {
     tokens.removeToken(token);
     showSignedOutPage(() => createSignInPage(showLocation, error));
   }
-  const api = new ApiClient({ getToken: () => (tokens.getToken() === token ? token : ""), onUnauthorized });
+  const getToken = () => (tokens.getToken() === token ? token : "");
+  const api = new ApiClient({ getToken, onUnauthorized, onForbidden: synchronizeIdentity });
   const identity = (await takePrefetchedResponse("identity")) ?? (await api.get(["identity"]));
   return { token, api, identity, signOut };
 }
@@ -50,6 +54,17 @@ async function openSession(token) {
 /** Follow a sign-in or a sign-out in another tab. */
 function synchronizeSession() {
   if (session && session.token !== tokens.getToken()) showLocation();
+}
+
+/** Follow a change of role, or the end of the access to one of several ranches. */
+async function synchronizeIdentity() {
+  const checkedSession = session;
+  const identity = await session?.api.get(["identity"]).catch(() => null);
+  if (!identity || session !== checkedSession) return;
+  if (JSON.stringify(identity) === JSON.stringify(session.identity)) return;
+  session = { ...session, identity };
+  pageKey = null;
+  showRoute(parseRoute());
 }
 
 /** A link replaces the stored token only after the server has accepted it. */
@@ -66,8 +81,8 @@ async function followSignInLink({ kind, secret }) {
   return leaveSignInLink();
 }
 
-function leaveSignInLink() {
-  tokens.removeSignInLink();
+function leaveSignInLink(ranchId) {
+  tokens.removeSignInLink(ranchId ? buildHref("ranches", ranchId) : buildHref());
   return showLocation();
 }
 
@@ -90,14 +105,17 @@ async function showLocation() {
 
 function showRoute(route) {
   const [section, ranchId, ...ranchRoute] = route;
-  const ownRanchId = session.identity.ranch_id;
-  if (ownRanchId && (section !== "ranches" || ranchId !== ownRanchId)) {
-    location.replace(buildHref("ranches", ownRanchId));
-  } else if (section === "ranches" && ranchId) {
-    showPage(`ranch ${ranchId}`, () => createRanchPage(session, ranchId));
+  const isRanchRoute = section === "ranches" && ranchId;
+  const identity = selectIdentity(session.identity, isRanchRoute && ranchId);
+  if (!identity) {
+    const home = selectIdentity(session.identity, localStorage.getItem(LAST_RANCH_KEY)) ?? session.identity;
+    location.replace(buildHref("ranches", home.ranch_id));
+  } else if (isRanchRoute) {
+    localStorage.setItem(LAST_RANCH_KEY, ranchId);
+    showPage(`ranch ${ranchId}`, () => createRanchPage({ ...session, identity }, ranchId));
     page.showRoute(ranchRoute);
   } else {
-    showPage("cooperative", () => createCooperativePage(session));
+    showPage("cooperative", () => createCooperativePage({ ...session, identity }));
     page.showRoute(route);
   }
 }

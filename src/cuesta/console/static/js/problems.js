@@ -45,6 +45,11 @@ const PROBLEMS = {
   not_released: () => translate("No herd is released any more."),
   not_penned: () => translate("The animal already follows its herd."),
   destination_exists: (parameters) => translate("A destination called {name} already exists.", parameters),
+  ranch_exists: () => translate("Another ranch has that identifier."),
+  key_change_forbidden: IMPORT_PROBLEMS.key_change_forbidden,
+  key_change: (parameters) =>
+    translate("Collar {dev_eui} is registered with another key. Leave the key empty to keep it.", parameters),
+  placeholder_key: IMPORT_PROBLEMS.placeholder_key,
   herd_exists: (parameters) => translate("A herd called {herd_id} already exists.", parameters),
   herd_not_empty: () => translate("The herd still has animals."),
   collar_in_use: () => translate("Another animal wears that collar. Retire it there first."),

@@ -43,6 +43,6 @@ export function parseSignInLink() {
   return location.hash.match(/^#(?<kind>token|invitation)=(?<secret>.*)/)?.groups;
 }
 
-export function removeSignInLink() {
-  history.replaceState(null, "", "#/");
+export function removeSignInLink(href = "#/") {
+  history.replaceState(null, "", href);
 }

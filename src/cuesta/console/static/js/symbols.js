@@ -17,6 +17,8 @@ const ICON_PATHS = {
   remove: "M6 6l12 12M18 6 6 18",
   locate: "M12 6a6 6 0 1 0 0 12 6 6 0 0 0 0-12M12 2v4M12 18v4M2 12h4M18 12h4M12 12v.1",
   more: "M4 7h16M4 12h16M4 17h16",
+  switch: "M4 8h15M15 4l4 4-4 4M20 16H5M9 12l-4 4 4 4",
+  events: "M6 17v-6a6 6 0 0 1 12 0v6M4 17h16M10 20h4",
   dawn: "M3 18h18M7 18a5 5 0 0 1 10 0M12 6v3M4.5 10l2 2M19.5 10l-2 2",
   forecast: "M4 4v16h16M8 15l4-5 3 3 5-6",
   nodes: "M4 5h16v6H4zM4 13h16v6H4zM8 8v.1M8 16v.1",

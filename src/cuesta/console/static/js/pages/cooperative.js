@@ -1,4 +1,4 @@
-// The administrator's page: which ranches are late, the gateways, and the backend nodes.
+// The staff's page: which ranches are late, and the animals, events and gateways of all ranches.
 
 import { createGatewayShape, mergeGateways } from "../gateway-status.js";
 import { translate } from "../i18n.js";
@@ -13,9 +13,11 @@ import { createSignOutButton, createTopBar } from "./top-bar.js";
 const POLL_INTERVAL_MS = 5_000;
 const TAB_LABELS = {
   dawn: translate("Dawn"),
+  animals: translate("Animals"),
+  events: translate("Events"),
   gateways: translate("Gateways"),
   forecast: translate("Forecast"),
-  nodes: translate("Servers"),
+  more: translate("More"),
 };
 
 export function createCooperativePage(session) {

@@ -1,17 +1,27 @@
 // A ranch's page and its routes.
 
-import { createLinkButton } from "../components.js";
+import {
+  createBackLink,
+  createButton,
+  createIconButton,
+  createLinkButton,
+  createList,
+  createRow,
+} from "../components.js";
+import { showDialog } from "../dialogs.js";
 import { createElement } from "../dom.js";
-import { formatTime } from "../format.js";
+import { formatNames, formatTime } from "../format.js";
 import { translate } from "../i18n.js";
 import { RanchMap } from "../map/ranch-map.js";
+import { Poller } from "../poller.js";
 import { RanchStore } from "../ranch-store.js";
-import { hasRole } from "../roles.js";
+import { hasRole, ROLE_LABELS } from "../roles.js";
 import { buildHref } from "../router.js";
 import { RANCH_ROUTES } from "./routes.js";
 import { TabbedPage } from "./tabbed-page.js";
 import { createTopBar } from "./top-bar.js";
 
+const DESTINATION_POLL_INTERVAL_MS = 60_000;
 const TAB_LABELS = {
   herds: translate("Herds"),
   animals: translate("Animals"),
@@ -27,7 +37,11 @@ export function createRanchPage(session, ranchId) {
     const canEdit = hasRole(session.identity, "farmer");
     const store = new RanchStore(api, ranchId, signal, onChange);
     const map = new RanchMap(signal, canEdit && buildLink("paddock-import"));
-    return { session, api, store, map, buildLink, canEdit };
+    const load = () => api.listAll(["destinations"]);
+    const destinationPoller = hasRole(session.identity, "owner")
+      ? new Poller({ load, intervalMs: DESTINATION_POLL_INTERVAL_MS, signal, onChange })
+      : null;
+    return { session, api, store, map, buildLink, canEdit, destinationPoller };
   }
   return new TabbedPage({
     tabLabels: TAB_LABELS,
@@ -45,13 +59,34 @@ function renderHeader(context) {
   const topBar = createTopBar(context, {
     title: ranch?.name ?? translate("Ranch"),
     detail: ranch && formatTime(ranch.time, ranch),
-    backHref: hasRole(context.session.identity, "administrator") && buildHref(),
+    leading: createRanchSwitch(context.session.identity),
     action: releaseHref && createLinkButton(translate("Emergency"), releaseHref, "emergency"),
   });
   const releaseText = translate("Emergency release: {count} herd|Emergency release: {count} herds", {
     count,
   });
-  return [topBar, count > 0 && createElement("a.banner", { href: releaseHref }, releaseText)];
+  const releaseBanner = count > 0 && createElement("a.banner", { href: releaseHref }, releaseText);
+  return [topBar, releaseBanner, createFailureBanner(context)];
+}
+
+function createFailureBanner({ destinationPoller, buildLink }) {
+  const ids = (destinationPoller?.data ?? []).filter((each) => each.is_failing).map((each) => each.id);
+  const text = translate("Notifications are not arriving: {names}", { names: formatNames(ids) });
+  return ids.length > 0 && createElement("a.banner", { href: buildLink("notifications") }, text);
+}
+
+/** The staff switch on the cooperative's page, and a person with several ranches in a dialog. */
+function createRanchSwitch(identity) {
+  if (hasRole(identity, "observer")) return createBackLink(buildHref(), translate("Cooperative"));
+  const title = translate("Switch ranch");
+  const createRanchRow = ({ ranch_id: ranchId, ranch_name: name, role }) =>
+    createRow({ href: buildHref("ranches", ranchId), title: name, details: [ROLE_LABELS[role]] });
+  const showRanches = () =>
+    showDialog(title, (closeDialog) => [
+      createList(identity.ranches.filter((each) => each.ranch_id !== identity.ranch_id).map(createRanchRow)),
+      createButton(translate("Close"), closeDialog),
+    ]);
+  return identity.ranches.length > 1 && createIconButton("switch", title, showRanches);
 }
 
 /** A tap on an animal opens its page, unless the view has its own `onAnimalTap` or handles all taps. */

@@ -15,8 +15,13 @@ const GATEWAY_ROUTES = {
     tab: "gateways",
     view: ["gateways/gateway.js", "createGatewayEditorView"],
     ...EDITOR,
-    role: "administrator",
+    role: "operator",
   },
+};
+
+const ACCESS_ROUTES = {
+  devices: { tab: "more", view: ["people/devices.js", "createDevicesView"], ...LIST },
+  "access-log": { tab: "more", view: ["people/log.js", "createAccessLogView"], ...LIST, role: "owner" },
 };
 
 export const RANCH_ROUTES = {
@@ -40,16 +45,22 @@ export const RANCH_ROUTES = {
   feature: { tab: "paddocks", view: ["paddocks/feature.js", "createFeatureView"], ...EDITOR },
   "paddock-import": { tab: "paddocks", view: ["paddock-import.js", "createPaddockImportView"], ...EDITOR },
   ...GATEWAY_ROUTES,
-  more: { tab: "more", view: ["ranch/more.js", "createMoreView"], ...LIST },
+  more: { tab: "more", view: ["more.js", "createRanchMenuView"], ...LIST },
   notifications: { tab: "more", view: ["ranch/notifications.js", "createNotificationsView"], ...LIST },
-  people: { tab: "more", view: ["ranch/people.js", "createPeopleView"], ...LIST, role: "owner" },
+  people: { tab: "more", view: ["people/people.js", "createPeopleView"], ...LIST, role: "owner" },
+  ...ACCESS_ROUTES,
 };
 
 export const COOPERATIVE_ROUTES = {
   dawn: { tab: "dawn", view: ["cooperative/dawn.js", "createDawnView"] },
+  animals: { tab: "animals", view: ["cooperative/search.js", "createSearchView"], ...LIST },
+  events: { tab: "events", view: ["cooperative/events.js", "createEventsView"], ...LIST },
   ...GATEWAY_ROUTES,
   forecast: { tab: "forecast", view: ["cooperative/forecast.js", "createForecastView"] },
-  nodes: { tab: "nodes", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
+  more: { tab: "more", view: ["more.js", "createCooperativeMenuView"], ...LIST },
+  nodes: { tab: "more", view: ["cooperative/nodes.js", "createNodesView"], ...LIST },
+  staff: { tab: "more", view: ["people/people.js", "createStaffView"], ...LIST, role: "manager" },
+  ...ACCESS_ROUTES,
 };
 
 const VIEW_IMPORTS = JSON.parse(document.documentElement.dataset.viewImports);

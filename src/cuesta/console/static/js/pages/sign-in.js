@@ -1,9 +1,10 @@
 // The pages without a session: signing in, accepting an invitation, and an unreachable server.
 
 import { createRandomId } from "../api.js";
-import { createButton, createErrorNotice, createHint, createWarning } from "../components.js";
+import { createButton, createErrorNotice, createHint } from "../components.js";
 import { createElement } from "../dom.js";
-import { createChoice, createForm, createInputField } from "../forms.js";
+import { joinDetails } from "../format.js";
+import { createChoice, createForm, createInputField, createNameField } from "../forms.js";
 import { translate } from "../i18n.js";
 import { createClient, getToken, storeToken } from "../session.js";
 
@@ -52,24 +53,32 @@ export function createInvitationPage(code, onFinished) {
     // The stored key lets this device repeat the request after a lost response, even after a reload.
     const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
     localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
-    const headers = { "Idempotency-Key": idempotencyKey };
-    const { token } = await createClient(code).send("POST", ["invitation", "accept"], undefined, { headers });
-    storeToken(token, true);
+    const options = {
+      headers: { "Idempotency-Key": idempotencyKey, "Current-Token": getToken() ?? "" },
+      query: { device_name: formData.get("name").trim() },
+    };
+    const created = await createClient(code).send("POST", ["invitation", "accept"], undefined, options);
+    storeToken(created.token, true);
     localStorage.removeItem(INVITATION_REQUEST_KEY);
-    await onFinished();
+    await onFinished(created.ranch_id);
   }
 
+  const deviceKind = matchMedia("(pointer: coarse)").matches ? translate("Phone") : translate("Computer");
+  const system = navigator.userAgent.match(/Android|iPhone|iPad|Windows|Mac/)?.[0];
   return createCardPage(
-    translate("You are invited to a ranch"),
+    translate("You are invited to Cuesta"),
     createHint(
       translate("The link works once. Accept it on the device and in the browser that you will use."),
     ),
-    getToken() && createWarning(translate("Accepting replaces the current sign-in on this device.")),
-    createForm({
-      submitLabel: translate("Accept invitation"),
-      secondaryButton: getToken() && createButton(translate("Keep my current sign-in"), onFinished),
-      onSubmit: acceptInvitation,
-    }),
+    getToken() && createHint(translate("This device stays signed in to its other ranches.")),
+    createForm(
+      {
+        submitLabel: translate("Accept invitation"),
+        secondaryButton: getToken() && createButton(translate("Go back"), () => onFinished()),
+        onSubmit: acceptInvitation,
+      },
+      createNameField(translate("Name of this device"), { value: joinDetails(deviceKind, system) }),
+    ),
   );
 }
 

@@ -1,4 +1,4 @@
-import { createBackLink, createButton } from "../components.js";
+import { createButton } from "../components.js";
 import { confirmAction } from "../dialogs.js";
 import { createElement } from "../dom.js";
 import { joinDetails } from "../format.js";
@@ -7,20 +7,13 @@ import { describeError } from "../problems.js";
 import { describeIdentity } from "../roles.js";
 
 /** Show the page's title, who is signed in, an `action` and, while the store cannot load, the reason. */
-export function createTopBar({ session, store }, { title, detail, backHref, action }) {
+export function createTopBar({ session, store }, { title, detail, leading, action }) {
   document.title = `${title} · Cuesta`;
   const subtitle = joinDetails(describeIdentity(session.identity), detail);
   const bar = createElement(
     "div.top-bar",
     {},
-    backHref
-      ? createBackLink(backHref, translate("Cooperative"))
-      : createElement("img", {
-          src: import.meta.resolve("../../icon.svg"),
-          alt: "Cuesta",
-          width: 32,
-          height: 32,
-        }),
+    leading || createLogo(),
     createElement(
       "div.caption",
       {},
@@ -32,6 +25,11 @@ export function createTopBar({ session, store }, { title, detail, backHref, acti
   const { error, data } = store.poller;
   const message = error && [describeError(error), " ", data && translate("What you see may be out of date.")];
   return [bar, createElement("div.banner", { role: "alert" }, message)];
+}
+
+function createLogo() {
+  const src = import.meta.resolve("../../icon.svg");
+  return createElement("img", { src, alt: "Cuesta", width: 32, height: 32 });
 }
 
 export function createSignOutButton(session, variant) {

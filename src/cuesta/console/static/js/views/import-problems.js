@@ -38,6 +38,10 @@ export const IMPORT_PROBLEMS = {
     translate("Another animal has the same number, written {value}. Format the column as text.", parameters),
   formula_error: (parameters) => translate("A formula failed: the cell shows {value}.", parameters),
   invalid_key: () => translate("The key does not have 32 hexadecimal digits."),
+  placeholder_key: () => translate("That key is a placeholder, which anyone can guess. Leave it empty."),
+  key_change_forbidden: (parameters) =>
+    translate("Only an owner can change the key of collar {dev_eui}.", parameters),
+  duplicate_key: (parameters) => translate("The same key is on line {line_number}.", parameters),
   invalid_request: () => translate("A name is too long, or has a character such as / that is not allowed."),
   plans_differ: (parameters) =>
     translate("The animals of the new herd {herd_id} have different plans. Choose one.", parameters),

@@ -1,6 +1,7 @@
 // The ranches in the order of how late they will finish, each with the cause.
 
 import {
+  createButton,
   createEmptyState,
   createList,
   createRow,
@@ -13,7 +14,9 @@ import {
 import { createElement, patchChildren } from "../../dom.js";
 import { formatCollarCount, formatDuration, formatNumber, formatTime } from "../../format.js";
 import { translate } from "../../i18n.js";
+import { hasRole } from "../../roles.js";
 import { createGatewayTile } from "../gateways/gateways.js";
+import { promptForRanch } from "./new-ranch.js";
 
 const CAUSES = {
   gateway_silent: { tone: "bad", describe: (ranch) => translate("Gateway {gateway_name} is down", ranch) },
@@ -36,10 +39,12 @@ export function createDawnView(context) {
 
   function update() {
     const rows = store.state.ranches.map((ranch) => createRanchRow(context, ranch));
-    const emptyState = createEmptyState(translate("No ranches yet. Create one with the cuesta command."));
+    const emptyState = createEmptyState(translate("No ranches yet."));
     patchChildren(
       element,
       createSummary(context),
+      hasRole(context.session.identity, "manager") &&
+        createButton(translate("Add a ranch"), () => promptForRanch(context)),
       createSection(translate("Ranches, last to finish first"), rows.length ? createList(rows) : emptyState),
     );
   }
@@ -81,6 +86,12 @@ function createRanchRow({ buildLink }, ranch) {
     details: [
       cause?.describe(ranch),
       count ? translate("{count} of {total} collars waiting", { count, total }) : formatCollarCount(total),
+      completionTime &&
+        ranch.blocked_count > 0 &&
+        translate(
+          "The estimate does not apply to {count} collar behind it|The estimate does not apply to {count} collars behind it",
+          { count: ranch.blocked_count },
+        ),
     ],
     trailing:
       completionTime &&

@@ -15,6 +15,7 @@ import { patchChildren } from "../../dom.js";
 import { compareText, formatAge, formatCollarCount, formatDuration } from "../../format.js";
 import { createField, createForm, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
+import { hasRole } from "../../roles.js";
 import { createPoint } from "../../map/coordinates.js";
 
 const MAX_FORECAST_S = 12 * 3600; // The API gives null for a longer time.
@@ -49,7 +50,7 @@ export function createForecastView(context) {
         label: `+ ${name}`,
       })),
     );
-    form.hidden = poller.data.status === "running";
+    form.hidden = poller.data.status === "running" || !hasRole(context.session.identity, "operator");
     patchChildren(result, createResult(context, poller.data));
   }
 

@@ -17,6 +17,7 @@ import { formatAge, formatCollarCount, formatNames, formatNumber } from "../../f
 import { createForm, createNameField } from "../../forms.js";
 import { describeGateway, getGatewayTone } from "../../gateway-status.js";
 import { translate } from "../../i18n.js";
+import { hasRole } from "../../roles.js";
 import { PointEditor } from "../../map/point-editor.js";
 import { buildHref } from "../../router.js";
 
@@ -46,14 +47,14 @@ export function createGatewayView({ session, store, map, buildLink }, gatewayId)
         [translate("Last heard"), gateway.last_seen_at && formatAge(gateway.last_seen_at, store.state.time)],
         [
           translate("Ranches"),
-          session.identity.ranch_id
+          store.state.ranch
             ? gateway.ranch_count
             : formatNames(gateway.ranchIds.map((id) => store.getRanchName(id))),
         ],
         [translate("Messages a minute"), formatNumber(gateway.downlinks_per_minute, 1)],
         [translate("Identifier"), gateway.gateway_id],
       ),
-      !session.identity.ranch_id &&
+      hasRole(session.identity, "operator") &&
         createLinkButton(translate("Set name and position"), buildLink("gateway-editor", gatewayId)),
     );
   }

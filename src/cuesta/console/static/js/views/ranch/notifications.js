@@ -5,6 +5,7 @@ import {
   createButtonRow,
   createCardHeader,
   createEmptyState,
+  createFacts,
   createHint,
   createNotice,
   createPlaceholder,
@@ -13,64 +14,65 @@ import {
 } from "../../components.js";
 import { confirmAction, showDialog, showErrorDialog } from "../../dialogs.js";
 import { createElement, patchChildren } from "../../dom.js";
+import { EVENT_TYPES } from "../../event-types.js";
 import { formatDateTime, joinDetails } from "../../format.js";
 import { createChoice, createField, createIdField, createInputField, createSelect } from "../../forms.js";
 import { LANGUAGE, translate } from "../../i18n.js";
-import { hasRole } from "../../roles.js";
+import { describeIdentity, hasRole } from "../../roles.js";
 
+const PEOPLE_INTERVAL_MS = 30_000;
+const SHARED_VALUE = "ranch";
 const LANGUAGE_NAMES = { en: "English", es: "Español" };
-const EVENT_LABELS = {
-  animal_outside: translate("An animal escapes"),
-  animal_not_entered: translate("An animal has not entered its fence"),
-  collar_overdue: translate("A move is late"),
-  move_at_risk: translate("A move will not be stored in time"),
-  hazard_conflict: translate("A fence touches a new hazard"),
-  animal_straggling: translate("An animal stays behind its herd"),
-  herd_ready: translate("A herd is ready"),
-  collar_silent: translate("A collar goes silent"),
-  battery_low: translate("A battery is low"),
-  gateway_silent: translate("A gateway goes down"),
-  gateway_recovered: translate("A gateway works again"),
-};
 
-export function createNotificationsView(context) {
+export function createNotificationsView(viewContext) {
+  const loadPeople = async () =>
+    hasRole(viewContext.session.identity, "owner") ? viewContext.api.listAll(["people"]) : null;
+  const context = { ...viewContext, peoplePoller: viewContext.startPoller(loadPeople, PEOPLE_INTERVAL_MS) };
   const poller = context.startPoller(() => context.api.listAll(["destinations"]));
-  const isAdministrator = hasRole(context.session.identity, "administrator");
+  const isManager = hasRole(context.session.identity, "manager");
   const content = createStack();
 
   function update() {
     if (!poller.data) return patchChildren(content, createPlaceholder(poller));
-    const cards = poller.data.map((destination) =>
-      createDestinationCard(context, destination, isAdministrator),
-    );
+    if (context.destinationPoller) context.destinationPoller.data = poller.data; // For the page's banner.
+    const cards = poller.data.map((destination) => createDestinationCard(context, destination));
     patchChildren(content, cards.length ? cards : createEmptyState(translate("Nobody is notified yet.")));
   }
 
   const element = createStack(
     createViewHeader(translate("Notifications"), context.buildLink("more")),
     content,
-    isAdministrator
+    isManager
       ? createButton(translate("Add destination"), () => promptForDestination(context), "primary")
       : createHint(translate("To add an email address, a phone or a chat, ask the cooperative.")),
   );
   return { element, update };
 }
 
-function createDestinationCard(context, destination, isAdministrator) {
-  const labels = destination.event_types.map((type) => EVENT_LABELS[type]);
+function createDestinationCard(context, destination) {
+  const { identity } = context.session;
+  const isOwn = context.canEdit && destination.person_id === identity.person_id;
+  const labels = destination.event_types.map((type) => EVENT_TYPES[type]?.label);
+  const holder = destination.person_name ?? translate("The whole ranch");
   return createElement(
     "article.card",
     {},
     createCardHeader(destination.id, joinDetails(destination.service, LANGUAGE_NAMES[destination.language])),
+    createFacts([translate("Belongs to"), holder]),
     createDeliveryNotice(destination, context.store.state.ranch),
     createHint(joinDetails(...labels) || translate("No events are selected.")),
-    context.canEdit &&
+    (isOwn || hasRole(identity, "owner")) &&
       createButtonRow(
         createButton(translate("Choose events"), () => promptForSubscription(context, destination)),
-        createButton(translate("Send a test"), () => sendTestMessage(context, destination)),
-        isAdministrator && createButton(translate("Delete"), () => confirmDeletion(context, destination)),
+        destination.has_access &&
+          createButton(translate("Send a test"), () => sendTestMessage(context, destination)),
+        createButton(translate("Delete"), () => confirmDeletion(context, destination)),
       ),
   );
+}
+
+function describeFailure({ label, failing_since: failingSince }, ranch) {
+  return joinDetails(label, translate("Failing since {time}", { time: formatDateTime(failingSince, ranch) }));
 }
 
 function createDeliveryNotice(destination, ranch) {
@@ -81,10 +83,14 @@ function createDeliveryNotice(destination, ranch) {
       translate("Messages are kept until the administrator reinstates it."),
     );
   }
+  if (!destination.has_access) {
+    return createNotice("neutral", translate("Ended with the access of {person_name}", destination));
+  }
   if (destination.failure_count) {
     return createNotice(
       "bad",
       translate("Messages are not arriving"),
+      ...destination.recipients.map((each) => each.failing_since && describeFailure(each, ranch)),
       translate("They are kept and sent again."),
     );
   }
@@ -102,21 +108,22 @@ function sendTestMessage({ api, refreshData }, destination) {
   api.send("POST", ["destinations", destination.id, "test"]).then(refreshData, showError);
 }
 
-function promptForSubscription({ api, refreshData }, destination) {
+function promptForSubscription({ api, refreshData, peoplePoller }, destination) {
   const title = translate("Notify {id} when", destination);
 
   async function saveSubscription(formData, saveOnce) {
-    const unlistedTypes = destination.event_types.filter((type) => !EVENT_LABELS[type]);
+    const unlistedTypes = destination.event_types.filter((type) => !EVENT_TYPES[type]);
     const body = {
       language: formData.get("language"),
       event_types: [...formData.getAll("type"), ...unlistedTypes],
+      ...readPerson(formData),
     };
     const request = { method: "PATCH", path: ["destinations", destination.id], body };
     await saveOnce(api, request, translate("Save {name}", { name: destination.id }));
     await refreshData();
   }
 
-  const choices = Object.entries(EVENT_LABELS).map(([value, label]) =>
+  const choices = Object.entries(EVENT_TYPES).map(([value, { label }]) =>
     createChoice(
       { type: "checkbox", name: "type", value, checked: destination.event_types.includes(value) },
       label,
@@ -126,7 +133,25 @@ function promptForSubscription({ api, refreshData }, destination) {
     { title, submitLabel: translate("Save"), variant: "primary", onConfirm: saveSubscription },
     createElement("div", {}, choices),
     createLanguageField(destination.language),
+    createPersonField(peoplePoller.data, destination.person_id ?? SHARED_VALUE),
   );
+}
+
+/** Only an owner has the list of `people`, and with it this field. */
+function createPersonField(people, selectedValue) {
+  if (!people) return null;
+  const options = [
+    ["", ""],
+    ...people.map((person) => [person.id, describeIdentity(person)]),
+    [SHARED_VALUE, translate("The whole ranch")],
+  ];
+  const select = createSelect({ name: "person", required: true }, options, selectedValue);
+  return createField(translate("Belongs to"), select);
+}
+
+function readPerson(formData) {
+  const value = formData.get("person");
+  return value && { person_id: value === SHARED_VALUE ? null : value };
 }
 
 function createLanguageField(language) {
@@ -136,11 +161,11 @@ function createLanguageField(language) {
   );
 }
 
-function promptForDestination({ api, refreshData }) {
+function promptForDestination({ api, refreshData, peoplePoller }) {
   const title = translate("Add destination");
 
   async function saveDestination(formData, saveOnce) {
-    const body = { url: formData.get("url").trim(), language: formData.get("language") };
+    const body = { url: formData.get("url").trim(), language: formData.get("language"), ...readPerson(formData) };
     const saved = await saveOnce(
       api,
       { method: "PUT", path: ["destinations", formData.get("id").trim()], body },
@@ -160,6 +185,7 @@ function promptForDestination({ api, refreshData }) {
     },
     createIdField(translate("Name")),
     createInputField(translate("Apprise URL or webhook address"), { name: "url", autocomplete: "off" }),
+    createPersonField(peoplePoller.data),
     createLanguageField(LANGUAGE),
   );
 }

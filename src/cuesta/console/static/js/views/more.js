@@ -1,0 +1,45 @@
+// The account, and links to the settings of a ranch or of the cooperative.
+
+import { createFacts, createList, createRow, createSection, createStack } from "../components.js";
+import { formatDateTime } from "../format.js";
+import { translate } from "../i18n.js";
+import { createSignOutButton } from "../pages/top-bar.js";
+import { describeIdentity, hasRole } from "../roles.js";
+import { createIcon } from "../symbols.js";
+
+const PEOPLE_DETAIL = translate("Invite someone, or end their access");
+// The title and the detail of each route's link.
+const LINKS = {
+  notifications: [translate("Notifications"), translate("Who is told when something is wrong")],
+  people: [translate("People"), PEOPLE_DETAIL],
+  staff: [translate("Staff"), PEOPLE_DETAIL],
+  nodes: [translate("Servers")],
+  "access-log": [translate("Access log"), translate("Who changed access, keys and notifications")],
+  devices: [translate("My devices"), translate("Add a device, or revoke a lost one")],
+};
+
+export function createRanchMenuView(context) {
+  const ownerRoutes = hasRole(context.session.identity, "owner") ? ["people", "access-log"] : [];
+  return createMenuView(context, ["notifications", ...ownerRoutes]);
+}
+
+export function createCooperativeMenuView(context) {
+  const managerRoutes = hasRole(context.session.identity, "manager") ? ["staff", "access-log"] : [];
+  return createMenuView(context, ["nodes", ...managerRoutes]);
+}
+
+function createMenuView({ session, store, buildLink }, routes) {
+  const { identity } = session;
+  const { ranch = {} } = store.state;
+  const rows = [...routes, ...(identity.person_id ? ["devices"] : [])].map((route) => {
+    const [title, ...details] = LINKS[route];
+    return createRow({ href: buildLink(route), title, details, trailing: createIcon("forward") });
+  });
+  const facts = createFacts(
+    [translate("Signed in as"), describeIdentity(identity)],
+    [translate("Access ends"), identity.expires_at && formatDateTime(identity.expires_at, ranch)],
+    [translate("Time zone"), ranch.time_zone],
+  );
+  const account = createSection(translate("Account"), facts, createSignOutButton(session));
+  return { element: createStack(createList(rows), account) };
+}

@@ -1,0 +1,43 @@
+"""Collars and events across all ranches."""
+
+from typing import Annotated
+
+from pydantic import AwareDatetime, Field
+
+from cuesta.event_types import EventType
+from cuesta.schema.base import REQUIRE_DATE_TIME_TEXT, Name, RanchId, RequestModel, ResponseModel
+from cuesta.schema.ranches import Event
+
+_Time = Annotated[AwareDatetime, REQUIRE_DATE_TIME_TEXT]
+
+
+class CollarMatch(ResponseModel):
+    dev_eui: str
+    animal_id: str | None
+    herd_id: str | None
+    ranch_id: str
+    ranch_name: str
+    is_retired: bool
+
+
+class CollarMatches(ResponseModel):
+    items: list[CollarMatch] = Field(description="Collars with exactly that ear tag come first.")
+    has_more: bool = Field(description="Whether more than `limit` collars match.")
+
+
+class EventSelection(RequestModel):
+    type: list[EventType] = Field(default=[], description="Repeatable. By default, every type.")
+    ranch_id: RanchId | None = None
+    animal: Name | None = Field(default=None, description="An ear tag or a DevEUI.")
+    since: _Time | None = None
+    until: _Time | None = None
+
+
+class CooperativeEvent(Event):
+    stream_sequence: int = Field(description="Increases across all ranches. Pass it as `after` to resume.")
+    sequence: int = Field(description="Its number in its ranch.")
+    ranch_id: str
+    ranch_name: str
+    time_zone: str
+    animal_id: str | None = Field(description="The ear tag of the animal that wore the collar at the time.")
+    herd_id: str | None

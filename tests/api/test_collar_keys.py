@@ -1,0 +1,66 @@
+"""Who may change a collar's key, and which keys are refused."""
+
+import pytest
+
+from tests.support.api import HERD_ID, allocate_dev_euis, assert_problem, collect_items, expect_refusal
+
+KEY = "0123456789abcdef" * 2
+
+
+async def list_key_entries(ranch):
+    entries = ranch.admin.people.list_access_log()
+    return [(each.author, each.action, each.subject) async for each in entries if "key" in each.action]
+
+
+@pytest.mark.parametrize("operation", ["update", "registration", "replacement"])
+async def test_a_change_of_key_needs_an_owner_and_confirmation_and_is_recorded(ranch, operation):
+    dev_eui = ranch.dev_euis[0]
+    method, path, body = {
+        "update": ("PATCH", f"/collars/{dev_eui}", {"key": KEY}),
+        "registration": (
+            "POST",
+            "/collars",
+            {"collars": [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": KEY}]},
+        ),
+        "replacement": ("POST", f"/collars/{ranch.dev_euis[1]}/replace", {"dev_eui": dev_eui, "key": KEY}),
+    }[operation]
+    if operation == "replacement":
+        await ranch.client.retire_collar(dev_eui)
+    confirmed_body = body | {"confirm_key_change": True}
+    assert_problem(
+        await ranch.send_request(method, path, confirmed_body), 403, "key_change_forbidden", dev_eui
+    )
+    ranch.token = (await ranch.admin.create_token("Eva", "owner")).token
+    assert_problem(await ranch.send_request(method, path, body), 409, "key_change", dev_eui)
+    assert (await ranch.send_request(method, f"{path}?dry_run=true", confirmed_body)).status == 200
+    assert (await ranch.send_request(method, path, confirmed_body)).status == 200
+    assert (await ranch.send_request(method, path, body)).status == 200
+    assert await list_key_entries(ranch) == [("Eva", "key_changed", dev_eui)]
+
+
+async def test_only_an_owner_changes_a_key_by_import_and_exports_are_recorded(ranch):
+    content = f"dev_eui,key\n{ranch.dev_euis[0]},{KEY}\n".encode()
+    with expect_refusal(403, "key_change_forbidden"):
+        await ranch.client.import_collars(content, dry_run=True)
+    with expect_refusal(409, "approval_required"):
+        await ranch.admin.import_collars(content)
+    preview = await ranch.admin.import_collars(content, dry_run=True)
+    await ranch.admin.import_collars(content, expected_changes=preview.digest)
+    assert (await collect_items(ranch.admin.list_collar_keys()))[0].key == KEY
+    assert await list_key_entries(ranch) == [
+        ("administrator", "keys_exported", ranch.id),
+        ("administrator", "key_changed", ranch.dev_euis[0]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("key", "count", "code"),
+    [("0" * 32, 20, "placeholder_key"), ("F" * 32, 1, "placeholder_key"), (KEY, 20, "duplicate_key")],
+)
+async def test_a_placeholder_or_shared_key_is_refused(ranch, key, count, code):
+    dev_euis = allocate_dev_euis(count)
+    content = "dev_eui,herd,key\n" + "".join(f"{dev_eui},{HERD_ID},{key}\n" for dev_eui in dev_euis)
+    preview = await ranch.client.import_collars(content.encode(), dry_run=True)
+    assert [(row.status, row.notes[0].code) for row in preview.rows] == [("unusable", code)] * count
+    collars = [{"dev_eui": dev_eui, "herd_id": HERD_ID, "key": key} for dev_eui in dev_euis]
+    assert_problem(await ranch.send_request("POST", "/collars", {"collars": collars}), 422, code)

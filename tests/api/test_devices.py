@@ -1,0 +1,146 @@
+"""People with several ranches and devices, the staff, and the access log."""
+
+import asyncio
+
+from cuesta.cluster.tasks import wait_until
+from tests.support.api import (
+    ADMIN_TOKEN,
+    HERD_ID,
+    WEST_PADDOCK,
+    accept_code,
+    assert_problem,
+    collect_items,
+    join_by_invitation,
+)
+
+
+async def get_roles(server, token):
+    reply = await server.send_request("GET", "/v1/identity", token=token)
+    return {each["ranch_id"]: each["role"] for each in reply.json.get("ranches", [])}
+
+
+async def add_device(server, token, device_name="Laptop"):
+    invitation = await server.send_request("POST", "/v1/identity/invitations", token=token)
+    return (await accept_code(server, invitation.json["code"], device_name=device_name))["token"]
+
+
+async def join_both(server, ranch, other_ranch):
+    first = await join_by_invitation(server, ranch, "farmer")
+    return first, await join_by_invitation(server, other_ranch, "viewer", first["token"])
+
+
+async def test_a_second_invitation_adds_a_ranch_under_a_new_secret(server, ranch, other_ranch):
+    first, second = await join_both(server, ranch, other_ranch)
+    assert await get_roles(server, second["token"]) == {ranch.id: "farmer", other_ranch.id: "viewer"}
+    assert await get_roles(server, first["token"]) == {}
+
+
+async def test_a_token_that_an_owner_has_seen_never_gains_another_ranch(server, ranch, other_ranch):
+    [original] = await collect_items(ranch.admin.list_tokens())
+    joined = await join_by_invitation(server, other_ranch, "owner", ranch.token)
+    assert await get_roles(server, ranch.token) == {ranch.id: "farmer"}
+    assert await get_roles(server, joined["token"]) == {ranch.id: "farmer", other_ranch.id: "owner"}
+
+    impostor = (await join_by_invitation(server, ranch, "farmer", name="Ana"))["token"]
+    assert await get_roles(server, await add_device(server, impostor)) == {ranch.id: "farmer"}
+    await server.send_request("DELETE", f"/v1/identity/devices/{original.id}", token=impostor)
+    assert await get_roles(server, joined["token"]) == {other_ranch.id: "owner"}
+
+
+async def test_an_acceptance_whose_response_was_lost_is_repeated_with_both_ranches(
+    server, ranch, other_ranch
+):
+    first = await join_by_invitation(server, ranch, "farmer")
+    code = (await other_ranch.admin.create_invitation("Eva")).code
+    headers = {"Idempotency-Key": "a", "Current-Token": first["token"]}
+    attempts = [
+        server.send_request("POST", "/v1/invitation/accept", token=code, headers=headers) for _ in range(3)
+    ]
+    [token] = {reply.json["token"] for reply in await asyncio.gather(*attempts)}
+    assert set(await get_roles(server, token)) == {ranch.id, other_ranch.id}
+
+
+async def test_a_person_revokes_a_lost_phone_in_all_ranches_from_another_device(server, ranch, other_ranch):
+    _, phone = await join_both(server, ranch, other_ranch)
+    laptop = await add_device(server, phone["token"])
+    finder = await add_device(server, phone["token"], "Finder")
+    devices = (await server.send_request("GET", "/v1/identity/devices", token=laptop)).json["items"]
+    expected = [("Phone", False), ("Laptop", True), ("Finder", False)]
+    assert [(each["device_name"], each["is_current"]) for each in devices] == expected
+    await server.send_request("DELETE", f"/v1/identity/devices/{devices[0]['id']}", token=laptop)
+    assert await get_roles(server, phone["token"]) == await get_roles(server, finder) == {}
+    assert await get_roles(server, laptop) == {ranch.id: "farmer", other_ranch.id: "viewer"}
+
+
+async def test_an_owner_sees_the_name_and_last_use_of_each_device(server, ranch):
+    await add_device(server, (await join_by_invitation(server, ranch, "viewer"))["token"])
+
+    async def is_use_recorded():
+        _, eva = await collect_items(ranch.admin.people.list_people())
+        uses = [(device.device_name, bool(device.last_used_at)) for device in eva.devices]
+        return uses == [("Phone", True), ("Laptop", False)]
+
+    async with asyncio.timeout(30):
+        await wait_until("the phone's use is recorded", is_use_recorded)
+
+
+async def test_a_demoted_owner_loses_the_secrets_that_they_created(server, ranch):
+    eva, path = await join_by_invitation(server, ranch, "owner"), f"/v1/ranches/{ranch.id}"
+    laptop = await add_device(server, eva["token"])
+    body = {"name": "Spare", "role": "owner"}
+    spare = (await server.send_request("POST", f"{path}/tokens", body, token=laptop)).json["token"]
+    await server.send_request("PATCH", f"{path}/people/{eva['person_id']}", {"role": "viewer"})
+    assert await get_roles(server, laptop) == {ranch.id: "viewer"}
+    assert await get_roles(server, spare) == {}
+
+
+async def test_staff_act_under_their_names_and_their_secrets_end_with_them(server, ranch):
+    marta, path = await join_by_invitation(server, None, "manager", name="Marta"), f"/v1/ranches/{ranch.id}"
+
+    async def send_request(method, suffix, body=None):
+        return await server.send_request(method, path + suffix, body, token=marta["token"])
+
+    edit = await send_request("POST", "/edits", {"herd_id": HERD_ID, "geometry": WEST_PADDOCK})
+    assert edit.json["author"] == "Marta"
+    assert_problem(await send_request("GET", "/collar-keys"), 403, "forbidden")
+    program = (await send_request("POST", "/tokens", {"name": "Feeder"})).json["token"]
+    await server.send_request("DELETE", f"/v1/staff/people/{marta['person_id']}")
+    assert await get_roles(server, program) == {}
+    entries = [
+        (each.author, each.action, each.subject) async for each in ranch.admin.people.list_access_log()
+    ]
+    assert entries[:2] == [("administrator", "token_revoked", "Feeder"), ("Marta", "token_created", "Feeder")]
+
+
+async def test_commands_switch_between_the_ranches_of_one_login(server, ranch, other_ranch, run_command):
+    _, phone = await join_both(server, ranch, other_ranch)
+    options = f"--url {server.url} --token {phone['token']}"
+    assert "choose one with --ranch" in await run_command(f"collars list {options}", 2)
+    link = await run_command(f"devices invite {options}")
+    assert "as Eva" in await run_command(f"devices accept '{link.strip()}' --device Office")
+    assert "Office  this device" in await run_command("devices")
+    for selected in (ranch, other_ranch, ranch):
+        assert selected.dev_euis[0] in await run_command(f"collars list --ranch {selected.id}")
+        await run_command(f"login --ranch {selected.id}")
+        assert selected.dev_euis[0] in await run_command("collars list")
+
+
+async def test_commands_manage_people_and_staff_by_name(server, ranch, run_command):
+    options = f"--url {server.url} --token {ADMIN_TOKEN}"
+    token = await run_command(f"staff create-token Iñigo --role manager --device Office {options}")
+    await run_command(f"login --url {server.url} --token {token}")
+    assert "Office" in await run_command("staff")
+    await run_command(f"people set-role ana owner --ranch {ranch.id}")
+    assert [each["role"] for each in await run_command(f"people --json --ranch {ranch.id}")] == ["owner"]
+    for name, expected in [
+        ("ana-hook", "for Ana."),
+        ("barn --person ana", "for Ana."),
+        ("office", "the ranch"),
+    ]:
+        assert expected in await run_command(f"notifications add {name} --to {server.url} --ranch {ranch.id}")
+    assert "continue: office." in await run_command(f"people remove Ana --ranch {ranch.id}")
+    assert (await run_command(f"notifications list --ranch {ranch.id}")).count("access ended") == 2
+    assert "nobody with the name" in await run_command(f"people remove Ana --ranch {ranch.id}", 2)
+    assert "role_changed" in await run_command(f"people log --ranch {ranch.id}")
+    await run_command("staff remove IÑIGO")
+    assert "revoked" in await run_command("staff log", 2)
