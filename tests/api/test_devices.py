@@ -3,6 +3,7 @@
 import asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.storage.people.tokens import NewToken, save_token
 from tests.support.api import (
     ADMIN_TOKEN,
     HERD_ID,
@@ -92,6 +93,9 @@ async def test_a_demoted_owner_loses_the_secrets_that_they_created(server, ranch
     await server.send_request("PATCH", f"{path}/people/{eva['person_id']}", {"role": "viewer"})
     assert await get_roles(server, laptop) == {ranch.id: "viewer"}
     assert await get_roles(server, spare) == {}
+
+    authorized_earlier = NewToken(ranch.id, "Eva", "owner", None, b"late", eva["id"], creator_role="owner")
+    assert (await save_token(ranch.database, authorized_earlier)).status == "revoked"
 
 
 async def test_staff_act_under_their_names_and_their_secrets_end_with_them(server, ranch):

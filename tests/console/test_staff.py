@@ -31,7 +31,7 @@ def sign_in_as_staff(ranch, page, role):
 def test_manager_adds_a_ranch_and_invites_an_observer(browser, ranch, page):
     sign_in_as_staff(ranch, page, "manager")
     click_button(page, "Add a ranch")
-    page.get_by_label("Name").fill("Peña Álta")
+    page.get_by_role("textbox", name="Name").fill("Peña Álta")
     expect(page.get_by_label("Identifier")).to_have_value("pena-alta")
     page.get_by_label("Identifier").fill(ranch.id)
     page.get_by_label("Time zone").select_option("Europe/Madrid")

@@ -1,7 +1,11 @@
--- Returns the only person with access whom a destination is named after, as `ana` and `ana-email` are after Ana.
+-- The destinations `ana` and `ana-email` are named after Ana.
+CREATE FUNCTION is_named_after(destination_id text, name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+AS $$ SELECT lower(name) IN (lower(destination_id), lower(split_part(destination_id, '-', 1))) $$;
+
+-- Returns the only person with access whom a destination is named after.
 CREATE FUNCTION find_namesake(ranch_id text, destination_id text) RETURNS uuid LANGUAGE sql STABLE AS $$
     SELECT (array_agg(person_id))[1] FROM tokens
-    WHERE tokens.ranch_id = $1 AND grants_access(tokens) AND lower(name) IN (lower($2), lower(split_part($2, '-', 1)))
+    WHERE tokens.ranch_id = $1 AND grants_access(tokens) AND is_named_after($2, name)
     HAVING count(DISTINCT person_id) = 1
 $$;
 
@@ -35,7 +39,12 @@ ALTER TABLE destinations
     DROP last_delivered_at,
     DROP failure_count;
 
-UPDATE destinations SET person_id = find_namesake(ranch_id, destination_id);
+-- A destination also ends if it is named after someone whose tokens have all been revoked.
+UPDATE destinations d SET person_id = coalesce(find_namesake(ranch_id, destination_id), (
+    SELECT (array_agg(person_id))[1] FROM tokens
+    WHERE tokens.ranch_id = d.ranch_id AND is_named_after(destination_id, name)
+    HAVING every(revoked_at IS NOT NULL)
+));
 
 -- Whoever is told of escapes is also told of the alerts that release 0.2.0 did not have.
 UPDATE destinations SET event_types = event_types || ARRAY(

@@ -30,6 +30,7 @@ class NewToken(NamedTuple):
     secret_hash: bytes
     created_by: str | None = None
     device_name: str | None = None
+    creator_role: str | None = None  # When the request was authorized.
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +64,7 @@ async def save_token(database: Database, token: NewToken, *, is_invitation: bool
         query = f"SELECT {TOKEN_COLUMNS} FROM tokens WHERE {IS_IN_RANCH} AND {hash_column} = $2"
         if existing := await connection.fetchrow(query, token.ranch_id, token.secret_hash):
             return TokenRecord(*existing)
-        # The creator can have been revoked since the request was authenticated.
+        # The creator can have been revoked or demoted since the request was authorized.
         (row,) = await connection.fetch(
             f"""
             INSERT INTO tokens (
@@ -74,8 +75,10 @@ async def save_token(database: Database, token: NewToken, *, is_invitation: bool
                 SELECT person_id FROM tokens
                 WHERE {IS_IN_RANCH} AND name = $2 AND role = $3 AND grants_access(tokens)
                 ORDER BY token_id = $6::text::uuid DESC, created_at LIMIT 1
-            ), new_id), $1, $2, $3, $4, $5, $6::text::uuid, $7, now() + $8,
-                (SELECT revoked_at FROM tokens WHERE token_id = $6::text::uuid)
+            ), new_id), $1, $2, $3, $4, $5, $6::text::uuid, $7, now() + $9, (
+                SELECT CASE WHEN role <> $8 THEN now() ELSE revoked_at END
+                FROM tokens WHERE token_id = $6::text::uuid
+            )
             FROM gen_random_uuid() AS new_id RETURNING {TOKEN_COLUMNS}
             """,
             *token,

@@ -53,7 +53,13 @@ async def invite_own_device(context: Context, accesses: Accesses, key: Idempoten
     code = derive_secret(context, INVITATION_PREFIX, key, accesses[0].token_id)
     for access in reversed(accesses):
         token = tokens.NewToken(
-            access.ranch_id, access.name, access.role, access.expires_at, hash_token(code), access.token_id
+            access.ranch_id,
+            access.name,
+            access.role,
+            access.expires_at,
+            hash_token(code),
+            access.token_id,
+            creator_role=access.role,
         )
         record = await tokens.save_token(context.database, token, is_invitation=True)
     return Invitation(**dict(Token.model_validate(record)), code=code)

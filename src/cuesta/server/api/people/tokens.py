@@ -80,6 +80,7 @@ async def _save_token(
         hash_token(secret),
         caller.token_id,
         request.device_name,
+        caller.role,
     )
     record = await tokens.save_token(context.database, token, is_invitation=prefix == INVITATION_PREFIX)
     return Token.model_validate(record), secret

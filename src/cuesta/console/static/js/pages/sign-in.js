@@ -49,7 +49,7 @@ export function createSignInPage(onSignedIn, error) {
 
 /** An invitation works once, so accepting it takes a button: a chat's link preview must not use it up. */
 export function createInvitationPage(code, onFinished) {
-  async function acceptInvitation() {
+  async function acceptInvitation(formData) {
     // The stored key lets this device repeat the request after a lost response, even after a reload.
     const idempotencyKey = localStorage.getItem(INVITATION_REQUEST_KEY) ?? createRandomId();
     localStorage.setItem(INVITATION_REQUEST_KEY, idempotencyKey);
