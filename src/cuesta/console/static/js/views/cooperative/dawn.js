@@ -43,9 +43,9 @@ export function createDawnView(context) {
     patchChildren(
       element,
       createSummary(context),
+      createSection(translate("Ranches, last to finish first"), rows.length ? createList(rows) : emptyState),
       hasRole(context.session.identity, "manager") &&
         createButton(translate("Add a ranch"), () => promptForRanch(context)),
-      createSection(translate("Ranches, last to finish first"), rows.length ? createList(rows) : emptyState),
     );
   }
 

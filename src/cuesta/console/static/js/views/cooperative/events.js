@@ -20,9 +20,9 @@ export function createEventsView(context) {
       {},
       createField(translate("Type"), createSelect({ name: "type" }, [["", translate("All")], ...typeOptions])),
       createFilter(translate("Ear tag or DevEUI"), "animal", "search"),
-      createFilter(translate("From"), "since", "datetime-local"),
-      createFilter(translate("Until"), "until", "datetime-local"),
     ),
+    createFilter(translate("From"), "since", "datetime-local"),
+    createFilter(translate("Until"), "until", "datetime-local"),
   );
   const list = createNewestList(context, {
     loadPage: (limit) => context.api.get(["events"], { ...readSelection(form), order: "newest", limit }),
