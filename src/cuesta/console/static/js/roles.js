@@ -22,7 +22,7 @@ export function hasRole(identity, role) {
   return getRank(RANCH_ROLES.includes(role) ? identity.role : identity.staffRole) >= getRank(role);
 }
 
-/** Return who the server's `identity` is in a ranch, or without `ranchId` in the cooperative, or else null. */
+/** Return who the server's `identity` is in a ranch, or without `ranchId` in the cooperative, or null. */
 export function selectIdentity(identity, ranchId) {
   const staffRole = identity.ranch_id === null ? identity.role : null;
   const membership = identity.ranches.find((access) => access.ranch_id === ranchId);

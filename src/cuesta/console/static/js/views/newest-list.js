@@ -13,7 +13,7 @@ import { translate } from "../i18n.js";
 
 const PAGE_SIZE = 50;
 
-/** Return { element, update, restart }. Call `restart` when the selection of `loadPage(limit)` has changed. */
+/** Return { element, update, restart }. Call `restart` when the filters of `loadPage(limit)` change. */
 export function createNewestList(context, { loadPage, createItemRow, emptyText }) {
   let limit = PAGE_SIZE;
   const poller = context.startPoller(() => loadPage(limit));

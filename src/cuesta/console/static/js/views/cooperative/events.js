@@ -10,7 +10,10 @@ import { describeAuthor } from "../../roles.js";
 import { createNewestList } from "../newest-list.js";
 
 export function createEventsView(context) {
-  const typeOptions = Object.entries(EVENT_TYPES).map(([type, { label }]) => [type, label]);
+  const typeOptions = [
+    ["", translate("All")],
+    ...Object.entries(EVENT_TYPES).map(([type, { label }]) => [type, label]),
+  ];
   const createFilter = (label, name, type) => createInputField(label, { name, type, required: false });
   const form = createElement(
     "form.stack",
@@ -18,7 +21,7 @@ export function createEventsView(context) {
     createElement(
       "div.field-row.even",
       {},
-      createField(translate("Type"), createSelect({ name: "type" }, [["", translate("All")], ...typeOptions])),
+      createField(translate("Type"), createSelect({ name: "type" }, typeOptions)),
       createFilter(translate("Ear tag or DevEUI"), "animal", "search"),
     ),
     createFilter(translate("From"), "since", "datetime-local"),

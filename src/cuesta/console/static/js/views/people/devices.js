@@ -20,9 +20,9 @@ export function createDevicesView(context) {
   const { api } = context.session;
   const poller = context.startPoller(() => api.listAll(["identity", "devices"]), POLL_INTERVAL_MS);
   const content = createStack();
-  const createOwnRow = (device) => createDeviceRow(context, device, ["identity", "devices", device.id]);
+  const renderRow = (device) => createDeviceRow(context, device, ["identity", "devices", device.id]);
   const update = () =>
-    patchChildren(content, poller.data ? createList(poller.data.map(createOwnRow)) : createPlaceholder(poller));
+    patchChildren(content, poller.data ? createList(poller.data.map(renderRow)) : createPlaceholder(poller));
   const addDevice = () => confirmNewDevice(context, { path: ["identity", "invitations"] });
   const element = createStack(
     createViewHeader(translate("My devices"), context.buildLink("more")),
