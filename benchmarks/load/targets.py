@@ -1,0 +1,145 @@
+"""Measures the load targets of docs/performance.md. The largest cases need 32 cores.
+
+    python -m benchmarks.load.targets [--checkout DIRECTORY] [--dialect chirpstack] CASE...
+
+Each line is one phase: the offered and the answered uplinks per second; failed webhooks; failed receipts and
+escapes; the p99 of enqueues and the slowest emergency release, in ms; the cores of the nodes, the ingress and
+the store; and the busiest node's main process.
+"""
+
+import argparse
+import os
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import pairwise
+from pathlib import Path
+
+import uvloop
+
+from benchmarks.checkouts import use_checkout
+from benchmarks.load import disturbances
+from cuesta.bench.plan import LoadPlan, Traffic
+from cuesta.bench.run import BenchOptions, LocalSetup, run_bench
+from cuesta.integrations.dialect import Dialect
+
+
+@dataclass(frozen=True)
+class Case:
+    rates: list[int]  # Uplinks per second, in consecutive phases.
+    phase_duration_s: int
+    schedule: tuple = ()  # As in `disturbances.run_schedule`.
+    collar_count: int = 60_000
+    node_count: int = 3
+    core_count: int = 3
+    large_ranch_size: int = 0
+    is_deduplicated: bool = True
+
+
+def build_pause_case(duration_s):
+    return Case([1100] * (3 + duration_s // 10), 10, ((disturbances.pause_all_nodes, 5, duration_s),))
+
+
+def build_ramp(node_count):
+    rates = [rate * node_count for rate in range(2500, 7001, 500)]
+    return Case(rates, 4, collar_count=60_000 * node_count, node_count=node_count, core_count=18)
+
+
+build_million_case = partial(Case, collar_count=1_000_000, node_count=10, core_count=16)
+CASES = {
+    "burst": Case([1100, 11_000, 1100], 16),
+    **{f"pause-{duration_s}": build_pause_case(duration_s) for duration_s in (4, 8, 30)},
+    "ingress-restart": Case([1100] * 2, 10, ((disturbances.restart_ingress, 5, 0),)),
+    "peak": Case([1100] * 3, 15, ((disturbances.kill_node, 15, 0),)),
+    "million": build_million_case([18_000] * 3, 20, ((disturbances.kill_node, 40, 0),)),
+    "million-copies": build_million_case([18_000] * 2, 20, is_deduplicated=False),
+    "million-large-ranch": build_million_case([18_000] * 2, 20, large_ranch_size=50_000),
+    "million-overload": build_million_case(
+        [18_000, *[54_000] * 3, *[18_000] * 4],
+        20,
+        ((disturbances.withhold_half_of_the_cpus, 100, 20), (disturbances.kill_node, 140, 0)),
+    ),
+    "ramp-2": build_ramp(2),
+    "ramp-8": build_ramp(8),
+}
+
+
+def run_case(case, dialect, seed=1):
+    cpus, traffic = os.sched_getaffinity(0), Traffic(dialect=dialect, is_deduplicated=case.is_deduplicated)
+    options = BenchOptions(
+        collar_count=case.collar_count,
+        seed=seed,
+        generator_count=len(cpus) - case.core_count,
+        load=LoadPlan([rate * traffic.copy_count for rate in case.rates], case.phase_duration_s),
+        traffic=traffic,
+        setup=LocalSetup(
+            node_count=case.node_count,
+            database_node_count=3,
+            core_count=case.core_count,
+            kill_node_at_s=None,
+            is_encrypted=True,
+            disturb_cluster=partial(disturbances.run_schedule, case.schedule),
+        ),
+        large_ranch_size=case.large_ranch_size,
+    )
+    try:
+        return uvloop.run(run_bench(options, lambda description, elapsed_s: None))
+    finally:
+        os.sched_setaffinity(0, cpus)
+
+
+def list_recoveries(case, report):
+    """Return the name of each burst and disturbance, with the seconds from its end to normal service."""
+    ends = [(disturb.__name__, start_s + duration_s) for disturb, start_s, duration_s in case.schedule]
+    for index, (earlier, later) in enumerate(pairwise(case.rates), 1):
+        if later < earlier:
+            ends.append(("burst", index * case.phase_duration_s))
+    return [(name, disturbances.measure_recovery_s(report.timeline, end_s)) for name, end_s in ends]
+
+
+def print_phase(phase, duration_s):
+    operations, services = phase.operations, phase.services
+    nodes, ingress, store = (
+        sum(each.cpu_cores for name, each in services.items() if name.startswith(prefixes))
+        for prefixes in ("backend", ("ingress", "nginx"), ("database", "etcd"))
+    )
+    receipts = operations["receipt"]
+    print(
+        f"{phase.offered_rate:.0f}>{operations['uplink'].success_count // duration_s}",
+        f"f{operations['webhook'].failure_count}",
+        f"r{receipts.failure_count}/{receipts.failure_count + receipts.success_count}",
+        f"e{format_ms(operations['enqueue'].p99_ms)} R{format_ms(operations['release'].p999_ms)}",
+        f"{nodes:.1f}+{ingress:.1f}+{store:.1f}",
+        f"{max(each.main_process_cpu_cores for name, each in services.items() if 'backend' in name):.2f}",
+    )
+
+
+def format_ms(milliseconds):
+    return "-" if milliseconds is None else f"{milliseconds:.0f}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--checkout", type=Path, default=Path(), help="Whose nodes and ingress to run.")
+    parser.add_argument("--env", action="append", default=[], help="NAME=VALUE, for both.")
+    parser.add_argument("--dialect", type=Dialect, default=Dialect.TTS)
+    parser.add_argument("--nodes", type=int, help="Overrides the case's number of nodes.")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("cases", nargs="+", choices=CASES)
+    arguments = parser.parse_args()
+    use_checkout(arguments.checkout, arguments.env)
+    for name in arguments.cases:
+        case = replace(CASES[name], node_count=arguments.nodes or CASES[name].node_count)
+        print(name, arguments.dialect, flush=True)
+        report = run_case(case, arguments.dialect, arguments.seed)
+        for phase in report.phases:
+            print_phase(phase, case.phase_duration_s)
+        print(
+            *(f"{cause}: normal after {seconds} s;" for cause, seconds in list_recoveries(case, report)),
+            f"statuses {report.failure_statuses}, wrong {len(report.violations)},",
+            f"generator {report.max_generator_cpu_cores:.2f}",
+            flush=True,
+        )
+
+
+if __name__ == "__main__":
+    main()
