@@ -7,6 +7,7 @@ from msgspec import Struct, structs
 from cuesta.protocol.bits import DecodeError
 
 CAPABILITY_BITS = 24
+GROUPS_BIT = 1
 MIN_LIBRARY_SIZE = 8  # The field counts in multiples of this.
 MIN_DOWNLINK_BYTES = 51  # Fits every downlink data rate of EU868, US915 and AU915.
 MAX_DOWNLINK_BYTES = 242
@@ -38,7 +39,7 @@ class Capabilities(Struct, frozen=True, gc=False):
             | self.short_reports << 3
             | self.timed_hints << 2
             | self.corrections << 1
-            | self.groups
+            | self.groups * GROUPS_BIT
         )
 
     @classmethod
@@ -61,7 +62,7 @@ class Capabilities(Struct, frozen=True, gc=False):
             short_reports=bool(value & 1 << 3),
             timed_hints=bool(value & 1 << 2),
             corrections=bool(value & 1 << 1),
-            groups=bool(value & 1),
+            groups=bool(value & GROUPS_BIT),
         )
 
 

@@ -23,6 +23,7 @@ from cuesta.protocol.tags import (
 
 PORT = 10  # The LoRaWAN FPort, in both directions.
 MAX_FRAGMENT_BYTES = MIN_DOWNLINK_BYTES  # What every collar accepts.
+SHORT_HEADER_BYTES = 4  # A long version takes one byte more.
 TIMED_HINT_BYTES = 2
 HINT_INTERVALS_S = (None, 60, 120, 300)
 HINT_ACKNOWLEDGEMENT_COUNTS = (1, 2, 4, 8)
@@ -91,7 +92,7 @@ def split_body(
     max_payload_bytes: int = MAX_FRAGMENT_BYTES,
 ) -> TransferPlan:
     """Fragments exceed `max_payload_bytes` only if the body would need more than a transfer can have."""
-    header_bytes = 4 if version < 1 << SHORT_VERSION_BITS else 5
+    header_bytes = SHORT_HEADER_BYTES + (version >= 1 << SHORT_VERSION_BITS)
     body_bytes = len(encoded) + TAG_BYTES
     max_fragment_count = (1 << _INDEX_BITS) - is_raw  # 8 raw fragments identify the storage probe.
     fragment_count = min(-(-body_bytes // (max_payload_bytes - header_bytes)), max_fragment_count)

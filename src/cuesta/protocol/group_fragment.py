@@ -7,6 +7,7 @@ checksum at the end of the last fragment differs.
 from cuesta.protocol.bits import BitReader, BitWriter, DecodeError
 from cuesta.protocol.fragment import (
     MAX_FRAGMENT_BYTES,
+    SHORT_HEADER_BYTES,
     Fragment,
     PollHint,
     TransferPlan,
@@ -22,12 +23,14 @@ AUTHORIZED_VERSION_COUNT = 1 << _VERSION_DISTANCE_BITS
 TEST_FRAME_PAYLOAD = bytes(1)  # It is no fragment. Members only report that they have heard a frame.
 
 
-def get_header_bytes(group: Group) -> int:
-    return _FIXED_HEADER_BYTES + _get_bitmap_bytes(group)
+def get_max_unicast_bytes(group: Group) -> int:
+    """Return the size of the largest unicast fragment whose data also fits a frame of `group`."""
+    return _get_max_data_bytes(group) + SHORT_HEADER_BYTES
 
 
-def is_version_authorized(group: Group, version: int) -> bool:
-    return 0 <= group.max_version - version < AUTHORIZED_VERSION_COUNT
+def fits_group_frame(group: Group, plan: TransferPlan) -> bool:
+    is_authorized = 0 <= group.max_version - plan.transfer.version < AUTHORIZED_VERSION_COUNT
+    return is_authorized and plan.data_bytes <= _get_max_data_bytes(group)
 
 
 def build_checksum_identity(group: Group, member_bitmap: int) -> str:
@@ -62,6 +65,10 @@ def decode_group_fragment(group: Group, payload: bytes) -> tuple[Fragment, int]:
     transfer, fragment_index, hint = read_fragment_fields(reader, version)
     member_bitmap = reader.read(8 * _get_bitmap_bytes(group))
     return Fragment(transfer, fragment_index, hint, reader.read_remaining_bytes()), member_bitmap
+
+
+def _get_max_data_bytes(group: Group) -> int:
+    return MAX_FRAGMENT_BYTES - _FIXED_HEADER_BYTES - _get_bitmap_bytes(group)
 
 
 def _get_bitmap_bytes(group: Group) -> int:

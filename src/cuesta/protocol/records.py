@@ -37,6 +37,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     reported_version: int = 0  # The active version in its latest contact.
     # Above `confirmed_version` and no longer in the plan, in ascending order. The collar can hold these.
     superseded: tuple[Assignment, ...] = ()
+    herd_id: str = ""  # It is empty for a retired collar.
     plan_time: float = 0.0  # Its ranch's, when the record was read. Moves up to this time are due.
 
     @property

@@ -33,6 +33,7 @@ from cuesta.reconciler.downlinks.server_events import ServerEvents
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.estimates.estimator import CompletionEstimator
 from cuesta.reconciler.estimates.model import Estimate
+from cuesta.reconciler.groups.coordinator import GroupCoordinator
 from cuesta.reconciler.links.survey import LinkSurvey, RanchSurvey
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
@@ -69,6 +70,7 @@ class RanchReconciler:
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
         self._server_events = ServerEvents(settings, gateways, self.downlinks)
         self._dispatcher = Dispatcher(settings, gateways, self.downlinks)
+        self.groups = GroupCoordinator(settings, self._collars, self._dispatcher.backlog, self.group_frames)
         self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey, self._collars)
         self.other_downlinks = (
             OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
@@ -106,11 +108,13 @@ class RanchReconciler:
             self.downlinks.inherit_queue(record.dev_eui, collar.order.queue_address)
             self.downlinks.supersede_queue(record.dev_eui)
         self._dispatcher.update_target(collar)
+        self.groups.update_collar(record.dev_eui)
 
     def remove_collar(self, dev_eui: str) -> None:
         self._collars.pop(dev_eui, None)
         self._contacted.pop(dev_eui, None)
         self.link_survey.remove_collar(dev_eui)
+        self.groups.remove_collar(dev_eui)
         self._dispatcher.end_delivery(dev_eui)
 
     def handle_event(self, event: NetworkEvent, now: float, is_overloaded: bool = False) -> Commands | None:
@@ -247,14 +251,17 @@ class RanchReconciler:
         self.link_survey.record_uplink(collar, frame_gap)
         collar.is_malformed = report is None and uplink.port == PORT
         self._contacted[collar.record.dev_eui] = collar
-        if report is None or not (
-            collar.record.assignments
-            or collar.may_have_lost_storage()
-            or uplink.dev_eui in self._dispatcher.backlog.by_collar
-        ):
+        if report is None:
+            return
+        has_groups = collar.capabilities.groups
+        setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
+        delivery = self._dispatcher.update_delivery(collar, previous_timestamp)
+        if setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
+            self.groups.record_setup(uplink.dev_eui, now)
+        if delivery is None or (has_groups and self.groups.take_delivery(delivery, now)):
             return
         receptions = collar.receptions
         if collar.has_separate_copies:
             # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
             receptions = merge_receptions(receptions, previous_receptions)
-        self._dispatcher.dispatch(collar, uplink, receptions, previous_timestamp, now)
+        self._dispatcher.offer_fragment(delivery, uplink, receptions, now)

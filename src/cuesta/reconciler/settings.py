@@ -38,6 +38,7 @@ class DeliverySettings:
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
+    group_delivery: bool = True
     # Sizes fragments for protocol 1 collars to the data rate, up to 242 bytes, so that most fences take one
     # downlink. It is off because those collars cannot announce that they accept such frames. Turn it on if
     # all of them do. See journal/large-fragments.md.

@@ -32,8 +32,9 @@ from cuesta.server.overload import (
 )
 from cuesta.server.ranches import periodic_writes
 from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
+from cuesta.server.ranches.groups import GroupRunner
 from cuesta.server.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
-from cuesta.server.ranches.registry import POLL_INTERVAL_S, Ranches
+from cuesta.server.ranches.registry import POLL_INTERVAL_S, LoadedRanch, Ranches
 from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
@@ -87,7 +88,7 @@ class Node:
             ownership,
             tasks,
             self._hints,
-            lambda ranch: self.queue_writers.start_removals(ranch),
+            self._handle_ranch_change,
         )
         tls_context = settings.tls.create_client_context() if settings.tls else None
         peer_settings = ConnectionSettings(
@@ -112,10 +113,14 @@ class Node:
         self.queue_writers: QueueWriters = QueueWriters(
             self.network_server, self._leases, self.clock, tasks, metrics
         )
+        self._group_runner = GroupRunner(
+            database, ranches, self.queue_writers, self.network_server.multicast, self.clock, tasks
+        )
         ingestion = Ingestion(
             ranches,
             receipts,
             self.queue_writers,
+            self._group_runner,
             CounterReads(settings.delivery, ranches, self.network_server, tasks, self.clock),
             self._loop_monitor,
             self.clock,
@@ -306,6 +311,10 @@ class Node:
             else:
                 logger.info("clock_valid")
 
+    def _handle_ranch_change(self, ranch: LoadedRanch) -> None:
+        self.queue_writers.start_removals(ranch)
+        self._group_runner.start_timer(ranch)
+
     async def _check_foreign_versions(self) -> None:
         await check_foreign_versions(self.database, self.ranches, self.clock)
 
@@ -329,3 +338,4 @@ class Node:
             if age_s < REGISTRATION_LIFETIME_S and address != self.settings.node_address
         ]
         self.peers.set_addresses(addresses)
+        self._group_runner.set_nodes(self.settings.node_address, addresses)

@@ -15,6 +15,7 @@ from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.tts import webhook as tts_webhook
 from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
 from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import ClaimResult, CollarRecord
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
@@ -27,6 +28,7 @@ from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
 from cuesta.simulator.world.messages import QueueItem, QueueRequest, Webhook
+from cuesta.simulator.world.randomness import create_stream
 from cuesta.simulator.world.results import PredictedTimes
 
 EPOCH = 1_800_000_000
@@ -45,6 +47,7 @@ class CellRun:
             ranch.ranch_id: RanchReconciler(settings, RanchGateways(gateways)) for ranch in layout.ranches
         }
         self._settings = settings
+        self._random = create_stream(scenario.seed, "groups", layout.index)
         self._other_downlinks = [
             each.other_downlinks for each in self.reconcilers.values() if each.other_downlinks
         ]
@@ -53,7 +56,7 @@ class CellRun:
         self._receipts: set[tuple[str, int]] = set()
         self._histories: dict[tuple[str, str], list[Assignment]] = defaultdict(list)
         self._initial_records = {
-            (ranch.ranch_id, herd.herd_id): list(map(_build_record, herd.collars))
+            (ranch.ranch_id, herd.herd_id): [_build_record(collar, herd.herd_id) for collar in herd.collars]
             for ranch in layout.ranches
             for herd in ranch.herds
         }
@@ -65,7 +68,10 @@ class CellRun:
         """Run to `until_s`, or until the cell has converged."""
         cell, updates = self.cell, self._delayed_updates
         while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
-            outputs = cell.advance(min(until_s, updates[0][0] if updates else inf))
+            groups_s = min(each.groups.wakeup_at for each in self.reconcilers.values()) - EPOCH
+            outputs = cell.advance(
+                min(until_s, max(groups_s, cell.time_s), updates[0][0] if updates else inf)
+            )
             self._read_counters()
             for output in outputs:
                 if isinstance(output, Webhook):
@@ -75,6 +81,9 @@ class CellRun:
                 _, tracker, wakeup = updates.popleft()
                 tracker.record_due(wakeup)
                 self._write_queue(tracker, wakeup.queue_key)
+            for reconciler in self.reconcilers.values():
+                if reconciler.groups.wakeup_at <= EPOCH + cell.time_s:
+                    self._run_groups(reconciler)
 
     def save_edit(self, edit: PlannedEdit, fence: Fence) -> None:
         now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
@@ -109,6 +118,21 @@ class CellRun:
         self._start_writes(reconciler.downlinks)
         self.cell.complete_webhook(webhook, succeeded=True)
 
+    def _run_groups(self, reconciler: RanchReconciler) -> None:
+        groups, now = reconciler.groups, EPOCH + self.cell.time_s
+        if groups.take_maintenance(now):
+            if regrouping := groups.plan_regrouping(now, self._random):
+                kept_records = (
+                    state.record
+                    for address, state in groups.roster.groups.items()
+                    if address not in regrouping.retired_addresses
+                )
+                groups.update_groups(RanchGroups((*kept_records, *regrouping.new_records), last_version=0))
+            for state in groups.roster.groups.values():
+                state.record_session()
+        groups.fill_windows(0, now)
+        self._start_writes(reconciler.downlinks)
+
     def _read_counters(self) -> None:
         now = EPOCH + self.cell.time_s
         for downlinks in self._other_downlinks:
@@ -128,9 +152,12 @@ class CellRun:
     def _write_queue(self, tracker: DownlinkTracker, queue_key: str) -> None:
         now = EPOCH + self.cell.time_s
         while write := tracker.get_next_write(queue_key, now):
-            assert isinstance(write.request, QueueUpdate)
             tracker.record_write(write, Signal.WRITE_STARTED, now)
-            signal = self._update_queue(queue_key, write.request, precedes_enqueue=write.downlink_id > 0)
+            if isinstance(write.request, QueueUpdate):
+                signal = self._update_queue(queue_key, write.request, precedes_enqueue=write.downlink_id > 0)
+            else:
+                is_accepted = self.cell.send_multicast_frame(write.request)
+                signal = Signal.WRITE_ACCEPTED if is_accepted else Signal.WRITE_REFUSED
             tracker.record_write(write, signal, now)
             if not write.downlink_id:
                 return
@@ -149,8 +176,11 @@ class CellRun:
         return Signal.WRITE_ACCEPTED if response.status == 200 else Signal.WRITE_REFUSED
 
 
-def _build_record(collar: CollarLayout) -> CollarRecord:
+def _build_record(collar: CollarLayout, herd_id: str) -> CollarRecord:
     key = collar.key or derive_collar_key(_FLEET_KEY, collar.dev_eui)
     return CollarRecord(
-        collar.dev_eui, key, held_fences=collar.firmware.flash.library if collar.firmware else ()
+        collar.dev_eui,
+        key,
+        herd_id=herd_id,
+        held_fences=collar.firmware.flash.library if collar.firmware else (),
     )

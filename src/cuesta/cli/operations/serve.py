@@ -114,6 +114,9 @@ def serve(
     poll_hints: Annotated[
         bool, build_option("POLL_HINTS", "Tell collars when to report next.")
     ] = _DEFAULTS.poll_hints,
+    group_delivery: Annotated[
+        bool, build_option("GROUP_DELIVERY", "Form groups of the collars that support them.")
+    ] = _DEFAULTS.group_delivery,
     large_fragments: Annotated[
         bool, build_option("LARGE_FRAGMENTS", "Size fragments to the data rate, beyond 51 bytes.")
     ] = _DEFAULTS.large_fragments,
@@ -146,6 +149,7 @@ def serve(
         scheduler=scheduler,
         encoding=encoding,
         poll_hints=poll_hints,
+        group_delivery=group_delivery,
         large_fragments=large_fragments,
     )
     try:

@@ -7,7 +7,7 @@ from operator import attrgetter
 from msgspec import Struct, field, structs
 
 from cuesta.lorawan.events import Reception, Uplink
-from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
+from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES, NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.fragment import LOW_POWER_REPORT_COUNT, POWER_REDUCTION_DB, PollHint, Transfer
 from cuesta.protocol.records import ClaimResult, CollarRecord, Condition, Contact, ReceiptClaim
@@ -54,6 +54,7 @@ class CollarState(Struct, gc=False):
     stored: Receipt | None = None
     status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
     announced_capabilities: Capabilities | None = None
+    max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # It is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
     late_since: float = 0.0  # The time of the first report that showed a due move as not active.

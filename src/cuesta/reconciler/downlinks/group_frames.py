@@ -73,6 +73,9 @@ class GroupFrames:
         self._tracker.add_downlink(downlink)
         return downlink
 
+    def cancel_frame(self, downlink: Downlink) -> None:
+        self._tracker.cancel_downlink(downlink)
+
     def submit_frame(self, downlink: Downlink, frame: MulticastFrame) -> None:
         """Raise ValueError if `frame` needs more than was reserved. All of the reservation stays charged."""
         if downlink.state is not DownlinkState.RESERVED or downlink.reservation is None:

@@ -56,7 +56,6 @@ class AirtimeScheduler(Scheduler):
 
     def admit(self, opportunity: Opportunity) -> bool:
         delivery, routes = opportunity.delivery, opportunity.routes
-        delivery.withdraw_expected_uplinks()
         if delivery.collar.link.is_webhook_late and opportunity.backlog_s > MINUTE_S:
             return False  # The item would leave with the next uplink, in a slot that was not reserved for it.
         priority = _compute_priority(opportunity)

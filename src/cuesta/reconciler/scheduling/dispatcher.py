@@ -79,23 +79,17 @@ class Dispatcher:
         self.backlog.remove_delivery(dev_eui)
         self._tracker.supersede_queue(dev_eui)
 
-    def dispatch(
-        self,
-        collar: CollarState,
-        uplink: Uplink,
-        receptions: Sequence[Reception],
-        previous_timestamp: float,
-        arrived_at: float,
-    ) -> None:
-        """Answer a new uplink, which `collar` already reflects. `previous_timestamp` is its predecessor's."""
-        now = collar.uplink_at
-        self.update_target(collar)
-        delivery = self.backlog.by_collar.get(uplink.dev_eui)
+    def update_delivery(self, collar: CollarState, previous_timestamp: float) -> Delivery | None:
+        """Apply a new report, which `collar` already reflects. Return the delivery that should answer it."""
+        dev_eui, now = collar.record.dev_eui, collar.uplink_at
+        if collar.record.assignments or collar.may_have_lost_storage() or dev_eui in self.backlog.by_collar:
+            self.update_target(collar)
+        delivery = self.backlog.by_collar.get(dev_eui)
         if delivery is None:
-            return
-        delivery.apply_progress(self._tracker.estimate_arrival(uplink.dev_eui, previous_timestamp), now)
-        if now >= delivery.retry_at:
-            self._offer_fragment(delivery, self._prepare_answer(collar, uplink, receptions, arrived_at))
+            return None
+        delivery.apply_progress(self._tracker.estimate_arrival(dev_eui, previous_timestamp), now)
+        delivery.withdraw_expected_uplinks()
+        return delivery if now >= delivery.retry_at else None
 
     def offer_idle_payload(self, collar: CollarState, uplink: Uplink, payload: bytes) -> Downlink | None:
         """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway."""
@@ -140,7 +134,10 @@ class Dispatcher:
         candidates = list_candidates(settings, receptions, uplink.spreading_factor)
         return Answer(collar, uplink.queue_address, arrived_at, windows, receptions, candidates)
 
-    def _offer_fragment(self, delivery: Delivery, answer: Answer) -> None:
+    def offer_fragment(
+        self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
+    ) -> None:
+        answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
         transfer, queue = delivery.plan.transfer, self._tracker.get_queue(delivery.collar.record.dev_eui)

@@ -65,8 +65,14 @@ class Delivery(Struct, gc=False):
         if self._sends_challenge:
             return plan_challenge(self.collar.record)
         if self._plan is None:
-            self._plan = plan_delivery(self.collar, self.assignment, self.encoding, self._payload_limit)
+            payload_limit = min(self._payload_limit, self.collar.max_fragment_bytes)
+            self._plan = plan_delivery(self.collar, self.assignment, self.encoding, payload_limit)
         return self._plan
+
+    @property
+    def carries_moves(self) -> bool:
+        """Whether `plan` is a body of moves, and no notice or probe for this collar alone."""
+        return type(self.assignment) is Assignment and not self._sends_challenge
 
     @property
     def is_ignored(self) -> bool:

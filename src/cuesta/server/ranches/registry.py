@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec import structs
 
@@ -57,6 +58,17 @@ class LoadedRanch:
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
     is_load_requested: bool = False
+    group_timer_at: float = inf  # The expiry of the timer that runs the ranch's group delivery.
+
+    @property
+    def needs_group_timer(self) -> bool:
+        return self.reconciler.groups.wakeup_at < self.group_timer_at
+
+    @property
+    def can_deliver(self) -> bool:
+        """Whether the reconciler is as current as it can be, so that it may decide without an uplink."""
+        has_given_up = time.monotonic() >= (self.catch_up_deadline or inf)
+        return self.is_active and not self.unapplied_records and (not self.is_stale or has_given_up)
 
     def invalidate(self, needs_complete_load: bool = True) -> None:
         self.is_stale = True
@@ -82,7 +94,7 @@ class Ranches:
         ownership: Ownership,
         tasks: BackgroundTasks,
         hints: Hints,
-        start_removals: Callable[[LoadedRanch], None],
+        handle_change: Callable[[LoadedRanch], None],
     ) -> None:
         self.is_store_available = True
         self.complete_load_count = 0
@@ -94,7 +106,7 @@ class Ranches:
         self._database = database
         self._ownership = ownership
         self._tasks = tasks
-        self._start_removals = start_removals
+        self._handle_change = handle_change
         self._ranches: dict[str, LoadedRanch] = {}
         self._load_slots = RanchSlots()
         self._hints = hints
@@ -137,7 +149,7 @@ class Ranches:
             ranch.reconciler.update_collar(record)
             if record.assignments:
                 self._hints.is_pending[record.dev_eui] = ranch.reconciler.is_pending(record.dev_eui)
-        self._start_removals(ranch)
+        self._handle_change(ranch)
 
     def is_pending(self, ranch_id: str, dev_eui: str) -> bool:
         return self._ranches[ranch_id].reconciler.is_pending(dev_eui)
@@ -277,11 +289,12 @@ class Ranches:
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.unapplied_records = {}
         ranch.revision = changes.revision
+        ranch.reconciler.groups.update_groups(changes.groups)
         ranch.unapplied_records |= records
         for dev_eui in changes.removed_dev_euis:
             ranch.unapplied_records.pop(dev_eui, None)
             ranch.reconciler.remove_collar(dev_eui)
-        self._start_removals(ranch)
+        self._handle_change(ranch)
 
     async def _apply_all_records(self, ranch: LoadedRanch) -> None:
         async for dev_euis in iterate_batches(list(ranch.unapplied_records) if ranch.is_active else []):

@@ -13,6 +13,7 @@ from cuesta.lorawan.events import NetworkEvent
 from cuesta.reconciler.ranch import Commands
 from cuesta.server import overload
 from cuesta.server.gateways.counter_reads import CounterReads
+from cuesta.server.ranches.groups import GroupRunner
 from cuesta.server.ranches.registry import LoadedRanch, Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.webhooks.downlinks import QueueWriters
@@ -29,6 +30,7 @@ class Ingestion:
         ranches: Ranches,
         receipts: Receipts,
         queue_writers: QueueWriters,
+        group_runner: GroupRunner,
         counter_reads: CounterReads,
         loop_monitor: LoopMonitor,
         clock: Clock,
@@ -38,6 +40,7 @@ class Ingestion:
         self._ranches = ranches
         self._receipts = receipts
         self._queue_writers = queue_writers
+        self._group_runner = group_runner
         self._loop_monitor = loop_monitor
         self._deadlines = Deadlines()
 
@@ -77,19 +80,17 @@ class Ingestion:
         commands = ranch.reconciler.handle_event(event, self._clock.get_time(ranch.ranch_id), is_overloaded)
         if other_downlinks := ranch.reconciler.other_downlinks:
             self.counter_reads.start_reads(ranch.ranch_id, other_downlinks)
-        if commands or ranch.reconciler.downlinks.wakeups:
+        if commands or ranch.reconciler.downlinks.wakeups or ranch.needs_group_timer:
             return self._execute_commands(ranch, commands, started_at)
         return "handled"
 
     def _execute_commands(self, ranch: LoadedRanch, commands: Commands | None, started_at: float) -> Attempt:
         commits = self._receipts.start_commits(ranch, commands) if commands else []
-        has_writes = bool(ranch.reconciler.downlinks.wakeups)
-        pending = PendingOutcome(ranch, commits, has_writes, started_at)
+        writes = self._group_runner.start_writes_and_timer(ranch)
+        pending = PendingOutcome(ranch, commits, writes is not None, started_at)
         self._deadlines.add_outcome(pending)
-        if has_writes:
-            self._queue_writers.start_writes(ranch).add_done_callback(
-                lambda _: pending.stop_awaiting_update()
-            )
+        if writes:
+            writes.add_done_callback(lambda _: pending.stop_awaiting_update())
             if self._queue_writers.writer_count >= overload.MAX_AWAITED_QUEUE_UPDATES:
                 pending.stop_awaiting_update()
         return pending.future

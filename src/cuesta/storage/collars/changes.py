@@ -16,12 +16,14 @@ from asyncpg import Record
 
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Assignment, Fence
+from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.groups import fetch_groups
 from cuesta.storage.plans.holdings import fetch_possible_versions
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
@@ -42,7 +44,7 @@ _SELECT_COLLARS = f"""
             SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(collars.dev_eui)
                 AND version = desired_version AND withdrawn_at = 'Infinity'
         ) END AS release_version,
-        has_wrong_clock, containment, reported_version, uplink_order, gateway_id
+        herd_id, has_wrong_clock, containment, reported_version, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
 """
@@ -62,6 +64,7 @@ class RanchChanges:
     is_complete: bool
     collars: list[CollarRecord]
     removed_dev_euis: list[str]
+    groups: RanchGroups
 
 
 async def list_revisions(database: Database) -> dict[str, int]:
@@ -76,7 +79,7 @@ async def load_ranch(
     async with database.read() as connection:
         ranch = await connection.fetchrow(
             """
-            SELECT revision, plan_time, $2 <= counter_floor AS is_complete, ARRAY(
+            SELECT revision, plan_time, last_version, $2 <= counter_floor AS is_complete, ARRAY(
                 SELECT dev_eui FROM departures d WHERE ranch_id = $1 AND d.revision > $2
             ) AS departed
             FROM ranches, installation WHERE ranch_id = $1
@@ -87,6 +90,7 @@ async def load_ranch(
         if ranch is None:
             raise RanchNotFoundError(ranch_id)
         since_revision = 0 if ranch["is_complete"] else since_revision
+        groups = await fetch_groups(connection, ranch_id, ranch["last_version"])
         pages = [await _fetch_page(connection, ranch_id, since_revision, "")]
         while len(rows := pages[-1].rows) == _PAGE_SIZE:
             pages.append(await _fetch_page(connection, ranch_id, since_revision, rows[-1]["dev_eui"]))
@@ -98,7 +102,7 @@ async def load_ranch(
         removed.update(row["dev_eui"] for row in rows if row["retired_at"] is not None)
         removed.difference_update(each.dev_eui for each in records)
         collars += records
-    return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed))
+    return RanchChanges(ranch["revision"], ranch["is_complete"], collars, sorted(removed), groups)
 
 
 async def _fetch_page(connection: Connection, ranch_id: str, since_revision: int, after: str) -> _Page:
@@ -179,6 +183,7 @@ async def _build_records(
             last_seen_at=row["seen_at"] or 0.0,
             assignments=get_assignments(pending),
             superseded=get_assignments(superseded.get(row["dev_eui"], ())),
+            herd_id=intern(row["herd_id"]) if row["retired_at"] is None else "",
             plan_time=plan_time,
             held_fences=get_held_fences(held),
             capabilities=row["capabilities"] and Capabilities.from_int(row["capabilities"]),

@@ -1,15 +1,18 @@
-"""Continues a ranch's versions above those that its collars received from another database.
+"""Continues a ranch's versions above those that its collars received from another database or a thief.
 
 A collar ignores any version at or below its own. Its report of a foreign version cannot be verified, so it
-counts only if the collar has no receipt here since the latest restore, and if some installation can have
-issued the version. A fence is reissued only if a farmer has chosen it since that restore, and after a later
-uplink has repeated the report (journal/versions-after-restore.md).
+counts only if the collar has no receipt here since the latest restore, or if a stolen group key can have
+authorized the version. Some installation must also be able to have issued it. A fence is reissued only if a
+farmer has chosen it since that restore, and after a later uplink has repeated the report
+(journal/versions-after-restore.md).
 """
 
 from collections.abc import Sequence
 from dataclasses import replace
 
 from cuesta.domain.schedules import VERSION_BURST, invalidate_versions
+from cuesta.protocol.capabilities import GROUPS_BIT
+from cuesta.protocol.group_records import GROUP_VERSION_HEADROOM
 from cuesta.protocol.records import ReceiptClaim
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
 from cuesta.storage.plans.loading import load_collar_plans
@@ -18,6 +21,13 @@ from cuesta.storage.plans.versions import VERSION_CEILING
 from cuesta.storage.ranches.transactions import write_ranch
 
 _HAS_OWN_RECEIPT = "greatest(confirmed_version, stored_version) > (SELECT version_floor FROM installation)"
+# This needs a collar `c` and its `refused_version`.
+_MAY_BE_FOREIGN = f"""(
+    NOT {_HAS_OWN_RECEIPT} OR refused_version > greatest(confirmed_version, stored_version) AND EXISTS (
+        SELECT FROM contacts, ranches WHERE dev_eui = c.dev_eui AND ranches.ranch_id = c.ranch_id
+            AND capabilities & {GROUPS_BIT} > 0 AND refused_version <= last_version + {GROUP_VERSION_HEADROOM}
+    )
+)"""
 
 _LIST_OVERTAKEN_COLLARS = f"""
     SELECT c.ranch_id, c.dev_eui, version, version_floor
@@ -26,7 +36,7 @@ _LIST_OVERTAKEN_COLLARS = f"""
     JOIN ranches USING (ranch_id) JOIN cohorts USING (cohort_id),
         least(greatest(reported_version, reported_stored_version, 0), refused_version) AS version,
         (SELECT version_floor, {VERSION_CEILING} AS version_ceiling FROM installation) AS bounds
-    WHERE c.ranch_id = ANY ($1) AND NOT {_HAS_OWN_RECEIPT} AND version > version_floor
+    WHERE c.ranch_id = ANY ($1) AND {_MAY_BE_FOREIGN} AND version > version_floor
         AND version <= greatest(version_ceiling, version_floor + {VERSION_BURST})
         AND CASE
             WHEN desired_version <= version_floor THEN version > last_version
@@ -44,8 +54,8 @@ async def record_refused_receipts(
         await connection.execute(
             f"""
             INSERT INTO refused_receipts AS r SELECT DISTINCT ON (dev_eui) claims.*
-            FROM unnest($1::text[], $2::integer[], $3::float8[]) AS claims (dev_eui)
-            JOIN collars USING (dev_eui) WHERE NOT {_HAS_OWN_RECEIPT} ORDER BY 1, 2 DESC
+            FROM unnest($1::text[], $2::integer[], $3::float8[]) AS claims (dev_eui, refused_version)
+            JOIN collars c USING (dev_eui) WHERE {_MAY_BE_FOREIGN} ORDER BY 1, 2 DESC
             ON CONFLICT (dev_eui) DO UPDATE
             SET refused_version = excluded.refused_version, received_at = excluded.received_at
             WHERE excluded.refused_version > r.refused_version
@@ -63,8 +73,8 @@ async def list_overtaken_ranches(database: Database, ranch_ids: Sequence[str]) -
             f"""
             WITH verified AS (
                 DELETE FROM refused_receipts r WHERE (
-                    SELECT ranch_id = ANY ($1) AND {_HAS_OWN_RECEIPT}
-                    FROM collars WHERE dev_eui = r.dev_eui
+                    SELECT ranch_id = ANY ($1) AND NOT {_MAY_BE_FOREIGN}
+                    FROM collars c WHERE dev_eui = r.dev_eui
                 )
             )
             SELECT DISTINCT ranch_id FROM ({_LIST_OVERTAKEN_COLLARS}) AS overtaken

@@ -1,0 +1,112 @@
+"""Chooses the slots and windows of a new group's burst, and its time in the cycle.
+
+journal/group-delivery.md compares the alternatives.
+"""
+
+from collections.abc import Sequence
+from math import ceil
+from random import Random
+
+from msgspec import structs
+
+from cuesta.lorawan.regions import RX2_OFFSET_S
+from cuesta.protocol.bursts import CYCLE_MS, MAX_LISTEN_DELAY_MS, ROUND_MS, BurstSchedule
+from cuesta.protocol.group import MAX_MEMBER_COUNT, SEED_BITS, TIME_UNIT_MS
+from cuesta.protocol.slots import SLOT_DURATIONS_MS
+from cuesta.reconciler.settings import DeliverySettings
+
+WINDOW_COUNT = 2  # The second window repeats a first fragment through another gateway.
+WINDOW_SPACING_MS = 1200  # The Things Stack needs more than a second between the frames of one session.
+MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.
+
+_RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
+_MIN_PHASE_STEP_MS = 2000
+_FRAME_DURATION_MS = 500  # The airtime of a group frame at SF9, with a margin.
+_TRANSFER_ROUND_COUNT = 3  # A typical transfer has two fragments and an acknowledgement.
+
+
+class BurstLayout:
+    def __init__(self, settings: DeliverySettings) -> None:
+        # The backend needs a shorter delay's time to see the burst and to submit a frame.
+        rx1_delay_s = max(settings.rx1_delay_s, DeliverySettings.rx1_delay_s)
+        self._pause_ms = round(1000 * (rx1_delay_s + RX2_OFFSET_S)) + _RX2_TIMEOUT_MS
+        self._max_burst_ms = MAX_LISTEN_DELAY_MS - self._pause_ms - (WINDOW_COUNT - 1) * WINDOW_SPACING_MS
+
+    def get_max_member_count(self, spreading_factor: int) -> int:
+        """Return how many members fit in a burst whose slowest member uses `spreading_factor`."""
+        return min(self._get_max_slot_count(spreading_factor) * MAX_MEMBERS_PER_SLOT, MAX_MEMBER_COUNT)
+
+    def build_schedule(self, spreading_factor: int, member_count: int) -> BurstSchedule:
+        """Return a schedule that still needs `place_burst`."""
+        members_per_slot = ceil(member_count / self._get_max_slot_count(spreading_factor))
+        burst_ms = ceil(member_count / members_per_slot) * SLOT_DURATIONS_MS[spreading_factor]
+        return BurstSchedule(
+            seed=0,
+            phase_ms=0,
+            slot_spreading_factor=spreading_factor,
+            members_per_slot=members_per_slot,
+            window_offset_ms=ceil(burst_ms / TIME_UNIT_MS) * TIME_UNIT_MS + self._pause_ms,
+            window_spacing_ms=WINDOW_SPACING_MS,
+            window_count=WINDOW_COUNT,
+        )
+
+    def place_burst(
+        self,
+        schedule: BurstSchedule,
+        neighbours: Sequence[BurstSchedule],
+        herd_schedules: Sequence[BurstSchedule],
+        random: Random,
+    ) -> BurstSchedule:
+        """Choose the seed and the phase. `neighbours` share a gateway with the group, whatever their herd.
+
+        The idle burst overlaps no other, if there is room. Among such phases, the best keeps the group's
+        transfers clear of those of its own herd, which happen at the same time and use the same gateway.
+        """
+        seed = neighbours[0].seed if neighbours else random.getrandbits(SEED_BITS)
+        busy_mask = herd_mask = 0
+        for other in neighbours:
+            busy_mask |= _build_mask(other.phase_ms, self._get_burst_ms(other))
+        for other in herd_schedules:
+            herd_mask |= _build_transfer_mask(other, other.phase_ms)
+        burst_ms = self._get_burst_ms(schedule)
+
+        def compute_cost(phase_ms: int) -> tuple[int, int, int]:
+            distances_ms = (abs(phase_ms - other.phase_ms) for other in herd_schedules)
+            distance_ms = min((min(each, CYCLE_MS - each) for each in distances_ms), default=0)
+            return (
+                (busy_mask & _build_mask(phase_ms, burst_ms)).bit_count(),
+                (herd_mask & _build_transfer_mask(schedule, phase_ms)).bit_count(),
+                -distance_ms // (ROUND_MS // 2),
+            )
+
+        # Bursts of equal length lie on one grid, so that they can fill the whole cycle.
+        phases_ms = list(range(0, CYCLE_MS - burst_ms, max(burst_ms, _MIN_PHASE_STEP_MS)))
+        random.shuffle(phases_ms)
+        phase_ms = min(phases_ms, key=compute_cost)
+        if compute_cost(phase_ms)[0]:
+            seed = random.getrandbits(
+                SEED_BITS
+            )  # With one seed, the same collars would collide in every cycle.
+        return structs.replace(schedule, seed=seed, phase_ms=phase_ms)
+
+    def _get_max_slot_count(self, spreading_factor: int) -> int:
+        return max(self._max_burst_ms // SLOT_DURATIONS_MS[spreading_factor], 0)
+
+    def _get_burst_ms(self, schedule: BurstSchedule) -> int:
+        return max(schedule.window_offset_ms - self._pause_ms, TIME_UNIT_MS)
+
+
+def _build_transfer_mask(schedule: BurstSchedule, phase_ms: int) -> int:
+    """Mark the bursts and windows of a transfer that starts with the idle burst at `phase_ms`."""
+    last_window_ms = schedule.window_offset_ms + (schedule.window_count - 1) * schedule.window_spacing_ms
+    mask = 0
+    for round_index in range(_TRANSFER_ROUND_COUNT):
+        mask |= _build_mask(phase_ms + round_index * ROUND_MS, last_window_ms + _FRAME_DURATION_MS)
+    return mask
+
+
+def _build_mask(start_ms: int, duration_ms: int) -> int:
+    """Return an integer with one bit set for each time unit of the cycle that the interval covers."""
+    unit_count = CYCLE_MS // TIME_UNIT_MS
+    mask = (1 << duration_ms // TIME_UNIT_MS) - 1 << start_ms % CYCLE_MS // TIME_UNIT_MS
+    return mask % (1 << unit_count) | mask >> unit_count

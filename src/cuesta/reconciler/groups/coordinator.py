@@ -1,0 +1,197 @@
+"""A ranch's group delivery. It reacts to records and uplinks, and says when it must run again.
+
+The caller provides the time and the I/O. At `wakeup_at` it calls `fill_windows` and `take_maintenance`. A
+maintenance pass saves the result of `plan_regrouping`, and creates and deletes multicast sessions.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+from math import inf
+from random import Random
+
+from cuesta.lorawan.regions import REGIONS
+from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
+from cuesta.protocol.group_fragment import get_max_unicast_bytes
+from cuesta.protocol.group_records import RanchGroups, Regrouping
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.downlinks.group_frames import GroupFrames
+from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.groups.demand import GroupDemand
+from cuesta.reconciler.groups.enrollment import Enrollment
+from cuesta.reconciler.groups.formation import Formation
+from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Roster
+from cuesta.reconciler.groups.sender import GroupSender
+from cuesta.reconciler.links.windows import find_window
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.transfers.backlog import Backlog
+from cuesta.reconciler.transfers.delivery import Delivery
+
+# Groups are formed this long after a collar without one was heard. By then, so was the rest of its herd.
+_FORMATION_DELAY_S = 2.1 * CYCLE_S
+_REVIEW_INTERVAL_S = 3600.0
+_RETRY_INTERVAL_S = 120.0
+_MAX_REFUSED_FRAME_COUNT = 3  # After this many in a row, the network is assumed to accept none.
+
+
+class GroupCoordinator:
+    def __init__(
+        self,
+        settings: DeliverySettings,
+        collars: Mapping[str, CollarState],
+        backlog: Backlog,
+        frames: GroupFrames,
+    ) -> None:
+        region = REGIONS[settings.region]
+        window = find_window(settings, region.get_rx2_channel(settings.rx2_spreading_factor))
+        if window is None:
+            raise ValueError(f"{region.name} has no rx2_spreading_factor {settings.rx2_spreading_factor}")
+        self.roster = Roster(region, collars)
+        self.window = window
+        self.is_supported = True  # The caller clears it if the configuration rules out group frames.
+        self.wakeup_at = inf
+        self._is_configured = settings.group_delivery
+        self._backlog = backlog
+        self._frames = frames
+        self._formation = Formation(settings, self.roster, window)
+        self._enrollment = Enrollment()
+        self._senders: dict[GroupState, GroupSender] = {}
+        self._submitted_frames: deque[tuple[GroupState, Downlink]] = deque()
+        self._changed_dev_euis: set[str] = set()
+        self._maintenance_at = inf
+        self._formation_at = inf
+        self._refused_frame_count = 0
+        self._refused_until = 0.0
+
+    def update_groups(self, ranch_groups: RanchGroups) -> None:
+        """Call with every change of the ranch, because any can make a group unusable."""
+        self.roster.update_groups(ranch_groups)
+        for state in list(self._senders):
+            if state.group.address not in self.roster.groups:
+                self._senders.pop(state).release_reservations()
+        if ranch_groups.records:
+            self._request_maintenance(0.0)
+
+    def update_collar(self, dev_eui: str) -> None:
+        if dev_eui in self.roster.members and dev_eui in self._backlog.by_collar:
+            self._changed_dev_euis.add(dev_eui)
+            self.wakeup_at = 0.0
+
+    def remove_collar(self, dev_eui: str) -> None:
+        self._enrollment.remove_collar(dev_eui)
+
+    def apply_report(self, collar: CollarState, queue_address: str, now: float) -> bytes | None:
+        """Process a new report of a collar with the capability. Return the set-up that it needs, if any."""
+        self._formation.queue_address = queue_address
+        if now >= self._formation_at and self._maintenance_at == inf:
+            self._request_maintenance(now)
+        collar.max_fragment_bytes = MAX_DOWNLINK_BYTES
+        if member := self.roster.find_joined_member(collar):
+            member.evaluate_tests(collar, now)
+            if member.has_heard_group(collar):
+                collar.max_fragment_bytes = get_max_unicast_bytes(member.membership.group)
+            else:
+                self._start_sender(self.roster.get_state(member), now)
+        return self._select_setup(collar, now)
+
+    def record_setup(self, dev_eui: str, now: float) -> None:
+        self._enrollment.record_attempt(dev_eui, now)
+
+    def take_delivery(self, delivery: Delivery, now: float) -> bool:
+        """Return whether a group frame will answer the collar's latest uplink, so that unicast need not."""
+        member = self.roster.find_joined_member(delivery.collar)
+        sender = self._start_sender(self.roster.get_state(member), now) if member else None
+        if not (member and sender and (transfer := sender.demand.find_transfer(member, now))):
+            return False
+        transfer.apply_report()
+        self._backlog.update_gateway_totals(
+            delivery, len(delivery.list_missing_fragments(delivery.plan.transfer))
+        )
+        return not transfer.needs_unicast and sender.reserve_next_window(delivery.collar, now)
+
+    def fill_windows(self, sender_index: int, now: float) -> None:
+        """Decide the frames that are due. `sender_index` selects this node's frame counters."""
+        self._review_frames(now)
+        for state in self._pop_changed_groups():
+            if sender := self._start_sender(state, now):
+                sender.reserve_rounds(now)
+        for state, sender in list(self._senders.items()):
+            if sender.decision_at <= now:
+                if downlink := sender.fill_window(sender_index, now):
+                    self._submitted_frames.append((state, downlink))
+                if sender.is_finished:
+                    del self._senders[state]
+        self.wakeup_at = min([self._maintenance_at, *(each.decision_at for each in self._senders.values())])
+
+    def take_maintenance(self, now: float) -> bool:
+        """Return whether a maintenance pass is due. Call before `fill_windows`."""
+        if now < self._maintenance_at:
+            return False
+        # The next pass repeats this one, unless `plan_regrouping` finds nothing left to do.
+        self._maintenance_at = now + _RETRY_INTERVAL_S
+        return True
+
+    def plan_regrouping(self, now: float, random: Random) -> Regrouping | None:
+        """The caller saves the result, and then calls `update_groups`."""
+        is_formation_due = now >= self._formation_at
+        regrouping = self._formation.plan_regrouping(now, random, is_formation_due and self.can_send(now))
+        if regrouping is None:
+            review_at = now + _REVIEW_INTERVAL_S if self.roster.groups else inf
+            self._formation_at = review_at if is_formation_due else min(self._formation_at, review_at)
+            self._maintenance_at = inf
+        return regrouping
+
+    def record_refusal(self, now: float) -> None:
+        """Leave all deliveries to unicast for a while, because the network does not send group frames."""
+        self._refused_until = now + _RETRY_INTERVAL_S
+        while self._senders:
+            self._senders.popitem()[1].release_reservations()
+
+    def can_send(self, now: float) -> bool:
+        return self._is_enabled and now >= self._refused_until
+
+    @property
+    def _is_enabled(self) -> bool:
+        return self._is_configured and self.is_supported
+
+    def _request_maintenance(self, due_at: float) -> None:
+        self._maintenance_at = min(self._maintenance_at, due_at)
+        self.wakeup_at = min(self.wakeup_at, due_at)
+
+    def _pop_changed_groups(self) -> list[GroupState]:
+        addresses = set()
+        while self._changed_dev_euis:
+            collar = self.roster.collars.get(self._changed_dev_euis.pop())
+            if collar and (member := self.roster.find_joined_member(collar)):
+                addresses.add(member.membership.group.address)
+        return [self.roster.groups[address] for address in sorted(addresses)]
+
+    def _review_frames(self, now: float) -> None:
+        while self._submitted_frames and self._submitted_frames[0][1].write_deadline < now:
+            state, downlink = self._submitted_frames.popleft()
+            self._refused_frame_count = self._refused_frame_count + 1 if downlink.error else 0
+            if downlink.error:  # The network server can have lost the session.
+                state.needs_session = True
+                self._request_maintenance(self._refused_until)
+            if self._refused_frame_count >= _MAX_REFUSED_FRAME_COUNT:
+                self.record_refusal(now)
+
+    def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
+        if state not in self._senders and self.can_send(now):
+            demand = GroupDemand(state, self._backlog.by_collar)
+            self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self.window, now)
+            self.wakeup_at = min(self.wakeup_at, self._senders[state].decision_at)
+        return self._senders.get(state)
+
+    def _select_setup(self, collar: CollarState, now: float) -> bytes | None:
+        member = self.roster.members.get(collar.record.dev_eui)
+        if self._is_enabled and member and now >= member.suspended_until:
+            state = self.roster.get_state(member)
+            if state.has_session or member.has_joined(collar):
+                return self._enrollment.build_setup(collar, member.membership, now)
+            state.needs_session = True
+            self._request_maintenance(self._refused_until)
+            return None
+        if self._is_enabled and not member and self._formation.can_join(collar):
+            self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
+            return None  # One set-up will both end an earlier membership and start the new one.
+        return self._enrollment.build_setup(collar, None, now)

@@ -1,0 +1,43 @@
+"""Brings each collar's membership in line with the roster, by unicast set-ups."""
+
+from msgspec import Struct
+
+from cuesta.protocol.group import Membership, build_setup_payload
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.roster import CYCLE_S
+
+_PROMPT_ATTEMPT_COUNT = 4  # After this many, the collar is probably deaf or has another key.
+_MAX_RETRY_INTERVAL_S = 86_400.0
+
+
+class _Attempts(Struct, gc=False):
+    membership: Membership | None
+    count: int = 0
+    retry_at: float = 0.0
+
+
+class Enrollment:
+    def __init__(self) -> None:
+        self._attempts: dict[str, _Attempts] = {}
+
+    def build_setup(self, collar: CollarState, membership: Membership | None, now: float) -> bytes | None:
+        """Return the set-up for `membership`; None if the collar has it, or if it is too early to retry."""
+        dev_eui = collar.record.dev_eui
+        if not collar.status or collar.status.group_label == (membership.group.label if membership else 0):
+            self._attempts.pop(dev_eui, None)
+            return None
+        attempts = self._attempts.get(dev_eui)
+        if attempts is None or attempts.membership != membership:
+            attempts = self._attempts[dev_eui] = _Attempts(membership)
+        return (
+            build_setup_payload(collar.record.key, dev_eui, membership) if now >= attempts.retry_at else None
+        )
+
+    def record_attempt(self, dev_eui: str, now: float) -> None:
+        attempts = self._attempts[dev_eui]
+        attempts.count += 1
+        excess_count = max(attempts.count - _PROMPT_ATTEMPT_COUNT, 0)
+        attempts.retry_at = now + min(CYCLE_S * excess_count**3, _MAX_RETRY_INTERVAL_S)
+
+    def remove_collar(self, dev_eui: str) -> None:
+        self._attempts.pop(dev_eui, None)

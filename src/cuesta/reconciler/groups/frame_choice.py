@@ -1,0 +1,47 @@
+"""Chooses the fragment for a group window, and ranks the gateways that could send it."""
+
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
+
+from cuesta.protocol.bursts import ROUND_MS
+from cuesta.reconciler.groups.coverage import predict_success
+from cuesta.reconciler.groups.demand import Need
+from cuesta.reconciler.groups.roster import CYCLE_S
+from cuesta.reconciler.links.windows import Window
+
+TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
+REPEATED_LOSS = 0.4  # The same on a link that has just lost one, because loss comes in bursts.
+
+
+class FragmentChoice(NamedTuple):
+    fragment_index: int
+    needs: list[Need]  # They share one body.
+
+
+def choose_fragment(needs: Sequence[Need]) -> FragmentChoice | None:
+    """Return the fragment that saves the members the most time."""
+    by_fragment: dict[tuple[Hashable, int], list[Need]] = defaultdict(list)
+    for need in needs:
+        for index in need.fragment_indices:
+            by_fragment[(need.plan.transfer, need.plan.encoded), index].append(need)
+    choices = (FragmentChoice(index, sharing) for (_, index), sharing in by_fragment.items())
+    return max(choices, key=lambda choice: sum(map(_get_stake_s, choice.needs)), default=None)
+
+
+def predict_arrival(window: Window, need: Need, gateway_id: str) -> float:
+    transfer = need.transfer
+    has_just_lost = transfer.last_gateway_id == gateway_id and bool(
+        transfer.miss_count or transfer.sent_bitmap
+    )
+    loss = REPEATED_LOSS if has_just_lost else TYPICAL_LOSS
+    return (1 - loss) * predict_success(window, transfer.delivery.collar, gateway_id)
+
+
+def predict_gain_s(window: Window, needs: Sequence[Need], gateway_id: str) -> float:
+    """Return the waiting time that a frame from this gateway is expected to save, summed over the members."""
+    return sum(_get_stake_s(need) * predict_arrival(window, need, gateway_id) for need in needs)
+
+
+def _get_stake_s(need: Need) -> float:
+    return need.probability * (CYCLE_S if need.is_idle else ROUND_MS / 1000)

@@ -1,0 +1,199 @@
+"""Fills the windows of one group that has members with fragments to receive.
+
+A frame is decided as late as possible, after its burst has been heard. Its gateway is reserved earlier, and
+the earlier the more members wait, so that scarce capacity goes to the frames that serve the most collars.
+"""
+
+from collections.abc import Sequence
+
+from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
+from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, GroupWindow
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, NO_HINT, PORT
+from cuesta.protocol.group_fragment import TEST_FRAME_PAYLOAD, build_group_payload
+from cuesta.protocol.report import TransferState
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.downlinks.group_frames import GroupFrames
+from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, list_gateway_ids, predict_success
+from cuesta.reconciler.groups.demand import GroupDemand, Need
+from cuesta.reconciler.groups.frame_choice import choose_fragment, predict_arrival, predict_gain_s
+from cuesta.reconciler.groups.roster import GroupState, Member, Roster
+from cuesta.reconciler.links.windows import Window
+
+MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
+MEMBERS_PER_RESERVED_ROUND = 3
+MAX_RESERVED_ROUND_COUNT = 4
+_DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
+_MAX_BURST_AGE_S = 20.0
+
+
+class GroupSender:
+    def __init__(
+        self,
+        state: GroupState,
+        roster: Roster,
+        demand: GroupDemand,
+        frames: GroupFrames,
+        window: Window,
+        now: float,
+    ) -> None:
+        self.state = state
+        self.demand = demand
+        self.is_finished = False
+        self._roster = roster
+        self._frames = frames
+        self._window = window
+        self._schedule = state.group.schedule
+        self._queue_key = f"group-{state.group.address:08X}"
+        self._reservations: dict[int, Downlink] = {}  # Those of first windows, by round index.
+        self._needs: list[Need] = []  # Those that the earlier windows of this round have left.
+        self._untested: list[tuple[Member, CollarState]] = []
+        self._start_round(now)
+
+    @property
+    def decision_at(self) -> float:
+        return self._windows[0].start_ms / 1000 - _DECISION_LEAD_S
+
+    def reserve_next_window(self, collar: CollarState, now: float) -> bool:
+        """Return whether a gateway is reserved for the first window after the uplink of `collar`."""
+        return self.decision_at - now < _MAX_BURST_AGE_S and self._reserve_round(
+            self._round_index, [collar], now
+        )
+
+    def reserve_rounds(self, now: float) -> bool:
+        """Reserve the rounds in which members will await a fragment. Return whether any member does."""
+        waiting: dict[int, list[CollarState]] = {}
+        idle_round = self._round_index + -self._round_index % ROUNDS_PER_CYCLE
+        transfers = self.demand.list_transfers(now)
+        for _, transfer in transfers:
+            delivery = transfer.delivery
+            is_polling = transfer.sent_bitmap or delivery.collar.progress.state is TransferState.RECEIVING
+            first_round = self._round_index if is_polling else idle_round
+            for offset in range(delivery.missing_count - transfer.sent_bitmap.bit_count()):
+                waiting.setdefault(first_round + offset, []).append(delivery.collar)
+        for round_index in self._reservations.keys() - waiting.keys():
+            self._frames.cancel_frame(self._reservations.pop(round_index))
+        for round_index, collars in waiting.items():
+            round_count = min(len(collars) // MEMBERS_PER_RESERVED_ROUND, MAX_RESERVED_ROUND_COUNT)
+            if round_index < self._round_index + round_count:
+                self._reserve_round(round_index, collars, now)
+        return bool(transfers)
+
+    def fill_window(self, sender_index: int, now: float) -> Downlink | None:
+        """Decide the next window, and return its frame."""
+        window, downlink = self._windows.pop(0), None
+        if len(self._windows) == self._schedule.window_count - 1:
+            self._evaluate_burst(now)
+        if window.start_ms / 1000 - now >= MIN_LEAD_TIME_S:
+            downlink = self._send_fragment(window, sender_index, now) or self._send_test_frame(
+                window, sender_index, now
+            )
+        if not self._windows:
+            self._start_round(max(now, window.start_ms / 1000))
+            self.is_finished = not self.reserve_rounds(now)
+        return downlink
+
+    def release_reservations(self) -> None:
+        while self._reservations:
+            self._frames.cancel_frame(self._reservations.popitem()[1])
+
+    def _start_round(self, now: float) -> None:
+        earliest_window_ms = round(1000 * (now + MIN_LEAD_TIME_S))
+        self._round_index = self._schedule.find_next_round(
+            earliest_window_ms - self._schedule.window_offset_ms
+        )
+        self._windows = list(self._schedule.list_windows(self._round_index))
+
+    def _evaluate_burst(self, now: float) -> None:
+        if reservation := self._reservations.pop(self._round_index, None):
+            self._frames.cancel_frame(reservation)  # Its capacity is now free for the best gateway's frame.
+        self._needs = self.demand.list_needs(self._round_index, now)
+        self._untested = [
+            (member, collar)
+            for member, collar in self._roster.iterate_collars(self.state)
+            if now - collar.uplink_at < _MAX_BURST_AGE_S
+            and member.has_joined(collar)
+            and not member.has_heard_group(collar)
+        ]
+
+    def _list_gateway_ids(self) -> list[str]:
+        return list_gateway_ids(collar for _, collar in self._roster.iterate_collars(self.state))
+
+    def _rank_gateways(self, collars: Sequence[CollarState]) -> list[str]:
+        """List the gateways that cover most of `collars`, the best first."""
+        counts = {
+            gateway_id: sum(predict_success(self._window, collar, gateway_id) for collar in collars)
+            for gateway_id in self._list_gateway_ids()
+        }
+        return _rank_keys(counts, MIN_COVERED_SUCCESS * len(collars))
+
+    def _reserve_round(self, round_index: int, collars: Sequence[CollarState], now: float) -> bool:
+        if round_index not in self._reservations:
+            window = self._schedule.list_windows(round_index)[0]
+            if downlink := self._reserve_frame(self._rank_gateways(collars), window, MAX_FRAGMENT_BYTES, now):
+                self._reservations[round_index] = downlink
+        return round_index in self._reservations
+
+    def _reserve_frame(
+        self, gateway_ids: Sequence[str], window: GroupWindow, payload_bytes: int, now: float
+    ) -> Downlink | None:
+        """Reserve the first of `gateway_ids` that has capacity."""
+        for gateway_id in gateway_ids:
+            if downlink := self._frames.reserve_frame(
+                self._queue_key, [gateway_id], self._window, window.start_ms / 1000, payload_bytes, now
+            ):
+                return downlink
+        return None
+
+    def _send_payload(
+        self, gateway_ids: Sequence[str], window: GroupWindow, sender_index: int, payload: bytes, now: float
+    ) -> Downlink | None:
+        downlink = self._reserve_frame(gateway_ids, window, len(payload), now)
+        if not (downlink and downlink.gateway_id):
+            return None
+        frame = MulticastFrame(
+            session=self.state.session,
+            frame_counter=window.frame_counters[sender_index],
+            port=PORT,
+            payload=payload,
+            transmit_at=window.start_ms / 1000,
+            gateway_ids=(downlink.gateway_id,),
+        )
+        self._frames.submit_frame(downlink, frame)
+        for member, _ in self._untested:
+            member.test_count += 1
+        self._untested = []
+        return downlink
+
+    def _send_test_frame(self, window: GroupWindow, sender_index: int, now: float) -> Downlink | None:
+        if not self._untested:
+            return None
+        gateway_ids = self._rank_gateways([collar for _, collar in self._untested])
+        return self._send_payload(gateway_ids, window, sender_index, TEST_FRAME_PAYLOAD, now)
+
+    def _send_fragment(self, window: GroupWindow, sender_index: int, now: float) -> Downlink | None:
+        # An edit can have superseded a delivery since the burst.
+        self._needs = [
+            each for each in self._needs if self.demand.find_transfer(each.member, now) is each.transfer
+        ]
+        choice = choose_fragment(self._needs)
+        if choice is None:
+            return None
+        member_bitmap = sum(1 << need.member.membership.member_index for need in choice.needs)
+        plan = choice.needs[0].plan
+        payload = build_group_payload(self.state.group, member_bitmap, plan, choice.fragment_index, NO_HINT)
+        gains_s = {
+            each: predict_gain_s(self._window, choice.needs, each) for each in self._list_gateway_ids()
+        }
+        downlink = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)
+        if downlink and downlink.gateway_id:
+            for need in choice.needs:
+                need.probability *= 1 - predict_arrival(self._window, need, downlink.gateway_id)
+                need.transfer.sent_bitmap |= 1 << choice.fragment_index
+                need.transfer.last_named_round = self._round_index
+                need.transfer.last_gateway_id = downlink.gateway_id
+        return downlink
+
+
+def _rank_keys(scores: dict[str, float], min_score: float) -> list[str]:
+    return sorted((key for key, score in scores.items() if score >= min_score), key=lambda key: -scores[key])
