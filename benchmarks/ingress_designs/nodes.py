@@ -1,0 +1,84 @@
+"""A node for each design, with the real transport and parser, and a busy loop for a reconciler."""
+
+import os
+import sys
+import time
+
+import uvicorn
+import uvloop
+
+from cuesta.integrations.tts.webhook import parse_webhook
+from cuesta.server import overload
+from cuesta.server.connections.inbound import InboundConnections
+from cuesta.server.connections.messages import NodeStatus
+from cuesta.server.http.listening import configure_server
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.settings import DEFAULT_BATCH_INTERVAL_MS
+from cuesta.server.webhooks.admission import Admission
+from cuesta.server.webhooks.outcomes import OutcomeCounts
+from cuesta.server.webhooks.priorities import Classifier
+from cuesta.server.webhooks.webhook import Webhook
+
+WORK_S = float(os.environ.get("WORK_S", "0"))
+
+
+def handle_batch(batch):
+    end_time = time.thread_time() + WORK_S * len(batch)
+    while time.thread_time() < end_time:
+        pass
+    for webhook in batch:
+        webhook.respond(None)
+
+
+tasks, outcomes, classifier = BackgroundTasks(), OutcomeCounts(), Classifier()
+admission = Admission(handle_batch, outcomes, DEFAULT_BATCH_INTERVAL_MS / 1000)
+
+
+def adjust_pace(loop):
+    admission.adjust_pace()
+    loop.call_later(overload.TICK_INTERVAL_S, adjust_pace, loop)
+
+
+class ProxiedNode:
+    """An application for Granian. The proxy cannot read a report, so the node classifies and sheds."""
+
+    def __rsgi_init__(self, loop):
+        self._loop = loop
+        adjust_pace(loop)
+
+    async def __rsgi__(self, scope, protocol):
+        event = parse_webhook(await protocol(), b"", b"")
+        priority, _ = classifier.classify_event(event)
+        response = self._loop.create_future()
+        admission.add_webhook(Webhook(scope.path, event, priority, response.set_result, time.monotonic()))
+        protocol.response_empty(503 if await response else 204, [])
+
+
+proxied_node = ProxiedNode()
+
+
+async def serve_connections(port):
+    status = NodeStatus(f"127.0.0.1:{port}", True, 0, 0, False, 0, [])
+    connections = InboundConnections(admission, outcomes, tasks, lambda: status)
+
+    async def accept_connection(scope, receive, send):
+        await receive()
+        await send({"type": "websocket.accept"})
+        await connections.serve_connection(False, receive, send)
+
+    async def send_heartbeat():
+        connections.send_status()
+
+    adjust_pace(tasks.start_periodic(send_heartbeat, overload.HEARTBEAT_INTERVAL_S).get_loop())
+    config = configure_server(
+        accept_connection,
+        port=port,
+        ws="websockets-sansio",
+        ssl_certfile="member.crt",
+        ssl_keyfile="member.key",
+    )
+    await uvicorn.Server(config).serve()
+
+
+if __name__ == "__main__":
+    uvloop.run(serve_connections(int(sys.argv[1])))
