@@ -154,9 +154,9 @@ def measure_design(design, webhooks, rate, work_s, directory):
                 process.kill()
     sent_count = rate * DURATION_S
     print(
-        f"{design:8} {rate:6}/s: {summary.success_count // DURATION_S:6}/s answered, p99 {summary.p99_ms} ms,",
+        f"{design:8} {rate:6}/s: {summary.success_count // DURATION_S:6}/s, p99 {summary.p99_ms} ms,",
         f"{durable.failure_count} of {durable.failure_count + durable.success_count} durable refused;",
-        f"us per webhook: {1e6 * front_s / sent_count:.0f} in front, {1e6 * nodes_s / sent_count:.0f} in nodes",
+        f"us each: {1e6 * front_s / sent_count:.0f} in front, {1e6 * nodes_s / sent_count:.0f} in nodes",
         flush=True,
     )
 
