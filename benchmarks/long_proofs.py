@@ -17,6 +17,8 @@ import psutil
 from pyreqwest.client import ClientBuilder
 
 from cuesta.cluster.local import ClusterConfig, LocalCluster
+from cuesta.storage.collars.changes import load_ranch
+from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.fences import create_paddock
@@ -29,17 +31,16 @@ CONCURRENT_REQUEST_COUNT = 20
 START = time.time() - DAY_COUNT * DAY_S
 
 
-async def create_history(database, ranch_id, first_index, day_count):
+async def create_history(database, fleet_key, ranch_id, first_index, day_count):
     ranch = RanchDriver(database, ranch_id)
     ranch.now = START
     await ranch.create(cows=[f"{first_index + index:016X}" for index in range(COLLAR_COUNT)])
     for day in range(day_count):
         ranch.now = START + day * DAY_S
         await ranch.save("cows", create_paddock(day))
-        records = (await ranch.load_changes()).collars
-        await ranch.record(
-            *(build_claim(record, received_at=ranch.now + index) for index, record in enumerate(records))
-        )
+        records = (await load_ranch(database, ranch_id, fleet_key)).collars
+        claims = [build_claim(record, received_at=ranch.now + index) for index, record in enumerate(records)]
+        await record_claims(database, claims, fleet_key)
 
 
 def get_peak_memory_mib(node):
@@ -52,8 +53,9 @@ async def main(directory):
     config = ClusterConfig(directory, node_count=0, database_node_count=1)
     async with LocalCluster(config) as cluster, Database(cluster.database.url) as database:
         await migrate(database)
-        await create_history(database, "long", 1000, DAY_COUNT)
-        await create_history(database, "short", 2000, 1)
+        fleet_key = bytes.fromhex(cluster.secrets.fleet_key)
+        await create_history(database, fleet_key, "long", 1000, DAY_COUNT)
+        await create_history(database, fleet_key, "short", 2000, 1)
     config = ClusterConfig(directory, node_count=1, database_node_count=1)
     async with LocalCluster(config) as cluster, ClientBuilder().build() as http:
 

@@ -27,6 +27,8 @@ from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.incidents import fetch_incidents
 from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
+from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.fences import CENTER, create_paddock
 from tests.support.storage import COW_1, RanchDriver
 
@@ -271,3 +273,28 @@ async def test_a_reused_collar_shows_nothing_of_its_previous_animal(collar):
     assert (status.position, status.position_at, status.containment) == (None, None, None)
     await collar.send_reports()
     assert (await collar.get_status()).position is not None
+
+
+async def test_an_escape_of_the_previous_release_continues_and_ends(open_database, database_url):
+    ranch = RanchDriver(open_database(database_url), "north")
+    async with ranch.database.write() as connection:
+        await apply_migrations(connection, NUMBERED_MIGRATION_IDS)
+        await connection.execute(
+            """
+            INSERT INTO contacts (
+                dev_eui, seen_at, escaped_at, containment, received_fragment_count, fragment_count
+            ) VALUES ($1, $2, $2, $3, 0, 0)
+            """,
+            COW_1,
+            ranch.now,
+            Containment.ESCAPED,
+        )
+    await migrate(ranch.database)
+    collar = CollarDriver(await ranch.create(cows=[COW_1]))
+    await collar.start_node()
+    await collar.confirm_fence()
+    for name in ("escaped", "contained"):
+        await collar.send_reports(name)
+        assert await collar.get_escape_state() == (name, 0)
+    [escape] = await collar.list_incidents()
+    assert escape.ended_at == ranch.now

@@ -3,14 +3,19 @@
 import datetime as dt
 from typing import Literal
 
-from pydantic import Field
+from pydantic import ConfigDict, Field
+from pydantic.dataclasses import dataclass
 
 from cuesta.schema.base import ResponseModel
 from cuesta.schema.edits import EditKind
 from cuesta.schema.features import FeatureKind
 
+_ENTRY_CONFIG = ConfigDict(json_schema_serialization_defaults_required=True)
 
-class ProofReceipt(ResponseModel):
+
+# A proof has up to 50,000 assignments. As models, each with its receipts would take about 4 KB.
+@dataclass(frozen=True, slots=True, kw_only=True, config=_ENTRY_CONFIG)
+class ProofReceipt:
     kind: Literal["stored", "confirmed"]
     tag: str = Field(description="The collar's AES-CMAC tag, in hexadecimal.")
     received_at: dt.datetime
@@ -31,7 +36,8 @@ class ProofHandover(ResponseModel):
     rings: list[list[tuple[int, int]]]
 
 
-class ProofAssignment(ResponseModel):
+@dataclass(frozen=True, slots=True, kw_only=True, config=_ENTRY_CONFIG)
+class ProofAssignment:
     """An edit's fence as assigned to one collar under one version. Format 1 lacks the optional fields."""
 
     dev_eui: str

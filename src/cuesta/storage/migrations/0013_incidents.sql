@@ -39,6 +39,7 @@ SELECT dev_eui, 'unfenced', seen_at, reported_version, nullif(ARRAY[longitude, l
 FROM contacts WHERE containment < 2;
 
 -- An escape in progress continues. Its session is unknown, so the next live inside report ends it.
+UPDATE contacts SET escaped_at = least(escaped_at, seen_at) WHERE containment = 3;
 INSERT INTO incidents (dev_eui, kind, started_at, version, escape)
 SELECT dev_eui, 'escaped', escaped_at, reported_version,
     json_build_object('first', report, 'last', report, 'position', NULL)
