@@ -88,3 +88,38 @@ async def test_an_undo_does_not_give_a_replacement_the_pen_of_its_former_animal(
     await farmer.post(f"/collars/{collars[1]}/replace", {"dev_eui": collars[0]})
     await farmer.post("/release/undo")
     assert await farmer.deliver() == ["A", "A"]
+
+
+async def test_pens_do_not_copy_a_long_plan(farmer, collars):
+    async def count_rows(table):
+        return len(
+            await farmer.ranch.database.fetch(f"SELECT FROM {table} WHERE ranch_id = $1", farmer.ranch.id)
+        )
+
+    def get_paddock(day):
+        return "ABCD"[day % 4]
+
+    penned = allocate_dev_euis(2)
+    await farmer.post("/collars", {"collars": [{"dev_eui": each, "herd_id": "heifers"} for each in penned]})
+    moves = [
+        {"paddock_id": get_paddock(day), "activate_at": farmer.get_time(day).isoformat()}
+        for day in range(1, 366)
+    ]
+    await farmer.send("PUT", "/herds/heifers/plan", {"moves": moves})
+    row_count = await count_rows("versions")
+    for day, dev_eui in zip((0.3, 0.6), penned, strict=True):
+        await farmer.move("Pen", [dev_eui], until=farmer.get_time(day).isoformat())
+    assert await count_rows("versions") <= row_count + 2 * 33
+    last_move = (await farmer.get("/herds/heifers/plan"))["moves"][-1]
+    assert (last_move["progress"]["pending"], last_move["versions"]) == (5, [last_move["version"]])
+
+    for day in range(1, 35):
+        farmer.set_day(day)
+        assert await farmer.deliver(round_count=1) == [get_paddock(day)] * 5
+        await farmer.ranch.check_rollouts()
+    assert await count_rows("cohorts") == 2
+    for day in (150, 349, 365):  # No node has run for longer than the schedules reached.
+        farmer.set_day(day)
+        await farmer.ranch.check_rollouts()
+        assert await farmer.deliver() == [get_paddock(day)] * 5
+        assert (await farmer.get_herd())["readiness"] == "ready"

@@ -126,6 +126,8 @@ def _list_subjects(before: PlanState, after: PlanState) -> Iterator[_Subject]:
 def _list_missing_steps(
     herd: Herd, steps: Sequence[Step], others: Sequence[Step]
 ) -> list[tuple[float, str, str, str]]:
+    if steps == others:
+        return []
     present = {(step.starts_at, step.move.key) for step in others}
     return [
         (float(starts_at), herd.herd_id, move.fence_digest, move.edit_id)

@@ -3,6 +3,10 @@
 A version replaces, on the collar, every lower version that activates at the same time or later, and nothing
 else can withdraw one. So a collar keeps the versions of the steps before the first one that changes, and gets
 new ones from there on. The version that is due is always the highest one whose time has come.
+
+A collar that was penned or joined its herd late cannot share the herd's lower versions. It gets its own only
+for the next `MOVE_HORIZON` moves, and one more whenever a move becomes due. All such collars of a herd share
+those further versions, so they end up in one cohort (journal/pens-and-long-plans.md).
 """
 
 from collections import Counter, defaultdict
@@ -11,9 +15,9 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple
 
-from cuesta.domain.schedules import OVERTAKEN_MOVE_KEY, Schedule
+from cuesta.domain.schedules import MOVE_HORIZON, OVERTAKEN_MOVE_KEY, Schedule
 from cuesta.domain.state import Cohort, EditDraft, Herd, NewEdit, PlanState
-from cuesta.domain.timelines import Step, Timeline, list_live_keys
+from cuesta.domain.timelines import Step, Timeline, count_own_steps, list_live_keys
 
 # A pending move has a handover also for a collar that has missed up to this many moves before it.
 MISSED_MOVE_LIMIT = 16
@@ -51,7 +55,7 @@ class IssuedCohort:
     herd_key: str
     individual_moves: Timeline
     schedule: Schedule
-    edit_ids: Sequence[str]  # For each step.
+    edit_ids: Sequence[str]  # For each step, including those beyond `schedule`.
     collar_count: int
     changed_dev_euis: list[str]  # Those that had another cohort or other versions.
     has_new_due_version: bool  # For any of its collars.
@@ -85,6 +89,11 @@ class _Part:
     def is_unchanged(self) -> bool:
         return len(self.versions) == len(self.steps) and self.versions == self.cohort.schedule.versions
 
+    @property
+    def merge_key(self) -> tuple[str, object]:
+        """The herd's key, and a value that is equal for the parts that will have the same versions."""
+        return self.cohort.herd_key, (self.cohort.individual_moves, tuple(self.versions) or self.edit_ids[0])
+
     def list_unissued_steps(self) -> list[tuple[float, str]]:
         indexes = range(len(self.versions), len(self.steps))
         return [(self.steps[index].starts_at, self.edit_ids[index]) for index in indexes]
@@ -102,6 +111,7 @@ def issue_versions(
     _adopt_versions(
         [part for part in parts if part.cohort.dev_euis.isdisjoint(unserved_dev_euis)], version_floor
     )
+    _limit_to_horizon(parts)
     unissued = {step for part in parts for step in part.list_unissued_steps()}
     edits = list(after.new_edits)
     if removal_times := [time for time, edit_id in unissued if edit_id == removal_id]:
@@ -154,6 +164,8 @@ def _find_predecessors(before: PlanState, parts: Sequence[_Part]) -> dict[int, P
         pending_versions.update(zip(cohort.schedule.move_keys[1:], cohort.schedule.versions[1:], strict=True))
     collar_counts: Counter[tuple[int, Predecessor]] = Counter()
     for part in parts:
+        if part.versions[-1] <= before.last_version:
+            continue
         schedule = before.get_origin(part.cohort).schedule
         predecessors = [Predecessor(_get_origin_version(before, part), schedule.move_keys[0], None)]
         for version, ((_, move, _), (_, following, _)) in zip(
@@ -214,6 +226,20 @@ def _adopt_versions(parts: Sequence[_Part], version_floor: int) -> None:
         ):
             part.versions, part.has_adopted_versions = list(versions), True
             part.edit_ids = [step.move.edit_id for step in part.steps]
+
+
+def _limit_to_horizon(parts: Sequence[_Part]) -> None:
+    """Shorten the steps of all parts but those that will form the largest cohort that follows each herd."""
+    follower_counts: Counter[tuple[str, object]] = Counter()
+    for part in parts:
+        if not part.cohort.individual_moves:
+            follower_counts[part.merge_key] += len(part.cohort.dev_euis)
+    main_keys = {key[0]: key for key, _ in reversed(follower_counts.most_common())}
+    for part in parts:
+        if len(part.steps) > MOVE_HORIZON + 1 and part.merge_key != main_keys.get(part.cohort.herd_key):
+            # A further version is needed to replace those that the part has not kept.
+            needed_count = len(part.versions) + (len(part.versions) < len(part.cohort.schedule.versions))
+            part.steps = part.steps[: max(MOVE_HORIZON + 1, needed_count, count_own_steps(part.steps))]
 
 
 def _merge_parts(

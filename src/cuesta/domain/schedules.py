@@ -6,6 +6,9 @@ from typing import NamedTuple
 # How far a version may be above the ceiling to which a restore advances: a year of daily moves for 50 herds.
 VERSION_BURST = 20_000
 
+# A schedule has at least this many pending moves, unless the plan has fewer. A collar stores at most 31.
+MOVE_HORIZON = 32
+
 _UNKNOWN_MOVE_KEY = -1
 OVERTAKEN_MOVE_KEY = -2  # The collar holds a higher version of another database, so it can share no version.
 
@@ -19,7 +22,7 @@ def is_due(starts_at: float | None, plan_time: float) -> bool:
 
 
 class Schedule(NamedTuple):
-    """Parallel sequences, one item for each step. Version 0 is the state of a new collar: no fence."""
+    """Parallel sequences, one item for each of a plan's first steps. Version 0 has no fence."""
 
     versions: Sequence[int]
     start_times: Sequence[float]

@@ -8,7 +8,14 @@ from typing import Any, Literal, NamedTuple
 
 from cuesta.domain.errors import NotFoundError
 from cuesta.domain.schedules import Schedule
-from cuesta.domain.timelines import Step, Timeline, drop_ended_moves, drop_old_moves, list_steps
+from cuesta.domain.timelines import (
+    Step,
+    Timeline,
+    drop_ended_moves,
+    drop_old_moves,
+    list_herd_steps,
+    list_individual_steps,
+)
 from cuesta.protocol.fence import NO_FENCE, Fence
 
 EditKind = Literal["fence", "removal", "undo", "cancellation", "transit", "rejoin", "release"]
@@ -116,7 +123,11 @@ class PlanState:
     def list_herd_steps(self, herd: Herd, individual_moves: Timeline = ()) -> list[Step]:
         key = herd.key, individual_moves
         if key not in self._step_cache:
-            self._step_cache[key] = list_steps(herd.moves, individual_moves, self.now)
+            self._step_cache[key] = (
+                list_individual_steps(herd.moves, individual_moves, self.list_herd_steps(herd))
+                if individual_moves
+                else list_herd_steps(herd.moves, self.now)
+            )
         return self._step_cache[key]
 
     def derive_id(self, name: str) -> str:

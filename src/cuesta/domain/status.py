@@ -112,8 +112,8 @@ def get_herd_readiness(collar_states: Collection[Readiness], has_fence: bool) ->
 
 
 def get_delivery_state(facts: CollarFacts, version: int, is_due: bool) -> AssignmentState:
-    """Return the state of a `version` that is in the collar's schedule."""
-    if facts.confirmed_version == version:
+    """Return the state of a `version` that is in the collar's schedule, or of 0 for a move beyond it."""
+    if version and facts.confirmed_version == version:
         return "confirmed"
     # A collar stores moves in order, so it holds all that precede the highest one.
     is_stored = version == facts.stored_version or (version < facts.stored_version and not is_due)

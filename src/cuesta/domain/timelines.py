@@ -3,7 +3,8 @@
 import hashlib
 import math
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import compress, count
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from cuesta.protocol.fence import Fence
 
 UNDO_DEPTH = 10
 
+_is_individual = attrgetter("is_individual")
 _get_start_time = attrgetter("starts_at")
 
 
@@ -90,22 +92,32 @@ def find_individual_move(herd_moves: Timeline, individual_moves: Timeline, time:
     return move if move.key and time < _get_end_time(move, herd_moves) else None
 
 
-def list_steps(herd_moves: Timeline, individual_moves: Timeline, now: float) -> list[Step]:
-    """Return a collar's plan. The first step starts at `now`, and is the one that is due."""
-    if not individual_moves:
-        return [Step(max(move.starts_at, now), move) for move in list_live_moves(herd_moves, now)]
-    last = individual_moves[-1]
-    is_endless = last.ends_at is None and last.ends_after is None
-    visible_moves = list_due_moves(herd_moves, last.starts_at) if is_endless else herd_moves
-    times = {move.starts_at for move in visible_moves + individual_moves}
-    times.update(_get_end_time(move, herd_moves) for move in individual_moves)
+def list_herd_steps(herd_moves: Timeline, now: float) -> list[Step]:
+    """Return a herd's plan. The first step starts at `now`, and is the one that is due."""
+    return [Step(max(move.starts_at, now), move) for move in list_live_moves(herd_moves, now)]
+
+
+def list_individual_steps(
+    herd_moves: Timeline, individual_moves: Timeline, herd_steps: Sequence[Step]
+) -> list[Step]:
+    """Return the plan of a collar that has `individual_moves`. After those, it shares `herd_steps`."""
+    now = herd_steps[0].starts_at
+    times = {now, *(move.starts_at for move in individual_moves)}
+    times |= {_get_end_time(move, herd_moves) for move in individual_moves} - {math.inf}
+    shared_index = bisect_right(herd_steps, max(times), key=_get_start_time)
+    times.update(step.starts_at for step in herd_steps[:shared_index])
     steps: list[Step] = []
-    for time in [now, *sorted(time for time in times if now < time < math.inf)]:
+    for time in sorted(time for time in times if time >= now):
         individual_move = find_individual_move(herd_moves, individual_moves, time)
         move = individual_move or get_due_move(herd_moves, time)
         if not steps or steps[-1].move.key != move.key:
             steps.append(Step(time, move, individual_move is not None))
-    return steps
+    return steps if steps[-1].is_individual else [*steps, *herd_steps[shared_index:]]
+
+
+def count_own_steps(steps: Sequence[Step]) -> int:
+    """Count the steps up to and including the return to the herd after the last individual move."""
+    return max(compress(count(2), map(_is_individual, steps)), default=0)
 
 
 def drop_ended_moves(herd_moves: Timeline, individual_moves: Timeline, now: float) -> Timeline:

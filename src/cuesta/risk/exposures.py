@@ -6,13 +6,14 @@ not have them, so the moves that it leaves unchanged cost almost nothing.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cache
 from itertools import pairwise
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
 from cuesta.domain.state import Cohort, Herd, PlanState
-from cuesta.domain.timelines import NO_MOVE, Move, Step
+from cuesta.domain.timelines import NO_MOVE, Move, Step, count_own_steps
 
 # "land": the animals get the fence of a move. "walk": they reach a pending move from the one before it.
 # "arrival": they reach the due move from whatever their collars hold.
@@ -44,22 +45,28 @@ def list_exposures(plans: PlanState) -> list[Exposure]:
 
 def list_new_exposures(before: PlanState, after: PlanState) -> list[Exposure]:
     """Return the exposures of `after`, each reduced to the collars that did not have it in `before`."""
-    earlier: defaultdict[object, list[Exposure]] = defaultdict(list)
+    earlier_collars: defaultdict[object, set[frozenset[str]]] = defaultdict(set)
+    earlier_herd_keys: defaultdict[object, set[str]] = defaultdict(set)
     for exposure in list_exposures(before):
-        earlier[exposure.identity].append(exposure)
+        earlier_collars[exposure.identity].add(exposure.dev_euis)
+        if exposure.is_whole_herd:
+            earlier_herd_keys[exposure.identity].add(exposure.herd.key)
+    # Most moves of a plan have the same collars.
+    subtract_collars = cache(frozenset.difference)
+    unite_collars = cache(lambda identity: _unite_sets(list(earlier_collars[identity])))
     exposures = []
     for exposure in list_exposures(after):
-        herd, dev_euis, is_whole_herd = exposure.herd, exposure.dev_euis, exposure.is_whole_herd
+        herd, identity = exposure.herd, exposure.identity
         timeline_keys = [herd.key] if herd.key in before.herds else herd.source_keys[:1]
-        for other in earlier.get(exposure.identity, ()):
-            dev_euis = frozenset() if dev_euis is other.dev_euis else dev_euis - other.dev_euis
-            if other.is_whole_herd and other.herd.key in timeline_keys:
-                is_whole_herd = False
-        if is_whole_herd:
+        if exposure.is_whole_herd and earlier_herd_keys[identity].isdisjoint(timeline_keys):
             exposures.append(exposure)
-        elif dev_euis:
+        elif dev_euis := subtract_collars(exposure.dev_euis, unite_collars(identity)):
             exposures.append(exposure._replace(dev_euis=dev_euis, is_whole_herd=False))
     return exposures
+
+
+def _unite_sets(sets: Sequence[frozenset[str]]) -> frozenset[str]:
+    return sets[0] if len(sets) == 1 else frozenset().union(*sets)
 
 
 def _list_herd_exposures(plans: PlanState, herd: Herd, cohorts: Sequence[Cohort]) -> Iterator[Exposure]:
@@ -67,7 +74,7 @@ def _list_herd_exposures(plans: PlanState, herd: Herd, cohorts: Sequence[Cohort]
     followers: defaultdict[float, list[frozenset[str]]] = defaultdict(list)
     for cohort in cohorts:
         steps = plans.list_steps(cohort)
-        own_count = _count_own_steps(steps) if cohort.individual_moves else 0
+        own_count = count_own_steps(steps) if cohort.individual_moves else 0
         if cohort.restated_edit_id not in (None, steps[0].move.edit_id):
             # The collars get the due fence from an edit of their own, which can be urgent.
             restated_move = structs.replace(steps[0].move, edit_id=cohort.restated_edit_id)
@@ -79,14 +86,8 @@ def _list_herd_exposures(plans: PlanState, herd: Herd, cohorts: Sequence[Cohort]
     dev_euis: frozenset[str] = frozenset()
     for previous_move, step in _pair_steps(plans.list_herd_steps(herd)):
         if joining := followers.get(step.starts_at):
-            # A herd of one cohort keeps that cohort's set, which `list_new_exposures` compares by identity.
-            dev_euis = dev_euis.union(*joining) if dev_euis or len(joining) > 1 else joining[0]
+            dev_euis = dev_euis.union(*joining)
         yield from _list_step_exposures(step, previous_move, herd, dev_euis, is_whole_herd=True)
-
-
-def _count_own_steps(steps: Sequence[Step]) -> int:
-    """Return the number of steps up to the return to the herd after the last individual move."""
-    return max((index + 2 for index, step in enumerate(steps) if step.is_individual), default=0)
 
 
 def _pair_steps(steps: Sequence[Step]) -> Iterator[tuple[Move | None, Step]]:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from asyncpg import Record
 
+from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
@@ -28,7 +29,6 @@ from cuesta.storage.plans.holdings import fetch_possible_versions
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
-LOADED_MOVE_COUNT = 32  # More than a collar stores. Later moves are loaded as earlier ones become due.
 _PAGE_SIZE = 5000  # Reading or freeing a page blocks the event loop for a few milliseconds.
 
 _Versions = tuple[int, ...]
@@ -144,9 +144,7 @@ def _select_versions(row: Record, plan: CollarPlan) -> tuple[_Versions, _Version
     """Return the versions that a collar has yet to confirm and, if there are any, those that it holds."""
     if row["release_version"]:  # The collar is retired.
         return (row["release_version"],), ()
-    pending = tuple(
-        plan.versions[bisect_right(plan.versions, row["confirmed_version"]) : LOADED_MOVE_COUNT + 1]
-    )
+    pending = tuple(plan.versions[bisect_right(plan.versions, row["confirmed_version"]) : MOVE_HORIZON + 1])
     return pending, tuple(row["held_versions"]) if pending else ()
 
 

@@ -54,7 +54,8 @@ class Progress:
 
     def add(self, state: AssignmentState, version: int, collar_count: int) -> None:
         self.counts[state] += collar_count
-        self.versions.add(version)
+        if version:
+            self.versions.add(version)
 
 
 class EditStatus(NamedTuple):

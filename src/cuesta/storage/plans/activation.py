@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from cuesta.domain.schedules import Schedule
+from cuesta.domain.schedules import MOVE_HORIZON, Schedule
 from cuesta.storage.connection.database import Connection
 
 OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
@@ -22,15 +22,22 @@ _SET_NEXT_DUE_TIME = """
 """
 
 
-async def activate_due_moves(connection: Connection, ranch_id: str, plan_time: float, revision: int) -> None:
-    """Call this with the ranch's lock, before locking any collar."""
+async def activate_due_moves(
+    connection: Connection, ranch_id: str, plan_time: float, revision: int
+) -> set[str]:
+    """Return the keys of the herds in which a schedule has become shorter than the horizon.
+
+    Call this with the ranch's lock, before locking any collar.
+    """
     query = "SELECT cohort_id, herd_key, versions, start_times, move_keys FROM cohorts WHERE ranch_id = $1"
-    updates, due_versions = [], []
+    updates, due_versions, herd_keys = [], [], set()
     for cohort_id, herd_key, versions, start_times, move_keys in await connection.fetch(query, ranch_id):
         schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
         if schedule.versions[0] != versions[0]:
             updates.append((cohort_id, herd_key, revision, *schedule))
             due_versions += [version for version in versions[1:] if version <= schedule.versions[0]]
+        if len(schedule.versions) <= MOVE_HORIZON < len(versions):
+            herd_keys.add(herd_key)
     if updates:
         # All of them, because the transaction may go on to lock others, which must not be out of order.
         await connection.execute(
@@ -43,6 +50,7 @@ async def activate_due_moves(connection: Connection, ranch_id: str, plan_time: f
         )
         await start_rollouts(connection, edit_ids, min(update[4][0] for update in updates))
     await connection.execute(_SET_NEXT_DUE_TIME, ranch_id)
+    return herd_keys
 
 
 async def start_rollouts(connection: Connection, edit_ids: Collection[str], started_at: float) -> None:

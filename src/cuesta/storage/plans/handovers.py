@@ -8,7 +8,7 @@ from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Issue, issue_versions
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.plans.holdings import CollarHolding, fetch_holdings
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -28,10 +28,11 @@ async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState)
     )
 
 
-async def fetch_route_holdings(ranch: LockedRanch, issue: Issue) -> dict[str, Holding]:
-    """Return the holdings that `write_handovers` needs. Call this before writing the versions of `issue`."""
-    holdings = await fetch_holdings(ranch, [dev_eui for route in issue.routes for dev_eui in route.dev_euis])
-    return {dev_eui: each.holding for dev_eui, each in holdings.items()}
+async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> dict[str, CollarHolding]:
+    """Return the holdings of the collars whose versions change. Call this before writing `issue`."""
+    return await fetch_holdings(
+        ranch, [dev_eui for each in issue.cohorts for dev_eui in each.changed_dev_euis]
+    )
 
 
 async def write_handovers(

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
+from math import inf
 from typing import NamedTuple
 
 from cuesta.domain.state import Cohort, Herd, PlanState
@@ -17,6 +18,7 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 
 class _CohortPlan(NamedTuple):
     versions: Mapping[tuple[float, int], int]  # By the start time and the move key of each step.
+    horizon_at: float  # The herd's moves after this time apply to the cohort, but have no version yet.
     groups: Sequence[CollarGroup]
 
 
@@ -52,8 +54,8 @@ class HerdStatus:
     def count_progress(self, move: Move) -> Progress:
         """Count the collars to which the herd's due or pending `move` applies."""
         progress, step = Progress(), (max(move.starts_at, self.now), move.key)
-        for versions, groups in self.cohort_plans:
-            if (version := versions.get(step)) is not None:
+        for versions, horizon_at, groups in self.cohort_plans:
+            if (version := 0 if move.starts_at > horizon_at else versions.get(step)) is not None:
                 for group in groups:
                     state = get_delivery_state(group.facts, version, move.starts_at <= self.now)
                     progress.add(state, version, group.collar_count)
@@ -95,7 +97,8 @@ def _summarize_herd(
     for cohort, groups in members:
         steps, versions = state.list_steps(cohort), cohort.schedule.versions
         step_keys = ((step.starts_at, step.move.key) for step in steps)
-        plans.append(_CohortPlan(dict(zip(step_keys, versions, strict=True)), groups))
+        horizon_at = cohort.schedule.start_times[-1] if len(versions) < len(steps) else inf
+        plans.append(_CohortPlan(dict(zip(step_keys, versions, strict=False)), horizon_at, groups))
         for group in groups:
             count, facts = group.collar_count, group.facts
             readiness_counts[get_collar_readiness(facts, versions[0])] += count

@@ -43,24 +43,27 @@ _SELECT_REPORTS = f"""
 _SELECT_POSSIBLE_VERSIONS = f"""
     WITH ranges AS (
         SELECT p.cohort_id, greatest(first_version, since_version) AS first_version, last_version,
-            stored_version, array_agg(dev_eui) AS dev_euis
+            stored_version, p.cohort_id = c.cohort_id AS is_present, array_agg(dev_eui) AS dev_euis
         FROM unnest($2::text[], $3::integer[]) AS bounds (dev_eui, since_version)
-        CROSS JOIN LATERAL (SELECT stored_version FROM collars WHERE dev_eui = bounds.dev_eui OFFSET 0) AS c
+        CROSS JOIN LATERAL (
+            SELECT stored_version, cohort_id FROM collars WHERE dev_eui = bounds.dev_eui OFFSET 0
+        ) AS c
         CROSS JOIN LATERAL (
             SELECT cohort_id, first_version, last_version FROM periods
             WHERE dev_eui = bounds.dev_eui AND last_version >= since_version AND ranch_id || '' = $1 OFFSET 0
-        ) AS p GROUP BY 1, 2, 3, 4
+        ) AS p GROUP BY 1, 2, 3, 4, 5
     )
     SELECT dev_euis, ARRAY(
         WITH possible AS NOT MATERIALIZED (
-            SELECT version, coalesce(activate_at, 0) AS activate_at FROM versions
+            SELECT version, coalesce(activate_at, 0) AS activate_at, withdrawn_at FROM versions
             WHERE cohort_id = ranges.cohort_id AND version BETWEEN first_version AND last_version
                 AND (version >= stored_version OR withdrawn_at > coalesce(stored_at, 0))
         )
         (SELECT (version, 0::bigint) FROM possible WHERE activate_at <= plan_time
             ORDER BY version DESC LIMIT {_VERSION_LIMIT})
         UNION ALL
-        (SELECT (version, activate_at) FROM possible WHERE activate_at > plan_time
+        (SELECT (version, activate_at) FROM possible
+            WHERE activate_at > plan_time AND ($5 OR withdrawn_at < 'Infinity' OR is_present IS NOT TRUE)
             ORDER BY activate_at, version LIMIT {_VERSION_LIMIT})
     ) FROM ranges LEFT JOIN LATERAL (
         SELECT assigned_at AS stored_at FROM versions WHERE ranch_id = $1 AND version = stored_version LIMIT 1
@@ -87,16 +90,19 @@ class _Report(NamedTuple):
     has_entered: bool
 
 
-async def fetch_holdings(ranch: RanchSnapshot, dev_euis: Collection[str]) -> dict[str, CollarHolding]:
+async def fetch_holdings(
+    ranch: RanchSnapshot, dev_euis: Collection[str], *, with_plan: bool = True
+) -> dict[str, CollarHolding]:
     """Return, by DevEUI, what those of `dev_euis` that belong to the ranch hold, and where they last were.
 
     Call this before writing an operation's versions, which would otherwise count as unconfirmed.
+    Unless `with_plan`, the scheduled fences omit the versions that are still in a collar's schedule.
     """
     rows = await ranch.connection.fetch(_SELECT_REPORTS, ranch.ranch_id, dev_euis) if dev_euis else []
     reports = {row[0]: _Report._make(row[3:]) for row in rows}
     since_versions = {dev_eui: report.oldest_version for dev_eui, report in reports.items()}
     possible = await fetch_possible_versions(
-        ranch.connection, ranch.ranch_id, since_versions, ranch.plan_time
+        ranch.connection, ranch.ranch_id, since_versions, ranch.plan_time, with_plan=with_plan
     )
     numbers = {each.version for versions in set(possible.values()) for each in versions}
     numbers.update(since_versions.values(), (report.active_version for report in reports.values()))
@@ -111,13 +117,23 @@ async def fetch_holdings(ranch: RanchSnapshot, dev_euis: Collection[str]) -> dic
 
 
 async def fetch_possible_versions(
-    connection: Connection, ranch_id: str, since_versions: Mapping[str, int], now: float = 0
+    connection: Connection,
+    ranch_id: str,
+    since_versions: Mapping[str, int],
+    now: float = 0,
+    *,
+    with_plan: bool = True,
 ) -> dict[str, frozenset[PossibleVersion]]:
     """Return the versions that each collar can hold or still activate, from its `since_versions` on."""
     if not since_versions:
         return {}
     rows = await connection.fetch(
-        _SELECT_POSSIBLE_VERSIONS, ranch_id, list(since_versions), list(since_versions.values()), now
+        _SELECT_POSSIBLE_VERSIONS,
+        ranch_id,
+        list(since_versions),
+        list(since_versions.values()),
+        now,
+        with_plan,
     )
     row_indexes: defaultdict[str, tuple[int, ...]] = defaultdict(tuple)
     for index, (dev_euis, _) in enumerate(rows):

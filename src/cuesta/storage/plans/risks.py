@@ -1,6 +1,6 @@
 """Loads what the assessment of risk needs, and runs it."""
 
-from collections.abc import Collection, Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -16,7 +16,7 @@ from cuesta.risk.warnings import Finding, MoveReference
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit, fetch_edits
 from cuesta.storage.plans.change_records import fetch_patches
-from cuesta.storage.plans.holdings import fetch_holdings
+from cuesta.storage.plans.holdings import CollarHolding, fetch_holdings
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.ranch_maps import load_ranch_map
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -31,10 +31,14 @@ class StandingRisks(NamedTuple):
 
 
 async def assess_operation(
-    ranch: RanchSnapshot, before: PlanState, after: PlanState, new_edits: Iterable[Edit]
+    ranch: RanchSnapshot,
+    before: PlanState,
+    after: PlanState,
+    new_edits: Iterable[Edit],
+    holdings: Mapping[str, CollarHolding],
 ) -> list[Finding]:
-    """Return the new risks. Call this before `after` and `new_edits` are written."""
-    circumstances = await _load_circumstances(ranch, before, after, new_edits)
+    """Return the new risks. `holdings` must include each collar whose plan changes."""
+    circumstances = await _load_circumstances(ranch, before, after, new_edits, holdings)
     # An emergency release leaves no fence, so it never waits for a large map.
     has_fence = any(move.fence_digest for move in _list_moves(after))
     ranch_map = await load_ranch_map(ranch) if has_fence else RanchMap()
@@ -47,7 +51,7 @@ async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
     plans = await load_plans(ranch)
-    circumstances = await _load_circumstances(ranch, plans, plans)
+    circumstances = await _load_present_circumstances(ranch, plans)
     return await compute_in_transaction(
         ranch.connection, assess_features, plans, saved_features, deleted_paddock_ids, circumstances
     )
@@ -56,7 +60,7 @@ async def assess_map_change(
 async def assess_herds(ranch: RanchSnapshot, herd_ids: Collection[str]) -> dict[str, StandingRisks]:
     """Return the risks that last, by herd id."""
     plans = await load_plans(ranch, herd_ids)
-    circumstances = await _load_circumstances(ranch, plans, plans)
+    circumstances = await _load_present_circumstances(ranch, plans)
     ranch_map = await load_ranch_map(ranch)
     risks = {herd_id: StandingRisks([], []) for herd_id in herd_ids}
     for finding in await compute_in_transaction(
@@ -69,12 +73,19 @@ async def assess_herds(ranch: RanchSnapshot, herd_ids: Collection[str]) -> dict[
     return risks
 
 
+async def _load_present_circumstances(ranch: RanchSnapshot, plans: PlanState) -> Circumstances:
+    dev_euis = [dev_eui for cohort in plans.cohorts for dev_eui in cohort.dev_euis]
+    holdings = await fetch_holdings(ranch, dev_euis, with_plan=False)
+    return await _load_circumstances(ranch, plans, plans, (), holdings)
+
+
 async def _load_circumstances(
-    ranch: RanchSnapshot, before: PlanState, after: PlanState, new_edits: Iterable[Edit] = ()
+    ranch: RanchSnapshot,
+    before: PlanState,
+    after: PlanState,
+    new_edits: Iterable[Edit],
+    holdings: Mapping[str, CollarHolding],
 ) -> Circumstances:
-    holdings = await fetch_holdings(
-        ranch, [dev_eui for cohort in after.cohorts for dev_eui in cohort.dev_euis]
-    )
     suspended_moves: dict[str, list[Move]] = {}
     if release_ids := list_release_ids(before):
         with suppress(HistoryUnavailableError):

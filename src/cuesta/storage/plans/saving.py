@@ -1,7 +1,7 @@
 """Saves the result of any operation on plans."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from typing import get_args
 
@@ -26,7 +26,9 @@ from cuesta.storage.plans.change_records import (
     insert_change,
 )
 from cuesta.storage.plans.edit_warnings import attach_warnings, list_draft_findings, list_loss_findings
-from cuesta.storage.plans.handovers import prepare_issue
+from cuesta.storage.plans.handovers import fetch_affected_holdings, prepare_issue
+from cuesta.storage.plans.holdings import CollarHolding
+from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.restored_fences import RestoredFenceError, list_reverted_collars
 from cuesta.storage.plans.retired_collars import update_retired_collars
@@ -68,14 +70,15 @@ async def save_change(
     if _needs_admission(kind, change_set):
         await check_queue(ranch, before, issue, is_urgent)
 
-    findings = [*await assess_operation(ranch, before, after, edits), *list_draft_findings(edits)]
+    holdings = await fetch_affected_holdings(ranch, issue)
+    findings = [*await assess_operation(ranch, before, after, edits, holdings), *list_draft_findings(edits)]
     findings += await update_retired_collars(ranch, kind, before, after, edits)
     if is_edit:
         findings += list_loss_findings(change_set, edits[0].herd_id, known_edits, reverted_dev_euis)
     edits = attach_warnings(edits, findings, is_plan=kind == "plan")
 
-    dropped_ids = {move.edit_id for move in change_set.dropped_moves}
-    previous_fences = await _write_issue(ranch, before, issue, edits, dropped_ids)
+    previous_fences = await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=not is_urgent)
+    await _start_rollouts(ranch, issue, {move.edit_id for move in change_set.dropped_moves})
     edits = [replace(edit, previous_fence=previous_fences.get(edit.version)) for edit in edits]
     summary = structs.replace(
         details or ChangeSummary(),
@@ -93,25 +96,51 @@ async def save_change(
     return outcome
 
 
-async def save_reissue(ranch: LockedRanch, before: PlanState, after: PlanState) -> None:
+async def save_reissue(
+    ranch: LockedRanch, before: PlanState, after: PlanState, *, is_rate_limited: bool = True
+) -> None:
     """Save a state that differs from `before` only in the versions that collars need."""
     issue = await prepare_issue(ranch, before, after)
-    await _write_issue(ranch, before, issue, _build_edits(after, issue, SYSTEM_AUTHOR, {}), set())
+    edits, holdings = (
+        _build_edits(after, issue, SYSTEM_AUTHOR, {}),
+        await fetch_affected_holdings(ranch, issue),
+    )
+    await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=is_rate_limited)
+    await _start_rollouts(ranch, issue, set())
+
+
+async def extend_schedules(ranch: LockedRanch, herd_keys: Collection[str]) -> None:
+    """Issue the versions that have come within the horizon of the cohorts of `herd_keys`."""
+    query = "SELECT array_agg(herd_id) FROM herds WHERE herd_key = ANY ($1)"
+    plans = await load_plans(ranch, await ranch.connection.fetchval(query, herd_keys))
+    # Every request on the ranch waits for this, so nothing may refuse it.
+    await save_reissue(ranch, plans, plans, is_rate_limited=False)
 
 
 async def _write_issue(
-    ranch: LockedRanch, before: PlanState, issue: Issue, edits: list[Edit], dropped_edit_ids: set[str]
+    ranch: LockedRanch,
+    before: PlanState,
+    issue: Issue,
+    edits: list[Edit],
+    holdings: Mapping[str, CollarHolding],
+    *,
+    is_rate_limited: bool,
 ) -> dict[int, Fence]:
     """Return the previous fence of each new version that has a handover."""
     await insert_edits(ranch, edits)
-    previous_fences = await write_plans(ranch, before, issue)
+    previous_fences = await write_plans(
+        ranch, before, issue, {dev_eui: each.holding for dev_eui, each in holdings.items()}
+    )
     if issue.last_version > before.last_version:
-        await allocate_versions(ranch, issue.last_version, not any(edit.urgent for edit in edits))
+        await allocate_versions(ranch, issue.last_version, is_rate_limited)
+    return previous_fences
+
+
+async def _start_rollouts(ranch: LockedRanch, issue: Issue, dropped_edit_ids: set[str]) -> None:
     # The rollout of an edit that no collar has any more ends at once, with its event.
     edit_ids = dropped_edit_ids.difference(*(cohort.edit_ids for cohort in issue.cohorts))
     edit_ids.update(cohort.edit_ids[0] for cohort in issue.cohorts if cohort.has_new_due_version)
-    await start_rollouts(ranch.connection, edit_ids, before.now)
-    return previous_fences
+    await start_rollouts(ranch.connection, edit_ids, ranch.plan_time)
 
 
 def _build_edits(state: PlanState, issue: Issue, author: str, sources: Mapping[str, Edit]) -> list[Edit]:

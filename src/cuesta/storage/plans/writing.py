@@ -1,14 +1,15 @@
 """Writes the herds, cohorts, versions and collars that an operation has changed."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
+from cuesta.domain.holdings import Holding
 from cuesta.domain.issuing import Issue, IssuedCohort, NewVersion
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import list_pending_moves
 from cuesta.protocol.fence import Fence
 from cuesta.storage.collars.periods import update_periods
 from cuesta.storage.collars.rows import lock_collars
-from cuesta.storage.plans.handovers import fetch_route_holdings, write_handovers
+from cuesta.storage.plans.handovers import write_handovers
 from cuesta.storage.ranches.transactions import LockedRanch
 
 _UPSERT_HERD = """
@@ -64,10 +65,11 @@ _UPDATE_COLLARS = """
 """
 
 
-async def write_plans(ranch: LockedRanch, before: PlanState, issue: Issue) -> dict[int, Fence]:
+async def write_plans(
+    ranch: LockedRanch, before: PlanState, issue: Issue, holdings: Mapping[str, Holding]
+) -> dict[int, Fence]:
     """Return the handovers that were chosen anew, as the previous fence of each version."""
     await _write_herds(ranch, before, issue)
-    holdings = await fetch_route_holdings(ranch, issue)
     versions = await _write_cohorts(ranch, before, issue)
     fences = await write_handovers(ranch, issue, versions, holdings)
     if cohorts := [cohort for cohort in issue.cohorts if cohort.changed_dev_euis]:

@@ -65,9 +65,14 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
     )
     if row is None:
         raise RanchNotFoundError(ranch_id)
-    if row["has_due_moves"]:
-        await activate_due_moves(connection, ranch_id, row["plan_time"], row["revision"])
-    return LockedRanch(connection, ranch_id, now, *row[:4])
+    ranch = LockedRanch(connection, ranch_id, now, *row[:4])
+    if row["has_due_moves"] and (
+        herd_keys := await activate_due_moves(connection, ranch_id, ranch.plan_time, ranch.revision)
+    ):
+        from cuesta.storage.plans.saving import extend_schedules  # That module imports this one.
+
+        await extend_schedules(ranch, herd_keys)
+    return ranch
 
 
 @asynccontextmanager
