@@ -4,6 +4,7 @@ import asyncio
 from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
+from tests.model.containment import check_herd_counts, check_shown_containment, visit_roads
 from tests.model.invariants import CONTACT_WRITE_DELAY_S, VERSION_FIELDS, check_ranch, get_readiness
 from tests.model.stored_moves import check_stored_handovers, check_stored_moves
 from tests.model.world import SHAPES
@@ -34,11 +35,14 @@ def _check_convergence(world, ranch, name):
         check_stored_moves(world, model, name, max(times_s, default=0))
         check_stored_handovers(world, model, name)
         device.has_undetected_fault = False
+        device.is_off_plan &= bool(flash.open_fences)
+    check_shown_containment(device, collar)
 
 
 async def converge(world):
-    """Exchange frames until every collar enforces its due fence, stores its next move, and is shown so."""
+    """Exchange frames until each collar in coverage has its due fence and next move, and is shown so."""
     names = [name for ranch in world.ranches for name in ranch.model.collars]
+    names = covered_names = [name for name in names if world.devices[name].is_in_coverage]
     for round_count, interval_s in enumerate(CONVERGENCE_INTERVALS_S, start=1):
         await world.exchange_frames(names, interval_s)
         if round_count % _ROUNDS_PER_READ:
@@ -48,11 +52,16 @@ async def converge(world):
         errors = {}
         for ranch in world.ranches:
             await check_ranch(world, ranch)
-            for name in ranch.collars:
+            for name in filter(ranch.collars.__contains__, covered_names):
                 try:
                     _check_convergence(world, ranch, name)
                 except MismatchError as error:
                     errors[name] = error
         if not (names := list(errors)):
-            return
-    raise errors[names[0]]
+            break
+    else:
+        raise errors[names[0]]
+    for ranch in world.ranches:
+        await check_ranch(world, ranch)
+        check_herd_counts(world, ranch)
+    await visit_roads(world)

@@ -1,29 +1,61 @@
 """Reference collars behind a network server that has no radio model."""
 
+from math import inf
+from typing import NamedTuple
+
+from cuesta.checker.containment.observations import Observation
+from cuesta.checker.containment.reports import ReportLog
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES, Capabilities
+from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES, Capabilities
 from cuesta.protocol.collar import Collar
+from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.fragment import PORT
+from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
+from cuesta.protocol.report import decode_report
 from cuesta.simulator.run.recorder import convert_to_geojson
+from cuesta.simulator.world.animal_monitor import ReportReader, get_containment
 from cuesta.simulator.world.mac import ApplicationPayload
-from cuesta.simulator.world.messages import QueueResponse
+from cuesta.simulator.world.messages import QueueResponse, ReportedState
 from cuesta.simulator.world.network_server import tts_messages
 from cuesta.simulator.world.network_server.frames import DataFrame
-from tests.support.fences import CENTER
+from tests.model.animals import GRAZING_POINTS
 
 COLLAR_NAMES = tuple(f"c{index}" for index in range(9))
-_CAPABILITIES = (None, REFERENCE_CAPABILITIES, Capabilities(plan_size=2), REFERENCE_CAPABILITIES)
+FIRMWARES = {
+    "protocol 1": None,
+    "no handover": Capabilities(plan_size=2),
+    "reference": REFERENCE_CAPABILITIES,
+    "groups": GROUP_CAPABILITIES,
+}
+_DEFAULT_FIRMWARES = ("protocol 1", "reference", "no handover", "groups", "reference")
 _CHANNEL = Channel(868_100_000, DataRate(7, 125_000))
 _AIRTIME_S = 0.08
 
 
+class Uplink(NamedTuple):
+    frame: DataFrame
+    report: ReportedState
+    sent_s: int
+    clock_error_s: int  # Of the network server's timestamp.
+
+
 class Device:
     def __init__(self, index, dev_eui, key):
-        self.firmware = Collar(dev_eui, key, _CAPABILITIES[index % len(_CAPABILITIES)])
         self.dev_eui, self.key = dev_eui, key
+        self.install_firmware(_DEFAULT_FIRMWARES[index % len(_DEFAULT_FIRMWARES)])
+        self.position = GRAZING_POINTS["A"]  # The animal's true position, which every fix equals.
         self.geometries = {0: None}  # Of all versions that it has enforced.
-        self.delivered_frames = []
+        self.enforcements = [(0, 0)]  # The time of each activation, and its version.
+        self.delivered_uplinks = []
+        self.latest_uplink = None
+        self.is_in_coverage = True
+        self.is_off_plan = False
+        self.has_sent_partial_report = False
+        self.reset_reports(event_sequence=0)
+        self.may_continue_escape = False
+        self._fix_error_m = (MIN_FIX_ERROR_M, MAX_FIX_ERROR_M)[index % 2]
+        self._report_reader = ReportReader()
         self.max_report_bytes = 51
         self.faults = set()  # The flags that its faults so far can cause.
         self.has_undetected_fault = False  # The backend cannot know yet what this collar enforces.
@@ -38,21 +70,57 @@ class Device:
         self.faults.update(flags)
         self.has_undetected_fault = True
 
-    def advance_time(self, now):
-        self.firmware.advance_time(now)
-        self.geometries[self.firmware.flash.active.version] = self.geometry
+    def install_firmware(self, name):
+        self.firmware = Collar(self.dev_eui, self.key, FIRMWARES[name])
+
+    def reset_reports(self, event_sequence):
+        """Start anew, because the backend may have lost what it knew. Earlier events no longer count."""
+        self.reports, self.event_sequence = ReportLog(), event_sequence
+        self.is_reported_escaped, self.may_continue_escape = False, True
+
+    def advance_time(self, epoch, time_s):
+        self.firmware.advance_time(epoch + time_s)
+        version = self.firmware.flash.active.version
+        self.geometries[version] = self.geometry
+        if version != self.enforcements[-1][1]:
+            self.enforcements.append((time_s, version))
+
+    def get_next_activation_s(self, epoch):
+        moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
+        return moves[0].activate_at - offset_s - epoch if moves and offset_s is not None else inf
+
+    def get_enforced_version(self, time_s):
+        return next(version for start_s, version in reversed(self.enforcements) if start_s <= time_s)
+
+    def take_fix(self):
+        self.firmware.enforcer.fix_error_m = self._fix_error_m
+        return self.firmware.observe_position(self.position)
+
+    def build_observation(self, time_s):
+        flash = self.firmware.flash
+        return Observation(
+            time_s=time_s,
+            position=convert_to_degrees(self.position),
+            containment=get_containment(self.firmware),
+            version=flash.active.version,
+            geometry=self.geometry,
+            open_geometries=tuple(convert_to_geojson(item.fence) for item in flash.open_fences),
+            supports_handover=self.firmware.capabilities.handover,
+            is_off_plan=self.is_off_plan,
+        )
 
     def reboot(self):
         self.firmware.reboot()
         self._session_number, self._frame_counter = self._session_number + 1, 0
 
-    def build_frame(self):
-        """The animal stands at the centre of the fence that its collar enforces."""
-        [corners] = self.firmware.flash.active.fence.rings[:1] or [[CENTER]]
-        position = tuple(sum(values) // len(corners) for values in zip(*corners, strict=True))
+    def build_uplink(self, time_s, clock_error_s):
         self._frame_counter += 1
-        payload = ApplicationPayload(PORT, self.firmware.build_report(position, 90, self.max_report_bytes))
-        return DataFrame(self._session_number, self._frame_counter, payload)
+        data = self.firmware.build_report(self.position, 90, self.max_report_bytes)
+        frame = DataFrame(self._session_number, self._frame_counter, ApplicationPayload(PORT, data))
+        self.latest_uplink = Uplink(
+            frame, self._report_reader.read_report(decode_report(data)), time_s, clock_error_s
+        )
+        return self.latest_uplink
 
     def encode_uplink(self, ranch_id, frame, timestamp):
         receptions = [tts_messages.RxMetadata({"gateway_id": f"{ranch_id}-{self.dev_eui[-1]}"}, -80, snr=10)]

@@ -16,7 +16,8 @@ from cuesta.checker.model.comparison import (
 from cuesta.checker.model.state import RefusalError, UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.client.transport import Request
-from cuesta.simulator.operations.translation import get_geometry
+from cuesta.simulator.operations.translation import get_geometry, parse_warnings
+from tests.model.containment import check_needless_warnings
 from tests.model.world import SHAPES
 
 
@@ -150,7 +151,9 @@ class Farmers:
         for step, reply in pairs:
             models.append(self._check_reply(ranch, models[-1], step, reply))
         for (step, reply), model in zip(pairs, models[1:], strict=True):
-            world.set_model(ranch, model)
+            warnings = parse_warnings(reply.json, world.epoch)
+            check_needless_warnings(world, ranch, model, step.operation, warnings)
+            world.record_change(ranch, model, reply.json)
             world.counts[f"{type(step.operation).__name__} {reply.refusal or 'saved'}"] += 1
             world.counts["operations"] += 1
             self._change_times_s[step.operation.label] = world.now_s - world.backend_lag_s

@@ -1,6 +1,7 @@
 """Steps that are not a farmer's: time, uplinks, collar faults and database maintenance."""
 
 import asyncio
+from copy import deepcopy
 from dataclasses import replace
 
 from cuesta.checker.model.comparison import MismatchError, require_equal
@@ -20,12 +21,6 @@ class Faults:
         self._database_url = cluster.database.url
         self._backup_path = cluster.config.data_directory / "backup.zip"
         self._backup = self._backup_versions = None
-
-    def _get_active_ranch(self, name):
-        ranch = self.world.find_ranch(name)
-        if ranch is None or name not in ranch.model.collars:
-            raise UnspecifiedError(f"collar {name} is not active")
-        return ranch
 
     async def advance_time(self, step):
         self.world.advance_time(step.duration_s)
@@ -55,6 +50,15 @@ class Faults:
         for _ in range(step.round_count):
             await self.world.exchange_frames(step.dev_euis, 30, step.loss_probability)
 
+    async def install_firmware(self, step):
+        for name in step.dev_euis:
+            if not self.world.devices[name].latest_uplink:
+                self.world.devices[name].install_firmware(step.firmware)
+
+    async def set_coverage(self, step):
+        for name, device in self.world.devices.items():
+            device.is_in_coverage = name not in step.excluded_dev_euis
+
     async def erase_storage(self, step):
         device = self.world.devices[step.dev_eui]
         device.firmware.erase_storage()
@@ -66,9 +70,10 @@ class Faults:
 
     async def limit_reports(self, step):
         self.world.devices[step.dev_eui].max_report_bytes = step.max_bytes
+        self.world.devices[step.dev_eui].has_sent_partial_report = True
 
     async def set_collar_clock(self, step):
-        ranch, device = self._get_active_ranch(step.dev_eui), self.world.devices[step.dev_eui]
+        ranch, device = self.world.get_active_ranch(step.dev_eui), self.world.devices[step.dev_eui]
         if step.offset_s is None and not device.firmware.is_protocol_2:
             raise UnspecifiedError("a protocol 1 collar always has a time")
         device.firmware.clock_offset_s = step.offset_s
@@ -78,10 +83,11 @@ class Faults:
             )
         else:
             device.add_fault("wrong_clock", "no_valid_time")
+            device.is_off_plan |= step.offset_s is not None
 
     async def mistype_key(self, step):
         world, path = self.world, f"/collars/{step.dev_eui}"
-        ranch, device = self._get_active_ranch(step.dev_eui), world.devices[step.dev_eui]
+        ranch, device = self.world.get_active_ranch(step.dev_eui), world.devices[step.dev_eui]
         device.faults.add("key_mismatch")
         await world.require_success(
             ranch, "PATCH", path, {"key": device.key[::-1].hex(), "confirm_key_change": True}
@@ -94,11 +100,12 @@ class Faults:
 
     async def replay_uplink(self, step):
         world, name = self.world, step.dev_eui
-        ranch, device = self._get_active_ranch(name), world.devices[name]
-        if not (frames := device.delivered_frames):
+        ranch, device = self.world.get_active_ranch(name), world.devices[name]
+        if not (uplinks := device.delivered_uplinks):
             raise UnspecifiedError(f"collar {name} has sent no uplink")
         before = ranch.collars[name]
-        await world.send_uplink(name, frames[step.index % len(frames)], step.offset_s)
+        for uplink in uplinks[step.index % len(uplinks) :][: step.count]:
+            await world.post_uplink(name, uplink, world.now_s + world.network_offset_s + step.offset_s)
         await check_ranch(world, ranch)
         if before["status"] == "synced" and not (
             device.has_undetected_fault or world.has_restored_fence(before)
@@ -118,7 +125,10 @@ class Faults:
     async def write_backup(self, _):
         async with Database(self._database_url) as database:
             await write_backup(database, self._backup_path)
-        self._backup = [(ranch.model, ranch.snapshots) for ranch in self.world.ranches]
+        self._backup = [
+            (ranch.model, ranch.snapshots, deepcopy(ranch.judge), list(ranch.escapes))
+            for ranch in self.world.ranches
+        ]
         self._backup_versions = dict.fromkeys(self.world.devices, 0)
         for ranch in self.world.ranches:
             await check_ranch(self.world, ranch)
@@ -132,10 +142,14 @@ class Faults:
             await restore_backup(database, self._backup_path, replace=True)
             [[world.version_floor]] = await database.fetch("SELECT version_floor FROM installation")
         await asyncio.sleep(_RELOAD_DELAY_S)
-        for ranch, (model, snapshots) in zip(world.ranches, self._backup, strict=True):
+        for ranch, (model, snapshots, judge, escapes) in zip(world.ranches, self._backup, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))
             ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
             ranch.restored_change_count = len(model.changes)
+            ranch.judge, ranch.escapes, ranch.events = deepcopy(judge), list(escapes), []
+            await world.reset_reports(ranch, model.collars)
+        for device in world.devices.values():
+            device.is_off_plan = True
         world.advance_time(1)
         world.backup_versions, world.warned_names = dict(self._backup_versions), set()
         for device in world.devices.values():

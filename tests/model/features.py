@@ -1,13 +1,14 @@
 """Steps that are not an operation on one ranch's plans: transfers, paddocks and hazards."""
 
+from cuesta.checker.containment.land import compute_distance_m
 from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import check_change_set, require_equal
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.protocol.fence import convert_to_degrees
-from cuesta.simulator.operations.shapes import get_center
-from tests.model.world import SHAPES
-from tests.support.fences import CENTER
+from cuesta.simulator.operations.translation import parse_warnings
+from tests.model.animals import ROAD_POINTS
+from tests.model.world import ROADS, SHAPES
 
 
 async def transfer_collar(world, step):
@@ -37,7 +38,7 @@ async def transfer_collar(world, step):
             (target, target_model, "changes"),
         ):
             check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
-            world.set_model(ranch, model)
+            world.record_change(ranch, model, reply.json)
         world.devices[name].faults.add("unknown_version")  # Its versions are the former ranch's.
 
 
@@ -62,12 +63,18 @@ async def save_paddock(world, step):
 
 
 async def save_hazard(world, step):
-    """A hazard at a shape's centre meets every due and pending fence that has this shape."""
-    ranch = world.ranches[0]
-    model = ranch.model
-    point = {"type": "Point", "coordinates": convert_to_degrees(get_center(CENTER, step.shape))}
-    saved = await world.require_success(ranch, "PUT", "/hazards/well", {"name": "Well", "geometry": point})
+    """A road meets every due and pending fence that contains its centre."""
+    ranch, geometry = world.ranches[0], None if step.is_deletion else ROADS[step.name]
+    if step.is_deletion and step.name not in ranch.judge.hazards:
+        raise UnspecifiedError(f"hazard {step.name} does not exist")
+    reply = await world.send_request(ranch.translator.build_hazard_request(step.name, geometry))
+    require_equal("refusal of a hazard", step.name, reply.refusal, None)
     world.counts["operations"] += 1
+    model, saved, center = ranch.model, reply.json, convert_to_degrees(ROAD_POINTS[step.name])
+    ranch.judge.record_hazard(step.name, geometry)
+    ranch.judge.record_warnings(model, parse_warnings(saved, world.epoch))
+    if step.is_deletion:
+        return
     listed = {
         (move["herd_id"], move["activate_at"] and ranch.translator.parse_time(move["activate_at"]))
         for move in saved["conflicting_moves"]
@@ -76,6 +83,6 @@ async def save_hazard(world, step):
         (model.get_herd_id(collar), move.time_s if move.time_s > model.now_s else None)
         for collar in model.collars.values()
         for move in (model.get_due_move(collar, model.now_s), *model.list_future_moves(collar))
-        if step.shape in move.fence
+        if any(not compute_distance_m(center, SHAPES[shape]) for shape in move.fence)
     }
     require_equal("conflicting_moves", "the hazard", listed & expected, expected)

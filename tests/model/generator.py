@@ -4,9 +4,10 @@ from random import Random
 
 from cuesta.checker.model import operations
 from cuesta.simulator.operations.generator import HERD_IDS, OperationGenerator
-from cuesta.simulator.operations.shapes import SHAPE_NAMES
+from cuesta.simulator.operations.shapes import ROAD_NAMES, SHAPE_NAMES
 from tests.model import steps
-from tests.model.devices import COLLAR_NAMES
+from tests.model.animals import DESTINATIONS
+from tests.model.devices import COLLAR_NAMES, FIRMWARES
 from tests.model.world import AUTHORS
 
 ANIMAL_IDS = tuple(f"ES{index}" for index in range(12))
@@ -28,6 +29,8 @@ class StepGenerator:
         # In some sequences faults are frequent, and concern few collars, so that they combine.
         fault_factor = stream.choice((1, 1, 1, 5))
         faulty_names = COLLAR_NAMES if fault_factor == 1 else stream.sample(COLLAR_NAMES[:5], 2)
+        # In some, collars keep up with the farmers, so that operations meet transfers and handovers.
+        radio_factor = stream.choice((1, 4))
         choose, draw_name = stream.choice, lambda: stream.choice(faulty_names)
         optional_weights = {
             self._draw_concurrent_operations: 5,
@@ -36,7 +39,10 @@ class StepGenerator:
             self._draw_collar_removal: 3,
             self._draw_transfer: 2,
             self._draw_paddock: 3,
-            lambda: steps.SaveHazard(choose(SHAPE_NAMES)): 1,
+            lambda: steps.SaveHazard(choose(ROAD_NAMES), stream.random() < 0.2): 8,
+            lambda: steps.WalkAnimals(self._draw_names(), choose([None, choose(list(DESTINATIONS))])): 5,
+            lambda: steps.EscapeFence(draw_name(), stream.random() < 0.6, stream.random() < 0.4): 4,
+            lambda: steps.SetCoverage(self._draw_names()[: choose((0, 1, 3))]): 3,
         }
         fault_weights = {
             lambda: steps.StepBackendClock(choose((1, 600, 7200))): 1,
@@ -46,7 +52,9 @@ class StepGenerator:
             lambda: steps.LimitReports(draw_name(), choose((11, 11, 51))): 0.5,
             lambda: steps.SetCollarClock(draw_name(), choose((0, 0, None, 120, 3600, -3600, 345_600))): 2,
             lambda: steps.MistypeKey(draw_name()): 0.5,
-            lambda: steps.ReplayUplink(draw_name(), stream.randint(-20, 20), choose((0, 48, 600))): 3,
+            lambda: steps.ReplayUplink(
+                draw_name(), stream.randint(-20, 20), choose((0, 48, 600)), choose((1, 1, 3))
+            ): 3,
             lambda: steps.PruneHistory(choose((60, 3600, 86_400))): 1,
             lambda: choose((steps.WriteBackup(), steps.RestoreBackup())): 2,
         }
@@ -56,10 +64,18 @@ class StepGenerator:
             **{draw: weight for draw, weight in optional_weights.items() if stream.random() < 0.6},
             self._draw_operation: 70,
             lambda: steps.AdvanceTime(choose((600, 1800, 1800, 3600, 3600, 100_000))): 7,
-            self._draw_exchange: 6 * fault_factor,
-            steps.Converge: 3,
+            self._draw_exchange: 6 * max(fault_factor, radio_factor),
+            steps.Converge: 3 * radio_factor,
+            steps.VisitRoads: 3,
             self._draw_proof: 4,
         }
+
+    def draw_firmwares(self):
+        """Most collars have the same firmware, so that a herd is often uniform."""
+        stream = self._stream
+        yield steps.InstallFirmware(COLLAR_NAMES, stream.choice(("reference", "groups")))
+        for name in stream.sample(COLLAR_NAMES, stream.choice((0, 3, 9))):
+            yield steps.InstallFirmware((name,), stream.choice(list(FIRMWARES)))
 
     def draw_step(self):
         return self._stream.choices(list(self._weights), list(self._weights.values()))[0]()
@@ -120,9 +136,11 @@ class StepGenerator:
         paddock_id, shape = stream.choice(("river", "hill")), stream.choice([*SHAPE_NAMES, None])
         return steps.SavePaddock(paddock_id, shape, stream.random() < 0.15)
 
+    def _draw_names(self):
+        return tuple(self._stream.sample(COLLAR_NAMES, self._stream.randint(1, len(COLLAR_NAMES))))
+
     def _draw_exchange(self):
-        stream = self._stream
-        names = tuple(sorted(stream.sample(COLLAR_NAMES, stream.randint(1, len(COLLAR_NAMES)))))
+        stream, names = self._stream, tuple(sorted(self._draw_names()))
         return steps.ExchangeFrames(names, stream.randint(1, 3), stream.choice((0.0, 0.3)))
 
     def _draw_proof(self):

@@ -20,6 +20,7 @@ async def check_ranch(world, ranch):
     herds = (await world.require_success(ranch, "GET", "/herds"))["items"]
     collars = (await world.require_success(ranch, "GET", "/collars"))["items"]
     ranch.collars = {collar["dev_eui"]: collar for collar in collars}
+    ranch.herds, ranch.checked_change_count = {herd["id"]: herd for herd in herds}, len(model.changes)
     check_herds(model, ranch.translator.parse_herds(herds), SHAPES)
     ranch.translator.record_copied_ids(model, herds)
     require_equal("active collars", "the ranch", sorted(ranch.collars), sorted(model.collars))

@@ -21,8 +21,17 @@ async def check_proof(world, step):
         raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
     entries = [] if reply.refusal else await _verify_proof(world, reply)
     for snapshot in snapshots:
-        due_entries = [each for each in entries if _is_due(ranch, each, snapshot.now_s)]
-        _check_instant(snapshot, due_entries, _list_subjects(ranch.model, snapshot, step))
+        due_entries = [
+            each
+            for each in entries
+            if _is_in_period(ranch, each["due_from"], each["due_until"], snapshot.now_s)
+        ]
+        names = _list_subjects(ranch.model, snapshot, step)
+        _check_instant(snapshot, due_entries, names)
+        for name in names:
+            _check_enforced_version(world, ranch, name, entries, snapshot.now_s)
+    if step.subject == "dev_eui" and not reply.refusal:
+        _check_escapes(ranch, step.value, reply.json["statement"], snapshots[0].now_s, snapshots[-1].now_s)
     for entry in due_entries if snapshots[-1].now_s > world.now_s - 1 and not world.backend_lag_s else ():
         is_confirmed = entry["version"] == ranch.collars[entry["dev_eui"]]["confirmed_version"]
         if is_confirmed and not entry["receipts"]:
@@ -48,11 +57,35 @@ async def _verify_proof(world, reply):
     return entries
 
 
-def _is_due(ranch, entry, time_s):
-    start_s, end_s = (
-        ranch.translator.parse_time(entry[key]) if entry[key] else inf for key in ("due_from", "due_until")
-    )
+def _is_in_period(ranch, start, end, time_s):
+    start_s, end_s = (ranch.translator.parse_time(text) if text else inf for text in (start, end))
     return start_s <= time_s < end_s
+
+
+def _check_enforced_version(world, ranch, name, entries, time_s):
+    """A proof lists each fence that the collar can have enforced, and so the one that it did enforce."""
+    device = world.devices[name]
+    version = device.get_enforced_version(time_s)
+    if not version or device.faults & {"unknown_version", "wrong_clock"}:
+        return
+    world.counts["enforced versions in proofs"] += 1
+    listed = [entry for entry in entries if entry["dev_eui"] == name and entry["version"] == version]
+    if not any(
+        _is_in_period(ranch, each["possible_from"], each["possible_until"], time_s) for each in listed
+    ):
+        detail = f"{name} enforced version {version} at {time_s} s, for which the proof has {listed}"
+        raise MismatchError("proof omits the enforced fence", detail)
+
+
+def _check_escapes(ranch, name, statement, start_s, end_s):
+    incidents = [each for each in statement.get("incidents", ()) if each["kind"] == "escaped"]
+    for time_s in (time_s for each, time_s in ranch.escapes if each == name and start_s <= time_s <= end_s):
+        if not any(
+            _is_in_period(ranch, each["started_at"], each["ended_at"], time_s + 0.5) for each in incidents
+        ):
+            raise MismatchError(
+                "proof omits an escape", f"{name} escaped at {time_s} s, but it has {incidents}"
+            )
 
 
 def _list_subjects(present, snapshot, step):

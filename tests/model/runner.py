@@ -12,7 +12,7 @@ from cuesta.checker.model.comparison import MismatchError
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.storage.errors import StoreUnavailableError
-from tests.model import features, steps
+from tests.model import containment, features, steps
 from tests.model.convergence import converge
 from tests.model.farmers import Farmers
 from tests.model.faults import Faults
@@ -22,8 +22,8 @@ from tests.model.proofs import check_proof
 from tests.model.world import AUTHORS, World
 from tests.support.node_harness import start_harness
 
-# A random sequence ends with these, after the second of which every move is due.
-FINAL_STEPS = (steps.Converge(), steps.AdvanceTime(14_400), steps.Converge())
+# A random sequence ends with these, after the third of which every move is due.
+FINAL_STEPS = (steps.SetCoverage(), steps.Converge(), steps.AdvanceTime(14_400), steps.Converge())
 
 
 @dataclass
@@ -52,6 +52,11 @@ class Sequence:
             steps.TransferCollar: partial(features.transfer_collar, world),
             steps.SavePaddock: partial(features.save_paddock, world),
             steps.SaveHazard: partial(features.save_hazard, world),
+            steps.WalkAnimals: partial(containment.walk_animals, world),
+            steps.VisitRoads: partial(containment.visit_roads, world),
+            steps.EscapeFence: partial(containment.escape_fence, world),
+            steps.InstallFirmware: faults.install_firmware,
+            steps.SetCoverage: faults.set_coverage,
             steps.Converge: lambda _: converge(world),
             steps.CheckProof: partial(check_proof, world),
             steps.AdvanceTime: faults.advance_time,
@@ -92,6 +97,7 @@ class Sequence:
             await self._dispatch_step(step)
             world.counts[type(step).__name__] += 1
         for ranch, model in zip(world.ranches, models, strict=True):
+            await world.reset_reports(ranch, ranch.model.collars.keys() - model.collars.keys())
             if ranch.model is not model and not isinstance(step, steps.Converge):
                 await check_ranch(world, ranch)
 
@@ -110,6 +116,7 @@ class Backend:
     async def run_seed(self, seed, step_count):
         def draw_steps():
             generator = StepGenerator(self.world, seed)
+            yield from generator.draw_firmwares()
             yield from (generator.draw_step() for _ in range(step_count))
             yield from FINAL_STEPS
 

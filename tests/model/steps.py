@@ -49,7 +49,40 @@ class TransferCollar(_Step):
 
 
 class SaveHazard(_Step):
-    shape: str
+    name: str
+    is_deletion: bool = False
+
+
+class InstallFirmware(_Step):
+    """It applies only to collars that have not yet reported."""
+
+    dev_euis: tuple[str, ...]
+    firmware: str
+
+
+class WalkAnimals(_Step):
+    """They stay at `destination`, a paddock or a road. Without one, they follow their fences again."""
+
+    dev_euis: tuple[str, ...]
+    destination: str | None
+
+
+class VisitRoads(_Step):
+    pass
+
+
+class EscapeFence(_Step):
+    """With `is_delayed`, the webhook of the escape arrives after that of the next uplink."""
+
+    dev_eui: str
+    returns: bool
+    is_delayed: bool
+
+
+class SetCoverage(_Step):
+    """No gateway hears these collars until the next such step."""
+
+    excluded_dev_euis: tuple[str, ...] = ()
 
 
 class AdvanceTime(_Step):
@@ -104,6 +137,7 @@ class ReplayUplink(_Step):
     dev_eui: str
     index: int
     offset_s: int
+    count: int = 1
 
 
 class PruneHistory(_Step):
@@ -135,6 +169,11 @@ Step = (
     | InterruptReview
     | TransferCollar
     | SaveHazard
+    | InstallFirmware
+    | WalkAnimals
+    | VisitRoads
+    | EscapeFence
+    | SetCoverage
     | AdvanceTime
     | StepBackendClock
     | StepNetworkClock

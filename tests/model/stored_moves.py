@@ -48,3 +48,5 @@ def check_stored_handovers(world, model, name):
         has_handover = second.allows_handover and (are_adjoining(first.fence, second.fence) or is_redraw)
         owner = f"the move of {name} from {first.fence} to {second.fence} at {time_s} s"
         require_equal("stored handover", owner, stored.has_predecessor(previous.fence), has_handover)
+        if not second.allows_handover:
+            require_equal("stored handover", owner, stored.predecessors, ())

@@ -6,22 +6,27 @@ import secrets
 import time
 from collections import Counter
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 from random import Random
 
+from cuesta.checker.containment.judge import ContainmentJudge
 from cuesta.checker.model.assignments import AssignmentLog
 from cuesta.checker.model.comparison import MismatchError
-from cuesta.checker.model.state import RanchModel
+from cuesta.checker.model.state import RanchModel, UnspecifiedError
 from cuesta.client.transport import Request
 from cuesta.protocol.tags import derive_collar_key
-from cuesta.simulator.operations.shapes import build_shapes
-from cuesta.simulator.operations.translation import Translator
+from cuesta.simulator.operations.shapes import build_roads, build_shapes
+from cuesta.simulator.operations.translation import Translator, parse_warnings
 from cuesta.simulator.world.messages import QueueResponse
+from tests.model.animals import Animal
 from tests.model.devices import COLLAR_NAMES, Device
+from tests.model.escapes import check_accepted_uplink
 from tests.support.fences import CENTER
 
 AUTHORS = ("Ana", "Ben")
 SHAPES = build_shapes(CENTER)
+ROADS = build_roads(CENTER)
 
 
 @dataclass
@@ -40,6 +45,11 @@ class Ranch:
     restored_change_count: float = inf  # A move of this `sequence` or above is from after the latest restore.
     tokens: dict = field(default_factory=dict)  # By author.
     collars: dict = field(default_factory=dict)  # As the API last listed them.
+    herds: dict = field(default_factory=dict)  # As the API last listed them.
+    checked_change_count: int = 0  # The number of changes at that time.
+    judge: ContainmentJudge = field(default_factory=lambda: ContainmentJudge(SHAPES))
+    escapes: list = field(default_factory=list)  # The collar and the time of each that was reported.
+    events: list = field(default_factory=list)  # Those that have been read.
     checked_plans: dict = field(default_factory=dict)  # By collar: the inputs of its last compared plan.
 
 
@@ -63,6 +73,15 @@ class World:
         for index, name in enumerate(COLLAR_NAMES):
             dev_eui = self._insert_dev_euis(name)
             self.devices[name] = Device(index, dev_eui, derive_collar_key(fleet_key, dev_eui))
+        self.animals = {
+            name: Animal(device, partial(self._check_animal, name)) for name, device in self.devices.items()
+        }
+
+    def _check_animal(self, name, time_s):
+        observation = self.devices[name].build_observation(time_s)
+        for ranch in self.ranches:
+            for finding in ranch.judge.check_observation(ranch.model, name, observation):
+                raise MismatchError(finding.subject, finding.detail)
 
     def _insert_dev_euis(self, text):
         return re.sub(r"(?<![\w-])c(\d)(?![\w-])", rf"{self._prefix}\1", text)
@@ -82,9 +101,34 @@ class World:
             None,
         )
 
+    def get_active_ranch(self, name):
+        ranch = self.find_ranch(name)
+        if ranch is None or name not in ranch.model.collars:
+            raise UnspecifiedError(f"collar {name} is not active")
+        return ranch
+
     def has_restored_fence(self, collar):
         """Return whether the due version of `collar`, as the API lists it, is from before a restore."""
         return collar["due_version"] <= self.version_floor
+
+    def record_change(self, ranch, model, response):
+        """Record that the operation which got `response` has made `model` the state of `ranch`."""
+        ranch.judge.record_operation(ranch.model, model, parse_warnings(response, self.epoch))
+        self.set_model(ranch, model)
+
+    async def reset_reports(self, ranch, names):
+        for name in names:
+            if self.devices[name].delivered_uplinks:
+                events = await self.list_events(ranch)
+                self.devices[name].reset_reports(events[-1]["sequence"] if events else 0)
+
+    async def list_events(self, ranch):
+        while True:
+            after = ranch.events[-1]["sequence"] if ranch.events else 0
+            page = await self.require_success(ranch, "GET", "/events", after=str(after))
+            ranch.events += page["items"]
+            if not (page["items"] and page["next_cursor"]):
+                return ranch.events
 
     def set_model(self, ranch, model):
         ranch.model = model
@@ -93,11 +137,11 @@ class World:
     def advance_time(self, duration_s):
         start_s, self.now_s = self.now_s, self.now_s + duration_s
         self.set_backend_lag(0)
+        for animal in self.animals.values():
+            animal.advance_time(self.epoch, start_s, self.now_s)
         for ranch in self.ranches:
             ranch.snapshots += (ranch.model.advance_time(start_s + duration_s // 2 + 0.5),)
             ranch.model = ranch.model.advance_time(self.now_s)
-        for device in self.devices.values():
-            device.advance_time(self.epoch + self.now_s)
 
     def set_backend_lag(self, lag_s):
         self.backend_lag_s = lag_s
@@ -138,23 +182,28 @@ class World:
         self.advance_time(interval_s)
         for name in filter(self.find_ranch, names):
             device = self.devices[name]
-            frame = device.build_frame()
-            losses = Random(f"{name} {frame.frame_counter}")
-            if losses.random() < loss_probability:
+            uplink = self.build_uplink(name)
+            losses = Random(f"{name} {uplink.frame.frame_counter}")
+            if losses.random() < loss_probability or not device.is_in_coverage:
                 continue
-            device.delivered_frames.append(frame)
-            await self.send_uplink(name, frame)
+            await self.send_uplink(name, uplink)
             if (payload := device.pop_downlink()) and losses.random() >= loss_probability:
                 device.firmware.receive_downlink(payload, self.epoch + self.now_s)
-                device.advance_time(self.epoch + self.now_s)
+                self.animals[name].advance_time(self.epoch, self.now_s, self.now_s)
 
-    async def send_uplink(self, name, frame, offset_s=0):
-        ranch_id, timestamp = (
-            self.find_ranch(name).id,
-            self.epoch + self.now_s + self.network_offset_s + offset_s,
-        )
-        url = f"{self.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch_id}"
-        response = await self.harness.post(url, self.devices[name].encode_uplink(ranch_id, frame, timestamp))
+    def build_uplink(self, name):
+        return self.devices[name].build_uplink(self.now_s, self.network_offset_s)
+
+    async def send_uplink(self, name, uplink):
+        self.devices[name].delivered_uplinks.append(uplink)
+        await self.post_uplink(name, uplink, uplink.sent_s + uplink.clock_error_s)
+
+    async def post_uplink(self, name, uplink, timestamp_s):
+        ranch = self.find_ranch(name)
+        url = f"{self.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch.id}"
+        body = self.devices[name].encode_uplink(ranch.id, uplink.frame, self.epoch + timestamp_s)
+        response = await self.harness.post(url, body)
         self.counts["uplinks"] += 1
         if response.status >= 300:
             raise MismatchError(f"webhook status {response.status}", f"{name}: {await response.text()}")
+        await check_accepted_uplink(self, ranch, name, uplink)

@@ -1,0 +1,111 @@
+"""Steps that move animals, and the comparison of what the API says about them with the truth."""
+
+from collections import Counter
+
+from cuesta.checker.containment.announcements import UNFENCED_CODES
+from cuesta.checker.model import operations
+from cuesta.checker.model.comparison import MismatchError, require_equal
+from cuesta.checker.model.state import UnspecifiedError
+from cuesta.protocol.report import MAX_FULL_REPORT_BYTES
+from cuesta.simulator.world.animal_monitor import get_containment
+from tests.model.animals import DESTINATIONS, ROAD_POINTS
+from tests.model.stored_moves import are_adjoining
+from tests.support.fences import CENTER
+
+_ESCAPE_DISTANCE_UNITS = 500  # South of the row's axis, which is outside every fence.
+
+
+async def walk_animals(world, step):
+    for name in step.dev_euis:
+        animal = world.animals[name]
+        animal.follows_fence = step.destination is None
+        if step.destination:
+            animal.walk_to(DESTINATIONS[step.destination], world.now_s)
+        else:
+            animal.walk_into_fence(world.now_s)
+
+
+async def visit_roads(world, _=None):
+    """Each contained animal tries to reach each recorded road, and returns."""
+    for ranch in world.ranches:
+        for name in ranch.model.collars:
+            animal, device = world.animals[name], world.devices[name]
+            start = device.position
+            for road_name in ranch.judge.hazards if get_containment(device.firmware) == "contained" else ():
+                animal.walk_to(ROAD_POINTS[road_name], world.now_s)
+                animal.walk_to(start, world.now_s)
+
+
+async def escape_fence(world, step):
+    name = step.dev_eui
+    animal, device = world.animals[name], world.devices[name]
+    world.get_active_ranch(name)
+    if get_containment(device.firmware) != "contained":
+        raise UnspecifiedError(f"the animal of {name} is not contained")
+    start = device.position
+    animal.walk_to((start[0], CENTER[1] - _ESCAPE_DISTANCE_UNITS), world.now_s, ignores_stimulus=True)
+    world.advance_time(30)
+    uplink = world.build_uplink(name)
+    if not step.is_delayed:
+        await world.send_uplink(name, uplink)
+    if step.returns:
+        animal.walk_to(start, world.now_s)
+    await world.exchange_frames([name], 30)
+    if step.is_delayed:
+        await world.send_uplink(name, uplink)
+
+
+def _reports_fully(device):
+    return device.is_in_coverage and device.max_report_bytes >= MAX_FULL_REPORT_BYTES
+
+
+def check_shown_containment(device, collar):
+    """`collar` is how the API shows a converged collar."""
+    expected = "escaped" if device.is_reported_escaped else get_containment(device.firmware)
+    if device.firmware.flash.active.version and _reports_fully(device):
+        require_equal("shown containment", collar["dev_eui"], collar["containment"], expected)
+
+
+def check_herd_counts(world, ranch):
+    """Every collar of `ranch` must have converged and reported its animal's present state."""
+    for herd_id, herd in ranch.herds.items():
+        names = ranch.model.list_members(herd_id)
+        if not all(
+            ranch.collars[name]["has_due_fence"] and _reports_fully(world.devices[name]) for name in names
+        ):
+            continue
+        counts = Counter(ranch.collars[name]["containment"] for name in names)
+        require_equal("unfenced_count", herd_id, herd.get("unfenced_count", 0), counts["not_entered"])
+        require_equal("escaped_count", herd_id, herd["escaped_count"], counts["escaped"])
+
+
+def check_needless_warnings(world, ranch, after, operation, warnings):
+    """A move between adjoining paddocks must not warn of a collar that is known to have a handover."""
+    before = ranch.model
+    if not isinstance(operation, operations.SaveEdit) or operation.herd_id not in before.herd_keys:
+        return
+    for name in before.list_members(operation.herd_id):
+        device, collar, shown = world.devices[name], after.collars[name], ranch.collars.get(name)
+        old_fence = before.get_due_fence(name)
+        new_move = [after.get_due_move(collar, after.now_s), *after.list_future_moves(collar)][-1]
+        is_known_to_be_contained = (
+            shown is not None
+            and ranch.checked_change_count == len(before.changes)
+            and (shown["status"], shown["containment"], shown["flags"]) == ("synced", "contained", [])
+            and not (
+                device.faults or device.has_sent_partial_report or shown["handover"] or shown["is_penned"]
+            )
+        )
+        if not (
+            is_known_to_be_contained
+            and device.firmware.capabilities.handover
+            and new_move.allows_handover
+            and are_adjoining(old_fence, new_move.fence)
+        ):
+            continue
+        for warning in warnings:
+            if warning.code in UNFENCED_CODES and name in (warning.dev_euis or [name]):
+                raise MismatchError(
+                    f"needless warning {warning.code}", f"{name} goes from {old_fence} to {new_move.fence}"
+                )
+        world.counts["moves that must have no warning"] += 1

@@ -1,0 +1,37 @@
+"""Every reported escape raises one event before its webhook succeeds, and shows until a return."""
+
+from cuesta.checker.model.comparison import MismatchError, require_equal
+
+
+async def check_accepted_uplink(world, ranch, name, uplink):
+    device, report = world.devices[name], uplink.report
+    if name not in ranch.model.collars or not report.containment:
+        return
+    previous_count = device.reports.min_escape_count
+    device.reports.record_acceptance(report.run_number, report.containment)
+    if uplink is device.latest_uplink and report.containment != "not_entered":
+        device.is_reported_escaped = report.containment == "escaped"
+    if report.containment == "escaped":
+        is_new = device.reports.min_escape_count > previous_count
+        await _check_events(world, ranch, name, uplink, is_new)
+    if device.is_reported_escaped:
+        collar = await world.require_success(ranch, "GET", f"/collars/{name}")
+        require_equal("containment after an escape", name, collar["containment"], "escaped")
+
+
+async def _check_events(world, ranch, name, uplink, is_new):
+    device = world.devices[name]
+    events = await world.list_events(ranch)
+    count = sum(
+        event["type"] == "animal_outside" and event["dev_eui"] == name
+        for event in events
+        if event["sequence"] > device.event_sequence
+    )
+    if not device.reports.min_escape_count <= count + device.may_continue_escape:
+        raise MismatchError("escape without an event", f"{name} reported it at {uplink.sent_s} s")
+    if count > device.reports.max_escape_count:
+        raise MismatchError("two events for one escape", f"{name} reported it at {uplink.sent_s} s")
+    if is_new:
+        world.counts["escapes"] += 1
+        if not uplink.clock_error_s:
+            ranch.escapes.append((name, uplink.sent_s))
