@@ -45,14 +45,14 @@ async def escape_fence(world, step):
     start = device.position
     animal.walk_to((start[0], CENTER[1] - _ESCAPE_DISTANCE_UNITS), world.now_s, ignores_stimulus=True)
     world.advance_time(30)
-    uplink = world.build_uplink(name)
+    uplink = world.radio.build_uplink(name)
     if not step.is_delayed:
-        await world.send_uplink(name, uplink)
+        await world.radio.send_uplink(name, uplink)
     if step.returns:
         animal.walk_to(start, world.now_s)
-    await world.exchange_frames([name], 30)
+    await world.radio.exchange_frames([name], 30)
     if step.is_delayed:
-        await world.send_uplink(name, uplink)
+        await world.radio.send_uplink(name, uplink)
 
 
 def _reports_fully(device):

@@ -44,7 +44,7 @@ async def converge(world):
     names = [name for ranch in world.ranches for name in ranch.model.collars]
     names = covered_names = [name for name in names if world.devices[name].is_in_coverage]
     for round_count, interval_s in enumerate(CONVERGENCE_INTERVALS_S, start=1):
-        await world.exchange_frames(names, interval_s)
+        await world.radio.exchange_frames(names, interval_s)
         if round_count % _ROUNDS_PER_READ:
             continue
         if round_count > 2 * _ROUNDS_PER_READ:

@@ -1,5 +1,6 @@
 """Reference collars behind a network server that has no radio model."""
 
+from datetime import UTC, datetime
 from math import inf
 from typing import NamedTuple
 
@@ -48,6 +49,7 @@ class Device:
         self.geometries = {0: None}  # Of all versions that it has enforced.
         self.enforcements = [(0, 0)]  # The time of each activation, and its version.
         self.delivered_uplinks = []
+        self.transmitted_payloads = []  # To this collar, lost or not. Each has its group, or else None.
         self.latest_uplink = None
         self.is_in_coverage = True
         self.is_off_plan = False
@@ -124,6 +126,11 @@ class Device:
 
     def encode_uplink(self, ranch_id, frame, timestamp):
         receptions = [tts_messages.RxMetadata({"gateway_id": f"{ranch_id}-{self.dev_eui[-1]}"}, -80, snr=10)]
+        if self.firmware.capabilities.groups:  # A group needs one gateway with GPS that hears all members.
+            gps_time = datetime.fromtimestamp(timestamp, UTC)
+            receptions.append(
+                tts_messages.RxMetadata({"gateway_id": f"{ranch_id}-gps"}, -90, snr=7, gps_time=gps_time)
+            )
         device = tts_messages.Device(ranch_id, self.dev_eui)
         return tts_messages.encode_uplinks(device, frame, _CHANNEL, timestamp, _AIRTIME_S, [receptions])[0]
 

@@ -12,6 +12,7 @@ from cuesta.storage.maintenance.retention import prune_history
 from tests.model.invariants import check_ranch
 
 _RELOAD_DELAY_S = 1.5
+_FORMATION_REPORT_COUNT = 8
 
 
 class Faults:
@@ -48,7 +49,7 @@ class Faults:
 
     async def exchange_frames(self, step):
         for _ in range(step.round_count):
-            await self.world.exchange_frames(step.dev_euis, 30, step.loss_probability)
+            await self.world.radio.exchange_frames(step.dev_euis, 30, step.loss_probability)
 
     async def install_firmware(self, step):
         for name in step.dev_euis:
@@ -93,7 +94,7 @@ class Faults:
             ranch, "PATCH", path, {"key": device.key[::-1].hex(), "confirm_key_change": True}
         )
         for _ in range(3):
-            await world.exchange_frames([step.dev_eui], 30)
+            await world.radio.exchange_frames([step.dev_eui], 30)
         await world.require_success(
             ranch, "PATCH", path, {"key": device.key.hex(), "confirm_key_change": True}
         )
@@ -105,12 +106,25 @@ class Faults:
             raise UnspecifiedError(f"collar {name} has sent no uplink")
         before = ranch.collars[name]
         for uplink in uplinks[step.index % len(uplinks) :][: step.count]:
-            await world.post_uplink(name, uplink, world.now_s + world.network_offset_s + step.offset_s)
+            await world.radio.post_uplink(name, uplink, world.now_s + world.network_offset_s + step.offset_s)
         await check_ranch(world, ranch)
         if before["status"] == "synced" and not (
             device.has_undetected_fault or world.has_restored_fence(before)
         ):
             require_equal("status after a duplicate", name, ranch.collars[name]["status"], "synced")
+
+    async def form_groups(self, _):
+        world = self.world
+        names = [name for name, device in world.devices.items() if device.firmware.capabilities.groups]
+        for _ in range(_FORMATION_REPORT_COUNT):
+            has_members = any(world.devices[name].firmware.flash.membership for name in names)
+            await world.radio.exchange_frames(names, 30 if has_members else 300)
+
+    async def repeat_downlinks(self, step):
+        radio, name = self.world.radio, step.dev_eui
+        self.world.get_active_ranch(name)
+        for payload, group in self.world.devices[name].transmitted_payloads[-step.age :][: step.count]:
+            radio.deliver_payload(name, payload, group)
 
     async def prune_history(self, step):
         world = self.world
@@ -150,6 +164,7 @@ class Faults:
             await world.reset_reports(ranch, model.collars)
         for device in world.devices.values():
             device.is_off_plan = True
+        world.radio.groups.revoke_groups(world.devices, world.now_s)
         world.advance_time(1)
         world.backup_versions, world.warned_names = dict(self._backup_versions), set()
         for device in world.devices.values():

@@ -39,6 +39,7 @@ class StepGenerator:
             self._draw_collar_removal: 3,
             self._draw_transfer: 2,
             self._draw_paddock: 3,
+            steps.FormGroups: 1,
             lambda: steps.SaveHazard(choose(ROAD_NAMES), stream.random() < 0.2): 8,
             lambda: steps.WalkAnimals(self._draw_names(), choose([None, choose(list(DESTINATIONS))])): 5,
             lambda: steps.EscapeFence(draw_name(), stream.random() < 0.6, stream.random() < 0.4): 4,
@@ -55,6 +56,7 @@ class StepGenerator:
             lambda: steps.ReplayUplink(
                 draw_name(), stream.randint(-20, 20), choose((0, 48, 600)), choose((1, 1, 3))
             ): 3,
+            lambda: steps.RepeatDownlinks(draw_name(), stream.randint(1, 6), stream.randint(1, 3)): 2,
             lambda: steps.PruneHistory(choose((60, 3600, 86_400))): 1,
             lambda: choose((steps.WriteBackup(), steps.RestoreBackup())): 2,
         }
@@ -76,6 +78,8 @@ class StepGenerator:
         yield steps.InstallFirmware(COLLAR_NAMES, stream.choice(("reference", "groups")))
         for name in stream.sample(COLLAR_NAMES, stream.choice((0, 3, 9))):
             yield steps.InstallFirmware((name,), stream.choice(list(FIRMWARES)))
+        if stream.random() < 0.7:
+            yield steps.FormGroups()
 
     def draw_step(self):
         return self._stream.choices(list(self._weights), list(self._weights.values()))[0]()

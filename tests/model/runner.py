@@ -11,6 +11,7 @@ import msgspec
 from cuesta.checker.model.comparison import MismatchError
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.simulator.run.timers import serve_timers
 from cuesta.storage.errors import StoreUnavailableError
 from tests.model import containment, features, steps
 from tests.model.convergence import converge
@@ -69,6 +70,8 @@ class Sequence:
             steps.SetCollarClock: faults.set_collar_clock,
             steps.MistypeKey: faults.mistype_key,
             steps.ReplayUplink: faults.replay_uplink,
+            steps.RepeatDownlinks: faults.repeat_downlinks,
+            steps.FormGroups: faults.form_groups,
             steps.PruneHistory: faults.prune_history,
             steps.WriteBackup: faults.write_backup,
             steps.RestoreBackup: faults.restore_backup,
@@ -97,6 +100,7 @@ class Sequence:
             await self._dispatch_step(step)
             world.counts[type(step).__name__] += 1
         for ranch, model in zip(world.ranches, models, strict=True):
+            world.radio.groups.revoke_groups(model.collars.keys() - ranch.model.collars.keys(), world.now_s)
             await world.reset_reports(ranch, ranch.model.collars.keys() - model.collars.keys())
             if ranch.model is not model and not isinstance(step, steps.Converge):
                 await check_ranch(world, ranch)
@@ -123,7 +127,15 @@ class Backend:
         return await self.run_steps(draw_steps())
 
     async def run_steps(self, sequence_steps):
-        self.world = World(self.harness, self.clock)
+        world = self.world = World(self.harness, self.clock)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(world.timers.cancel_timers)
+            for ranch in world.ranches:
+                server = await serve_timers(self.clock.get_timer_address(ranch.id), world.timers, world.epoch)
+                stack.callback(server.close)
+            return await self._run_in_world(sequence_steps)
+
+    async def _run_in_world(self, sequence_steps):
         sequence, result = Sequence(self.world), Result([], None, self.world.counts)
         await sequence.create_ranches()
         result.counts.clear()
@@ -157,4 +169,5 @@ async def start_backend(directory, **options):
     backend = Backend(SharedClock(directory / "clock"))
     async with start_harness(directory / "cluster", 1, clock=backend.clock, **options) as backend.harness:
         backend.harness.handle_queue_request = lambda request: backend.world.update_queue(request)
+        backend.harness.handle_multicast_request = lambda request: backend.world.radio.push_multicast(request)
         yield backend

@@ -140,6 +140,18 @@ class ReplayUplink(_Step):
     count: int = 1
 
 
+class FormGroups(_Step):
+    """Collars report for long enough to join their groups."""
+
+
+class RepeatDownlinks(_Step):
+    """A second owner, whose state is `age` downlinks old, sends the same unicast and group fragments."""
+
+    dev_eui: str
+    age: int
+    count: int
+
+
 class PruneHistory(_Step):
     retention_s: int
 
@@ -185,6 +197,8 @@ Step = (
     | SetCollarClock
     | MistypeKey
     | ReplayUplink
+    | FormGroups
+    | RepeatDownlinks
     | PruneHistory
     | WriteBackup
     | RestoreBackup

@@ -8,7 +8,6 @@ from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
-from random import Random
 
 from cuesta.checker.containment.judge import ContainmentJudge
 from cuesta.checker.model.assignments import AssignmentLog
@@ -21,7 +20,8 @@ from cuesta.simulator.operations.translation import Translator, parse_warnings
 from cuesta.simulator.world.messages import QueueResponse
 from tests.model.animals import Animal
 from tests.model.devices import COLLAR_NAMES, Device
-from tests.model.escapes import check_accepted_uplink
+from tests.model.radio import Radio
+from tests.model.timers import Timers
 from tests.support.fences import CENTER
 
 AUTHORS = ("Ana", "Ben")
@@ -64,6 +64,7 @@ class World:
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
         self.assignments = AssignmentLog()
         self.counts = Counter()
+        self.radio, self.timers = Radio(self), Timers()
         self.backup_versions = {}  # Each collar's `desired_version` in the restored backup.
         self.warned_names = set()  # Those that a warning `restores_fences` has named since.
         self.announced_names = set()  # Those that `changes.fences` has listed in the present step.
@@ -176,34 +177,3 @@ class World:
         if reply.refusal:
             raise MismatchError(f"{method} was refused with {reply.refusal}", f"{path}: {reply.text}")
         return reply.json
-
-    async def exchange_frames(self, names, interval_s, loss_probability=0.0):
-        """Let each collar send one uplink, and receive one downlink if any is queued."""
-        self.advance_time(interval_s)
-        for name in filter(self.find_ranch, names):
-            device = self.devices[name]
-            uplink = self.build_uplink(name)
-            losses = Random(f"{name} {uplink.frame.frame_counter}")
-            if losses.random() < loss_probability or not device.is_in_coverage:
-                continue
-            await self.send_uplink(name, uplink)
-            if (payload := device.pop_downlink()) and losses.random() >= loss_probability:
-                device.firmware.receive_downlink(payload, self.epoch + self.now_s)
-                self.animals[name].advance_time(self.epoch, self.now_s, self.now_s)
-
-    def build_uplink(self, name):
-        return self.devices[name].build_uplink(self.now_s, self.network_offset_s)
-
-    async def send_uplink(self, name, uplink):
-        self.devices[name].delivered_uplinks.append(uplink)
-        await self.post_uplink(name, uplink, uplink.sent_s + uplink.clock_error_s)
-
-    async def post_uplink(self, name, uplink, timestamp_s):
-        ranch = self.find_ranch(name)
-        url = f"{self.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch.id}"
-        body = self.devices[name].encode_uplink(ranch.id, uplink.frame, self.epoch + timestamp_s)
-        response = await self.harness.post(url, body)
-        self.counts["uplinks"] += 1
-        if response.status >= 300:
-            raise MismatchError(f"webhook status {response.status}", f"{name}: {await response.text()}")
-        await check_accepted_uplink(self, ranch, name, uplink)

@@ -36,6 +36,9 @@ class Harness:
         self.queue_requests.append(request)
         return self.queue_response
 
+    def handle_multicast_request(self, _):
+        return QueueResponse(404)
+
     async def create_collar(self, **fields):
         """Register one collar in a new ranch."""
         collar = ScriptedCollar(self, next(self._ranch_numbers))
@@ -159,7 +162,10 @@ async def start_harness(directory, node_count, partitionable=False, clock=None, 
     """With a `SharedClock`, `clock.set_time(ranch_id, now)` sets the time on every node."""
     harness = Harness()
     async with serve_queue_api(
-        "tts", QUEUE_KEY, lambda request: harness.handle_queue_request(request)
+        "tts",
+        QUEUE_KEY,
+        lambda request: harness.handle_queue_request(request),
+        handle_multicast=lambda request: harness.handle_multicast_request(request),
     ) as queue_url:
         environment = {"CUESTA_NETWORK_SERVER_URL": queue_url, "CUESTA_NETWORK_SERVER_KEY": QUEUE_KEY}
         config = ClusterConfig(directory, node_count, 1, environment, partitionable, **options)

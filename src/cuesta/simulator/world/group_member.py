@@ -72,7 +72,9 @@ class GroupMember:
     def decode_frame(self, window: ListeningWindow, phy_payload: bytes) -> bytes | None:
         """Return the payload of an authentic frame of the group with one of the window's counters."""
         membership = self._firmware.flash.membership
-        return _decode_frame(membership.group, window.frame_counters, phy_payload) if membership else None
+        return (
+            decode_group_frame(membership.group, window.frame_counters, phy_payload) if membership else None
+        )
 
     def _draw_clock_error(self, time_s: float) -> float:
         interval_s = self._settings.clock_sync_interval_s
@@ -81,7 +83,7 @@ class GroupMember:
 
 
 @lru_cache(maxsize=16)  # All members decode the same frame.
-def _decode_frame(group: Group, frame_counters: range, phy_payload: bytes) -> bytes | None:
+def decode_group_frame(group: Group, frame_counters: range, phy_payload: bytes) -> bytes | None:
     counter_bits = DATA_HEADER.unpack_from(phy_payload)[-1]
     frame_counter = frame_counters.start + (counter_bits - frame_counters.start) % COUNTER_MODULUS
     if frame_counter not in frame_counters:

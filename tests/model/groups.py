@@ -1,0 +1,34 @@
+"""The rules that limit what a group's key permits."""
+
+from math import inf
+
+from cuesta.checker.model.comparison import MismatchError, require_equal
+
+_REVOCATION_DELAY_S = 30  # A frame that the node has already decided can still leave.
+
+
+class GroupLog:
+    def __init__(self):
+        self._member_names = {}  # By group and member index.
+        self._revocation_times_s = {}  # By address.
+        self._nonces = set()
+
+    def record_membership(self, name, membership):
+        if membership:
+            first_name = self._member_names.setdefault((membership.group, membership.member_index), name)
+            require_equal(
+                "holder of a member index", f"group {membership.group.address:08X}", name, first_name
+            )
+
+    def revoke_groups(self, names, now_s):
+        """Record that the keys which any of `names` has held may now be in other hands."""
+        for (group, _), name in self._member_names.items():
+            if name in names:
+                self._revocation_times_s.setdefault(group.address, now_s)
+
+    def check_frame(self, nonce, now_s):
+        if nonce in self._nonces:
+            raise MismatchError("repeated group frame counter", str(nonce))
+        self._nonces.add(nonce)
+        if now_s > self._revocation_times_s.get(nonce.address, inf) + _REVOCATION_DELAY_S:
+            raise MismatchError("frame under a revoked group key", f"{nonce} at {now_s} s")
