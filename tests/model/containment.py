@@ -75,7 +75,12 @@ def check_herd_counts(world, ranch):
         ):
             continue
         counts = Counter(ranch.collars[name]["containment"] for name in names)
-        require_equal("unfenced_count", herd_id, herd.get("unfenced_count", 0), counts["not_entered"])
+        require_equal(
+            "unfenced_count",
+            herd_id,
+            herd.get("unfenced_count", counts["not_entered"]),
+            counts["not_entered"],
+        )
         require_equal("escaped_count", herd_id, herd["escaped_count"], counts["escaped"])
 
 

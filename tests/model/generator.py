@@ -42,7 +42,9 @@ class StepGenerator:
             steps.FormGroups: 1,
             lambda: steps.SaveHazard(choose(ROAD_NAMES), stream.random() < 0.2): 8,
             lambda: steps.WalkAnimals(self._draw_names(), choose([None, choose(list(DESTINATIONS))])): 5,
-            lambda: steps.EscapeFence(draw_name(), stream.random() < 0.6, stream.random() < 0.4): 4,
+            lambda: steps.EscapeFence(
+                choose(faulty_names[:5]), stream.random() < 0.6, stream.random() < 0.4
+            ): 8,
             lambda: steps.SetCoverage(self._draw_names()[: choose((0, 1, 3))]): 3,
         }
         fault_weights = {

@@ -69,7 +69,11 @@ def _check_enforced_version(world, ranch, name, entries, time_s):
     if not version or device.faults & {"unknown_version", "wrong_clock"}:
         return
     world.counts["enforced versions in proofs"] += 1
-    listed = [entry for entry in entries if entry["dev_eui"] == name and entry["version"] == version]
+    listed = [
+        entry
+        for entry in entries
+        if entry["dev_eui"] == name and entry["geometry"] == device.geometries[version]
+    ]
     if not any(
         _is_in_period(ranch, each["possible_from"], each["possible_until"], time_s) for each in listed
     ):

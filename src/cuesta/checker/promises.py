@@ -37,6 +37,7 @@ def check_history(history: Iterable[Event]) -> Verdict:
     ranches = index_events(history)
     violations = [violation for check in _CHECKS for ranch in ranches for violation in check(ranch)]
     results = [check_containment(ranch) for ranch in ranches]
+    violations += [violation for result in results for violation in result.violations]
     return Verdict(violations, sum(result.unannounced_unfenced_s for result in results))
 
 

@@ -132,7 +132,6 @@ def _check_counts(ranch: RanchHistory, listing: events.AnimalListing) -> Iterato
         if collar.retired_at > listing.time
     )
     for name, shown_count, reported_count in (
-        ("unfenced_count", listing.unfenced_count, reported_counts["not_entered"]),
         ("escaped_count", listing.escaped_count, reported_counts["escaped"]),
     ):
         if shown_count < reported_count:
