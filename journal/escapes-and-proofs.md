@@ -23,6 +23,10 @@ between them had not been stored. The owner now keeps one bit for each of the la
 The replay of an old session hid the live one because the order forgot the live session's highest counter. It now keeps that counter for
 16 sessions, and a counter above it cannot be a replay.
 
+The rules cost an idle uplink 5.5 to 7.2 µs of the reconciler's CPU time, measured with and without them at a load average of about 25, where
+release 0.2.0 needed 17 to 23 µs in all. Its contact costs PostgreSQL 17.7 µs, up from 13.9 µs. A first version hashed each uplink with BLAKE2
+and looked up the fence for each fix; a CRC-32 with the frame counter, and a comparison with the previous position first, replaced that.
+
 Three limits remain:
 
 - A counter reset without a rejoin looks exactly like a restamped replay. If the return coincides with the reset, the escape stays open,

@@ -25,3 +25,15 @@ def test_printed_proof_has_a_true_scale_a_north_arrow_and_verification_steps(ran
     )
     assert bar_m * fence_width / bar_width == pytest.approx(400, rel=0.01)
     expect(proof.locator("footer")).to_contain_text(re.compile("cuesta proof key.*--public-key", re.DOTALL))
+
+
+def test_an_animals_history_shows_its_escape_and_return(ranch, page):
+    ranch.move_herd("cows", "Home")
+    ranch.deliver_fences()
+    ranch.send_uplink("Bella", offset_m=(-200, 100))
+    ranch.send_uplink("Bella")
+    ranch.sign_in(page)
+    follow_link(page, "Animals", "Bella", "History and proof")
+    row = page.locator(".row", has_text="Outside its fence")
+    expect(row).to_contain_text(re.compile(r"At -?\d+\.\d{5}, .*Back inside at -?\d+\.\d{5}, "))
+    check_screen(page, "animal-escape-history")

@@ -175,7 +175,6 @@ def test_every_copy_of_an_escape_needs_a_commit_until_it_is_resolved(ranch):
     uplink = structs.replace(
         ranch.build_uplink(collar), payload=collar.build_report((CENTER[0] + 5000, CENTER[1]), 80)
     )
-    assert ranch.reconciler.needs_commit(uplink)
     contact = ranch.handle_event(uplink).escape_contact
     assert contact.containment is Containment.ESCAPED
     assert ranch.handle_event(uplink).escape_contact == contact

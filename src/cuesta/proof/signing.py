@@ -12,7 +12,9 @@ from cuesta.schema.proof import Proof, Statement
 def encode_canonical(statement: object) -> bytes:
     """Encode parsed JSON, which may contain models. With ASCII names and no floats, this is RFC 8785."""
     dump_model = partial(BaseModel.model_dump, mode="json")
-    text = json.dumps(statement, sort_keys=True, separators=(",", ":"), ensure_ascii=False, default=dump_model)
+    text = json.dumps(
+        statement, sort_keys=True, separators=(",", ":"), ensure_ascii=False, default=dump_model
+    )
     return text.encode()
 
 

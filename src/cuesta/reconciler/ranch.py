@@ -20,7 +20,6 @@ from cuesta.protocol.report import Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.collars.observing import (
-    has_unsaved_escape,
     observe_earlier_report,
     observe_latest_report,
 )
@@ -133,14 +132,6 @@ class RanchReconciler:
         else:
             self._server_events.record_join(event)
         return None
-
-    def needs_commit(self, uplink: Uplink) -> bool:
-        """Return whether a known collar's `uplink` has a new receipt or escape. This changes no state."""
-        report, collar = _read_report(uplink), self._collars[uplink.dev_eui]
-        return report is not None and (
-            has_unsaved_escape(collar, uplink, report)
-            or bool(collar.list_claims(uplink, report, uplink.received_at))
-        )
 
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
         if collar := self._collars.get(claim.dev_eui):

@@ -1,18 +1,11 @@
 """What a collar has reported about its animal: its position, its containment and each escape."""
 
-import math
-from hashlib import blake2s
-
 from msgspec import Struct
 
-from cuesta.lorawan.events import Uplink
-from cuesta.protocol.fence import Point, subtract_points
+from cuesta.protocol.fence import Point
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState, Report
 
-# Distances are in grid units, of at most 1.1 m each.
-_MAX_FIX_DISTANCE = 450_000  # 4.5 degrees, which is beyond the range of any gateway.
-_NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where there is no land.
 _FAULT_WINDOW_FIX_COUNT = 12  # One hour of idle reports.
 _MAX_UNSAVED_REPORT_COUNT = 64
 _INSIDE_BITMAP_BITS = 60
@@ -41,19 +34,6 @@ class Observation(Struct, gc=False):
     @property
     def has_faulty_receiver(self) -> bool:
         return self.fault_score > _FAULT_WINDOW_FIX_COUNT
-
-    def is_plausible(self, position: Point, fence_corner: Point | None) -> bool:
-        """Return whether `position` is near the previous one or near the collar's fence.
-
-        Without a fence, the previous position can be the wrong one, so two fixes that agree replace it.
-        """
-        if math.hypot(*position) < _NULL_FIX_RADIUS:
-            return False
-        if self.position is None and fence_corner is None:
-            return True
-        return _is_near(position, self.position) or _is_near(
-            position, fence_corner or self.discarded_position
-        )
 
     def count_fix(self, position: Point, is_plausible: bool) -> None:
         if not is_plausible:
@@ -109,13 +89,3 @@ class Observation(Struct, gc=False):
     def remove_saved_reports(self, reports: tuple[ContainmentReport, ...]) -> None:
         self.unsaved_reports = tuple(each for each in self.unsaved_reports if each not in reports)
         self.saved_digest = reports[-1].digest
-
-
-def compute_digest(uplink: Uplink) -> int:
-    """Return a signed 64-bit integer that is equal for all copies and replays of `uplink`."""
-    content = b"%b %d %b" % (uplink.session_id.encode(), uplink.frame_counter, uplink.payload)
-    return int.from_bytes(blake2s(content, digest_size=8).digest(), signed=True)
-
-
-def _is_near(position: Point, reference: Point | None) -> bool:
-    return reference is not None and math.hypot(*subtract_points(position, reference)) < _MAX_FIX_DISTANCE

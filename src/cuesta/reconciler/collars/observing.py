@@ -4,34 +4,39 @@ Uplink order selects only what is shown. A report of an escape is saved whenever
 recognises a duplicate. docs/time.md states the rules.
 """
 
+import math
 from zlib import crc32
 
 from cuesta.lorawan.events import Uplink
-from cuesta.protocol.fence import Point, add_points
+from cuesta.protocol.fence import Point, add_points, subtract_points
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment, Report
-from cuesta.reconciler.collars.observations import compute_digest
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
+
+# Distances are in grid units, of at most 1.1 m each.
+_MAX_FIX_DISTANCE = 450_000  # 4.5 degrees, which is beyond the range of any gateway.
+_NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where there is no land.
 
 
 def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
     """Apply the report of an uplink that `collar.order` has just accepted."""
     observation, order, active = collar.observation, collar.order, report.active
     position = _resolve_position(collar, report)
-    is_plausible = position is None or observation.is_plausible(position, _find_fence_corner(collar))
-    # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
-    delay_s = max(now - uplink.received_at, 0.0)
-    has_wrong_clock = delay_s > MAX_WEBHOOK_DELAY_S
-    has_steady_delay = abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S
-    timestamp = min(uplink.received_at, now)
+    is_plausible = position is None or _is_plausible(collar, position)
+    earliest_time = reported_at = uplink.received_at if uplink.received_at < now else now
+    delay_s = now - reported_at
+    if delay_s > MAX_WEBHOOK_DELAY_S:
+        reported_at = now
+        # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
+        if abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S:
+            earliest_time = now
     observation.delay_s = delay_s
-    observation.reported_at = max(observation.reported_at, now if has_wrong_clock else timestamp)
+    observation.reported_at = max(observation.reported_at, reported_at)
     observation.clock_offset_s = observation.reported_at - uplink.received_at
 
     may_be_replay = order.may_be_replay
     if not may_be_replay or _accept_after_reset(collar, report, now):
-        earliest_time = now if has_wrong_clock and has_steady_delay else timestamp
         if may_be_replay and active and active.receipt.version < collar.record.confirmed_version:
             earliest_time = 0.0  # It can be from before the receipt, and then contradicts nothing.
         observation.apply_report(report, is_plausible, earliest_time)
@@ -47,7 +52,7 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
         and active.containment is not Containment.NOT_ENTERED
     ):
         latest = ContainmentReport(
-            digest=compute_digest(uplink),
+            digest=_compute_digest(uplink, order.session),
             session=order.session,
             frame_counter=uplink.frame_counter,
             may_be_replay=may_be_replay,
@@ -65,21 +70,22 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
 
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
     """Keep the escape in an uplink that `collar.order` has not accepted."""
-    if not (report.active and has_unsaved_escape(collar, uplink, report)):
+    active = report.active
+    if not (active and active.containment is Containment.ESCAPED and active.receipt.version):
         return
     observation, position = collar.observation, _resolve_position(collar, report)
-    if position and not observation.is_plausible(position, _find_fence_corner(collar)):
+    if position and not _is_plausible(collar, position):
         return
     session = crc32(uplink.session_id.encode())
     reported_at = uplink.received_at + observation.clock_offset_s
     observation.add_unsaved_report(
         ContainmentReport(
-            digest=compute_digest(uplink),
+            digest=_compute_digest(uplink, session),
             session=session,
             frame_counter=uplink.frame_counter,
             may_be_replay=True,
             reported_at=min(reported_at, now),
-            version=report.active.receipt.version,
+            version=active.receipt.version,
             containment=Containment.ESCAPED,
             position=position,
             return_counter=observation.find_return_counter(session, uplink.frame_counter),
@@ -87,12 +93,23 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
     )
 
 
-def has_unsaved_escape(collar: CollarState, uplink: Uplink, report: Report) -> bool:
-    active = report.active
-    is_escaped = (
-        active is not None and active.containment is Containment.ESCAPED and active.receipt.version > 0
-    )
-    return is_escaped and compute_digest(uplink) != collar.observation.saved_digest
+def _compute_digest(uplink: Uplink, session: int) -> int:
+    """Return a 63-bit integer that is equal for all copies and replays of `uplink`."""
+    return crc32(uplink.payload, session) << 31 ^ uplink.frame_counter
+
+
+def _is_plausible(collar: CollarState, position: Point) -> bool:
+    """Return whether `position` is near the previous one or near the collar's fence.
+
+    Without a fence, the previous position can be the wrong one, so two fixes that agree replace it.
+    """
+    if math.hypot(*position) < _NULL_FIX_RADIUS:
+        return False
+    previous = collar.observation.position
+    if previous and math.dist(position, previous) < _MAX_FIX_DISTANCE:
+        return True
+    reference = _find_fence_corner(collar) or (previous and collar.observation.discarded_position) or previous
+    return reference is None or math.hypot(*subtract_points(position, reference)) < _MAX_FIX_DISTANCE
 
 
 def _accept_after_reset(collar: CollarState, report: Report, now: float) -> bool:
