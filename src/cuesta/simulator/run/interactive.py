@@ -13,6 +13,8 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from cuesta.client.ranch import RanchClient
 from cuesta.cluster.local import LocalCluster
 from cuesta.protocol.fence import convert_to_degrees, snap_point
@@ -39,7 +41,7 @@ from cuesta.simulator.world.projection import Projection
 
 _DISCOVERY_INTERVAL_S = 1.0
 # A ranch can have several cell clocks here, so none of them can serve its timers.
-_OPTIONS = RunOptions(policy={"rx1_delay_s": "0"})
+_OPTIONS = RunOptions(policy={"rx1_delay_s": "0", "group_delivery": False})
 
 
 class InteractiveFleet:
@@ -104,7 +106,7 @@ class InteractiveFleet:
 
     async def _create_cell(self, layout: CellLayout) -> ConnectedCell:
         clock = self._node_clock
-        epoch = clock.get_time(layout.ranches[0].ranch_id) + self._scenario.warmup_s
+        epoch = clock.get_time(layout.ranches[0].ranch_id)
 
         def publish_time(time_s: float, _is_running: bool) -> None:
             """A ranch can have several cells here. Its clock follows the one that is furthest ahead."""
@@ -141,6 +143,7 @@ class InteractiveFleet:
 @contextlib.asynccontextmanager
 async def start_interactive_fleet(scenario: Scenario) -> AsyncIterator[InteractiveFleet]:
     """Start a cluster in a temporary directory, with the ranches of `scenario`."""
+    scenario = replace(scenario, warmup_s=0.0)
     cells: dict[str, ConnectedCell] = {}
 
     def update_queue(request: QueueRequest) -> QueueResponse:
