@@ -60,7 +60,7 @@ def test_joining_an_unfenced_herd_warns_of_the_lost_fence(ranch, page):
     follow_link(page, "Animals", "Bella")
     click_button(page, "Change herd")
     page.get_by_label("Into the herd").select_option("bulls")
-    review_and_confirm(page, "No fence will hold Bella.", "Save")
+    review_and_confirm(page, "No fence will hold these animals.bulls · Bella", "Save")
     assert ranch.get_collar("Bella")["herd_id"] == "bulls"
 
 
