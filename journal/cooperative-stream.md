@@ -17,5 +17,5 @@ Only the last was built.
 | A cursor with each ranch's number | It is tens of kilobytes for 2,400 ranches, too long for `Last-Event-ID`. |
 | **Numbering committed events afterwards** | It writes each event twice, but outside the webhook path. |
 
-Every node numbers the new events each second, and a reader does so first if any are left. Numbering 500,000 events took 10 s on a
-loaded 8-core machine. The indexes for the filters cover only numbered events, so appending an event updates one small extra index.
+Every node numbers the new events each second, and a reader does so first if any are left. Numbering 500,000 events took 8 to 11 s in
+six runs. The indexes for the filters cover only numbered events, so appending an event updates one small extra index.
