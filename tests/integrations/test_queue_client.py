@@ -204,3 +204,23 @@ async def test_unknown_devices_do_not_open_the_circuit_breaker(tts):
 def test_invalid_url_is_refused_at_start(url):
     with pytest.raises(ValueError, match=r"URL|Port"):
         QueueClient(Dialect.TTS, url, {}, API_KEY, timeout_s=1)
+
+
+async def test_stalled_counter_reads_do_not_delay_an_enqueue(chirpstack):
+    async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
+        reads = asyncio.gather(*(client.fetch_counters("north", DEV_EUI) for _ in range(300)))
+        await asyncio.sleep(0.1)
+        await client.update_queue("north", QueueUpdate(DEV_EUI, 10, b"\x01"))
+        request_count = len(chirpstack.requests)
+        chirpstack.answers_reads.set()
+        await reads
+    assert request_count <= 9
+
+
+async def test_counter_reads_stop_while_the_server_is_failing(chirpstack):
+    chirpstack.queue_code = grpc.StatusCode.UNAVAILABLE
+    async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
+        await asyncio.gather(
+            *(client.fetch_counters("north", DEV_EUI) for _ in range(300)), return_exceptions=True
+        )
+    assert len(chirpstack.requests) < 100

@@ -246,3 +246,9 @@ def test_tts_reception_names_its_transmitter_and_rank(metadata, expected):
 def test_gateway_location_is_read_only_if_it_is_possible(parse_chirpstack, location, expected):
     uplink = parse_chirpstack("up", change_field(CHIRPSTACK["empty_up"], "rxInfo.0.location", location))
     assert uplink.receptions[0].location == expected
+
+
+def test_tts_events_return_the_id_of_the_downlink():
+    item = {"f_port": 10, "correlation_ids": ["as:downlink:01JA", "cuesta:downlink:x", "cuesta:downlink:17"]}
+    assert parse_tts(TTS["downlink_sent"] | {"downlink_sent": item}).downlink_id == 17
+    assert parse_tts(TTS["downlink_failed"] | {"downlink_failed": {"downlink": item}}).downlink_id == 17

@@ -3,14 +3,16 @@
 import pytest
 from msgspec import structs
 
-from cuesta.lorawan.events import DownlinkCounters, DownlinkSent, Join
-from cuesta.lorawan.regions import EU868
+from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.events import DownlinkSent, Join, Reception
+from cuesta.lorawan.regions import EU868, Channel
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, LoggedDownlink
 from cuesta.protocol.fence import Assignment
 from tests.reconciler.harness import Ranch
 from tests.support.fences import create_paddock
 
 FREQUENCY_HZ = 868_100_000
-MAC_FRAME_S = 1.482752  # 27 bytes at SF12.
+MAC_FRAME_S = 2.793472  # 51 bytes of MAC commands at SF12.
 
 
 class Driver(Ranch):
@@ -23,9 +25,16 @@ class Driver(Ranch):
     def send_uplink(self, **options):
         return self.request_payload(self.collar, after_s=300, spreading_factor=12, **options)
 
-    def read_counters(self, network, application=0, after_s=7):
+    def read_counters(self, network, application=0, after_s=7, log=None):
         self.now += after_s
-        self.downlinks.record_counters(self.collar.dev_eui, DownlinkCounters(network, application), self.now)
+        counters = DownlinkCounters(network, application)
+        if read := self.downlinks.record_counters(self.collar.dev_eui, counters, self.now):
+            self.downlinks.charge_frames(read, log or FrameLog(), self.now)
+
+    def build_logged_frame(self, gateway_id, payload_bytes, uplink_counter=-1):
+        return LoggedDownlink(
+            self.now, gateway_id, Channel(FREQUENCY_HZ, DataRate(12)), payload_bytes, uplink_counter
+        )
 
     def report_sent(self, counter, **fields):
         event = DownlinkSent(self.collar.dev_eui, self.now + 1, "near", FREQUENCY_HZ, 12, 125_000, counter)
@@ -60,10 +69,10 @@ def test_next_read_covers_a_failed_read_and_lost_webhooks(driver):
 @pytest.mark.parametrize("counters", [(2, 0), (1, 1)], ids=["LoRaWAN 1.0", "LoRaWAN 1.1"])
 def test_reported_frame_needs_no_read_and_is_not_charged_again(driver, counters):
     driver.report_sent(0, has_foreign_id=True)
-    assert (driver.downlinks.pop_due_reads(driver.now + 7), driver.count_charged_frames()) == ([], 1.88)
+    assert (driver.downlinks.pop_due_reads(driver.now + 7), driver.count_charged_frames()) == ([], 1)
     driver.send_uplink()
     driver.read_counters(*counters)
-    assert driver.count_charged_frames() == 2.88
+    assert driver.count_charged_frames() == 2
 
 
 def test_new_owner_measures_the_answer_to_its_first_uplink():
@@ -76,11 +85,35 @@ def test_new_owner_measures_the_answer_to_its_first_uplink():
     assert driver.count_charged_frames() == 12
 
 
-def test_each_join_accept_is_charged_at_once(driver):
+def test_join_accepts_that_the_log_lacks_are_charged_at_their_worst(driver):
     driver.read_counters(0)
     for _ in range(3):
         driver.handle_event(Join(driver.collar.dev_eui))
-    assert driver.count_charged_frames() == 3.66
+    assert driver.collar.dev_eui in driver.downlinks.pop_due_reads(driver.now + 7)
+    driver.read_counters(0, log=FrameLog(0, [driver.build_logged_frame("other", 20)]))
+    assert driver.count_charged_frames() == 2
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_long_mac_frames_through_one_preferred_gateway_are_charged_in_full(driver, is_logged):
+    driver.read_counters(0)
+    for counter in range(1, 11):
+        driver.send_uplink(receptions=[Reception(name, -90, 9) for name in ("near", "b", "c", "d")])
+        log = FrameLog(0, [], [driver.build_logged_frame("near", 51, counter)])
+        driver.read_counters(counter, log=log if is_logged else None)
+    assert driver.count_charged_frames() == 10
+    other_s = driver.gateways["b"].get_account(driver.account.sub_band).get_used_s(driver.now)
+    assert other_s == pytest.approx(0 if is_logged else 10 * MAC_FRAME_S, abs=1e-6)
+
+
+def test_missed_answers_are_charged_to_the_gateway_that_sent_them():
+    driver = Driver()
+    driver.send_uplink(frame_gap=4)
+    answers = [driver.build_logged_frame("depot", 5, counter) for counter in range(2)]
+    driver.read_counters(2, after_s=0, log=FrameLog(0, [], answers))
+    driver.read_counters(2)
+    assert driver.count_charged_frames() == 0
+    assert driver.gateways["depot"].get_account(driver.account.sub_band).get_used_s(driver.now) > 2
 
 
 def test_one_full_sub_band_does_not_stop_delivery_after_missed_windows():

@@ -1,8 +1,11 @@
 """The webhook route of two healthy nodes behind nginx and an ingress."""
 
 import asyncio
+import os
 import random
 import re
+import subprocess
+import sys
 import time
 from datetime import UTC, datetime
 from importlib.resources import files
@@ -12,6 +15,7 @@ import pytest_asyncio
 from websockets.asyncio.client import connect
 from websockets.exceptions import InvalidStatus
 
+from cuesta.client.api import CuestaClient
 from cuesta.cluster.tasks import wait_until
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
@@ -258,3 +262,33 @@ async def test_uplink_waits_for_the_load_of_its_collars_registration(harness, co
         uplink = asyncio.create_task(collar.send_uplink())
         await asyncio.wait([uplink], timeout=0.1)
     assert await uplink == 204
+
+
+async def test_every_node_shows_the_trace_of_a_collar_whose_downlinks_are_rejected(harness, collar):
+    version = await collar.save_edit()
+    accepted, harness.queue_response = harness.queue_response, QueueResponse(404)
+
+    async def needs_attention():
+        await collar.send_uplink()
+        return (await collar.get_status()).needs_attention
+
+    try:
+        await wait_until("the collar needs attention", needs_attention)
+    finally:
+        harness.queue_response = accepted
+    for node in harness.cluster.nodes:
+        async with CuestaClient([node.direct_url], harness.cluster.secrets.admin_token) as client:
+            trace = await client.select_ranch(collar.ranch_id).get_delivery_trace(collar.dev_eui.lower())
+        assert (trace.waiting_reason, trace.target_version) == ("server_rejects", version)
+        assert (trace.uplinks[0].gateway_id, trace.uplinks[0].rssi_dbm) == (collar.gateway_id, -90)
+        assert "returned 404" in trace.downlinks[0].error
+        assert "127.0.0.1" not in trace.downlinks[0].error
+    environment = os.environ | {
+        "CUESTA_URL": harness.cluster.url,
+        "CUESTA_TOKEN": harness.cluster.secrets.admin_token,
+        "CUESTA_RANCH": collar.ranch_id,
+    }
+    arguments = [sys.executable, "-m", "cuesta", "collars", "trace", collar.dev_eui]
+    output = await asyncio.to_thread(subprocess.check_output, arguments, env=environment, text=True)
+    assert "rejects downlinks to this collar" in output
+    assert "returned 404" in output

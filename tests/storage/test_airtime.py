@@ -3,6 +3,7 @@
 import asyncio
 from datetime import UTC, datetime, timedelta
 from random import Random
+from unittest.mock import AsyncMock, Mock
 from uuid import uuid4
 
 import pytest
@@ -10,14 +11,18 @@ import pytest
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import backup as commands
 from cuesta.lorawan.regions import EU868
+from cuesta.lorawan.server_records import GatewayHour
 from cuesta.reconciler.airtime.ledger import (
     LEASE_CHARGE_DURATION_S,
     LEASE_DURATION_S,
     AirtimeAccount,
 )
 from cuesta.reconciler.airtime.reservation import Reservation
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.server.gateways.restored_airtime import measure_lost_airtime
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
 
 FRAME_S = 0.37
 
@@ -163,3 +168,32 @@ async def test_restore_loses_no_lease_where_the_network_enforces_the_duty_cycle(
     process.account = AirtimeAccount("hill", EU868.sub_bands[0], is_enforced=True, is_leased=False)
     await process.renew_lease(0)
     assert process.account.get_used_s(0) == 0
+
+
+@pytest.mark.parametrize(
+    ("uplink_count", "downlink_count", "expected_count"), [(500, 0, 65), (500, 5, 27), (500, 9, 0), (0, 0, 0)]
+)
+async def test_gateway_statistics_free_the_airtime_that_a_restore_has_lost(
+    database, uplink_count, downlink_count, expected_count
+):
+    await finish_archive_restore(database)
+    process = Process(database)
+    await process.renew_lease(0)
+    assert not process.account.needs_measurement  # The statistics can lack the last frames before the loss.
+    await backdate_airtime_loss(database, datetime.now(UTC) - timedelta(seconds=90))
+    await process.renew_lease(90)
+    counts_by_frequency = {
+        process.account.sub_band.min_frequency_hz + 100_000: downlink_count,
+        869_525_000: 40,
+    }
+    hour = GatewayHour(
+        600, uplink_count, downlink_count + 40, counts_by_frequency, {0: downlink_count, 3: 40}
+    )
+    ranches = Mock(gateways={"north": Mock(account_use_times={process.account: 90})})
+    server = Mock(fetch_gateway_hours=AsyncMock(return_value=[hour]))
+    await measure_lost_airtime(DeliverySettings("chirpstack"), ranches, server, Mock(get_time=lambda _: 90))
+    sent_count = 0
+    for _ in range(20):
+        await process.renew_lease(91)
+        sent_count += process.send_frames(91, 100)
+    assert sent_count == expected_count

@@ -24,6 +24,7 @@ from cuesta.protocol.report import Containment
 from cuesta.protocol.tags import ReceiptKind, compute_receipt_tag, derive_collar_key
 from cuesta.reconciler.airtime.gateways import GatewayLoad
 from cuesta.reconciler.estimates.model import Estimate
+from cuesta.reconciler.trace import DeliveryTrace
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.people import StaffRole
@@ -62,6 +63,9 @@ class ConstantLiveView:
 
     async def estimate_proposal(self, ranch_id, proposal):
         return None
+
+    async def get_trace(self, ranch_id, dev_eui):
+        return DeliveryTrace(None, None, None, 0, [], [], [])
 
     async def get_survey(self, ranch_id):
         return None

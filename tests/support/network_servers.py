@@ -95,6 +95,7 @@ class FakeChirpStack:
         self.url = None
         self.requests = []
         self.queue_code = None
+        self.answers_reads = asyncio.Event()
         self.queue = []
         self.delay_s = 0
         self.devices = []
@@ -108,6 +109,7 @@ class FakeChirpStack:
     async def serve(self):
         devices, profiles = api.DeviceServiceServicer(), api.DeviceProfileServiceServicer()
         devices.Enqueue = devices.FlushQueue = devices.DeleteQueueItem = self._update_queue
+        devices.GetActivation = self._get_activation
         devices.List, profiles.Get = self._list_devices, self._get_profile
         applications = api.ApplicationServiceServicer()
         applications.Get, applications.GetHttpIntegration = self._get_application, self._get_integration
@@ -144,6 +146,13 @@ class FakeChirpStack:
                 await context.abort(grpc.StatusCode.NOT_FOUND)
             del self.queue[queued_ids.index(request.id)]
         return Empty()
+
+    async def _get_activation(self, request, context):
+        self.requests.append(request)
+        if self.queue_code:
+            await context.abort(self.queue_code, "activation response")
+        await self.answers_reads.wait()
+        return api.GetDeviceActivationResponse()
 
     async def _list_devices(self, request, context):
         return api.ListDevicesResponse(result=self.devices[request.offset : request.offset + request.limit])

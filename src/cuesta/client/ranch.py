@@ -15,6 +15,7 @@ from cuesta.schema.collars import (
     Collar,
     CollarKey,
 )
+from cuesta.schema.delivery_trace import DeliveryTrace
 from cuesta.schema.edits import (
     CollarProgress,
     Edit,
@@ -103,6 +104,9 @@ class RanchClient(PlanOperations):
 
     async def get_collar(self, dev_eui: str) -> Collar:
         return await (await self._locate_collar(dev_eui)).get(Collar)
+
+    async def get_delivery_trace(self, dev_eui: str) -> DeliveryTrace:
+        return await (await self._locate_collar(dev_eui) / "trace").get(DeliveryTrace)
 
     async def get_collar_changes(self, cursor: str | None = None, limit: int | None = None) -> CollarChanges:
         return await (self._root / "collar-changes").get(CollarChanges, cursor=cursor, limit=limit)

@@ -1,8 +1,21 @@
 """The rule by which nodes lease a gateway's legal airtime. Times are on the backend's clock."""
 
+from math import inf
+
 from msgspec import Struct
 
 Charge = tuple[float, float]  # The time until which it counts, and seconds of airtime.
+
+STATISTICS_DELAY_S = 60.0  # A gateway reports its statistics every 30 s.
+# Of the limit, for frames that statistics do not show yet: those of two nodes that still hold a lost lease.
+_UNMEASURED_FRACTION = 0.3
+
+
+class MeasuredAirtime(Struct, frozen=True):
+    """An upper bound on all that a gateway had sent in a sub-band, from the network server's statistics."""
+
+    measured_at: float
+    charges: list[Charge]
 
 
 class AirtimeReport(Struct, frozen=True):
@@ -17,14 +30,27 @@ class AirtimeReport(Struct, frozen=True):
     requested_lease_s: float
     lease_charged_until: float  # An hour after the last frame that the new lease can pay for.
     is_leased: bool  # False where the network enforces the duty cycle.
+    measured: MeasuredAirtime | None = None
 
 
 class AirtimeGrant(Struct, frozen=True):
     lease_s: float  # It includes `held_lease_s`.
     other_charges: list[Charge]  # Those of all other nodes, their leases included.
+    needs_measurement: bool = False  # A restore has lost charges, so the whole limit counts as spent.
 
 
-def grant_lease(report: AirtimeReport, other_charges: list[Charge]) -> AirtimeGrant:
+def grant_lease(report: AirtimeReport, other_charges: list[Charge], loss_age_s: float = inf) -> AirtimeGrant:
+    """A restore has lost the charges and leases that are older than `loss_age_s`."""
+    lost_until, measured, needs_measurement = report.lease_charged_until - loss_age_s, report.measured, False
+    if report.is_leased and lost_until > report.now:
+        if measured and measured.measured_at >= report.now - loss_age_s:
+            lost_charges = [(min(until, lost_until), airtime_s) for until, airtime_s in measured.charges]
+            lost_charges.append((lost_until, _UNMEASURED_FRACTION * report.limit_s))
+        else:
+            lost_charges, needs_measurement = [(lost_until, report.limit_s)], loss_age_s >= STATISTICS_DELAY_S
+        other_charges = other_charges + lost_charges
     other_charges = [charge for charge in other_charges if charge[0] > report.now]
     free_s = report.limit_s - sum(airtime_s for _, airtime_s in report.charges + other_charges)
-    return AirtimeGrant(max(report.held_lease_s, min(report.requested_lease_s, free_s)), other_charges)
+    return AirtimeGrant(
+        max(report.held_lease_s, min(report.requested_lease_s, free_s)), other_charges, needs_measurement
+    )

@@ -6,7 +6,8 @@ from enum import StrEnum
 from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
 
-from cuesta.lorawan.events import DownlinkCounters, NetworkEvent, QueueUpdate
+from cuesta.lorawan.events import NetworkEvent, QueueUpdate
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 
 # Takes the request body, Content-Type header and query string as ASGI supplies them. Raises WebhookError.
 WebhookParser = Callable[[bytes, bytes, bytes], NetworkEvent | None]
@@ -30,10 +31,14 @@ class QueueApi(Protocol):
     async def aclose(self) -> None: ...
 
 
-class CounterApi(Protocol):
+class RecordsApi(Protocol):
     """Only ChirpStack's adapter has it. The Things Stack enforces the duty cycle itself."""
 
     async def fetch_counters(self, dev_eui: str) -> DownlinkCounters: ...
+
+    async def fetch_frame_log(self, dev_eui: str) -> FrameLog: ...
+
+    async def fetch_gateway_hours(self, gateway_id: str, start: float, end: float) -> list[GatewayHour]: ...
 
 
 class Adapter(NamedTuple):

@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from typing import cast
 
 from cuesta.integrations.dialect import (
-    CounterApi,
     Dialect,
     QueueApi,
+    RecordsApi,
     load_adapter,
     validate_api_key,
     validate_base_url,
@@ -26,7 +26,8 @@ from cuesta.integrations.errors import (
     ServiceRefusedError,
 )
 from cuesta.integrations.ranch_urls import RanchUrls
-from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 
 # Consecutive failures that open a circuit breaker. Above 1, because rate limits can apply per device.
 FAILURE_THRESHOLD = 5
@@ -102,7 +103,7 @@ class QueueClient:
         self._urls = RanchUrls(url, ranch_urls, validate_base_url)
         self._key = validate_api_key(key) if url or ranch_urls else key
         self._timeout_s = timeout_s
-        self._servers: dict[tuple[str, bool], _Server] = {}  # By URL, and whether it is for counter reads.
+        self._servers: dict[tuple[str, str], _Server] = {}  # By URL and purpose.
         self._read_slots: defaultdict[_Server, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_COUNTER_READS_PER_SERVER)
         )
@@ -115,7 +116,7 @@ class QueueClient:
 
     async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters:
         """Reads are few at a time, on their own connection and circuit breaker, so no enqueue waits."""
-        server = self._get_server(ranch_id, reads_counters=True)
+        server = self._get_server(ranch_id, purpose="counters")
         slots = self._read_slots[server]
         try:
             async with asyncio.timeout(self._timeout_s):
@@ -124,19 +125,28 @@ class QueueClient:
             raise ServiceRefusedError(f"counter read not sent within {self._timeout_s} s") from None
         try:
             with server.admit_request(ranch_id):
-                return await cast(CounterApi, server.api).fetch_counters(dev_eui)
+                return await cast(RecordsApi, server.api).fetch_counters(dev_eui)
         finally:
             slots.release()
 
-    def _get_server(self, ranch_id: str, reads_counters: bool = False) -> _Server:
+    async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
+        server = self._get_server(ranch_id, purpose="records")
+        with server.admit_request(ranch_id):
+            return await cast(RecordsApi, server.api).fetch_frame_log(dev_eui)
+
+    async def fetch_gateway_hours(
+        self, ranch_id: str, gateway_id: str, start: float, end: float
+    ) -> list[GatewayHour]:
+        api = cast(RecordsApi, self._get_server(ranch_id, purpose="records").api)
+        return await api.fetch_gateway_hours(gateway_id, start, end)
+
+    def _get_server(self, ranch_id: str, purpose: str = "queues") -> _Server:
         url = self._urls.get_url(ranch_id)
         if url is None:
             raise NetworkServerError(f"no network server URL is configured for ranch {ranch_id!r}")
-        server = self._servers.get((url, reads_counters))
+        server = self._servers.get((url, purpose))
         if server is None:
-            server = self._servers[url, reads_counters] = _Server(
-                self._open_api(url, self._key, self._timeout_s)
-            )
+            server = self._servers[url, purpose] = _Server(self._open_api(url, self._key, self._timeout_s))
         return server
 
     async def aclose(self) -> None:

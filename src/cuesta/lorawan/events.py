@@ -3,11 +3,8 @@
 A DevEUI is 16 uppercase hexadecimal digits. Times are Unix seconds on the network server's clock.
 """
 
-from collections.abc import Sequence
 from enum import Enum, IntEnum
 from functools import lru_cache
-from math import inf
-from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -105,21 +102,6 @@ class Join(Struct, frozen=True, gc=False, tag=True):
 
 
 NetworkEvent = Uplink | DownlinkSent | DownlinkFailed | Join
-
-
-class DownlinkCounters(NamedTuple):
-    """A session's next FCntDown values. LoRaWAN 1.0 counts all frames in `network`."""
-
-    network: int
-    application: int
-
-    def count_frames_since(self, previous: "DownlinkCounters", reported_counters: Sequence[int]) -> float:
-        """Count the frames that have no sent event; inf if a new session has begun."""
-        if self.network < previous.network or self.application < previous.application:
-            return inf
-        index = self.application > 0
-        reported = {counter for counter in reported_counters if previous[index] <= counter < self[index]}
-        return sum(self) - sum(previous) - len(reported)
 
 
 class QueueUpdate(Struct, frozen=True, gc=False):

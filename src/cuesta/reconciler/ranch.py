@@ -11,7 +11,8 @@ from functools import lru_cache
 
 from msgspec import Struct, structs
 
-from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Join, NetworkEvent, Uplink
+from cuesta.delivery_states import WaitingReason
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
@@ -36,6 +37,7 @@ from cuesta.reconciler.groups.coordinator import GroupCoordinator
 from cuesta.reconciler.links.survey import LinkSurvey, RanchSurvey
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.trace import DeliveryTrace, UplinkLog, build_trace
 from cuesta.reconciler.transfers.delivery import Delivery
 
 # The gateways' copies of an uplink arrive within milliseconds of each other.
@@ -65,6 +67,7 @@ class RanchReconciler:
             gateways = RanchGateways(GatewayTable(settings))
         self._collars: dict[str, CollarState] = {}
         self.link_survey = LinkSurvey()
+        self._uplink_log = UplinkLog()
         self.downlinks = DownlinkTracker(settings)
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
         self._server_events = ServerEvents(settings, gateways, self.downlinks)
@@ -123,14 +126,15 @@ class RanchReconciler:
         self.downlinks.sent_events.may_be_refused = is_overloaded
         if isinstance(event, Uplink):
             return self._handle_uplink(collar, event, now)
-        if self.other_downlinks:
-            self.other_downlinks.record_event(event, now, not isinstance(event, Join) and event.is_own(PORT))
+        is_charged = False
         if isinstance(event, DownlinkSent):
-            self._server_events.record_sent(collar, event, now)
+            is_charged = self._server_events.record_sent(collar, event, now)
         elif isinstance(event, DownlinkFailed):
             self._server_events.record_failure(event)
         else:
             self._server_events.record_join(event)
+        if self.other_downlinks:
+            self.other_downlinks.record_event(event, now, is_charged)
         return None
 
     def resolve_claim(self, claim: ReceiptClaim, result: ClaimResult) -> None:
@@ -178,6 +182,11 @@ class RanchReconciler:
 
     def build_survey(self, now: float) -> RanchSurvey:
         return self.link_survey.build_survey(self._collars.values(), now)
+
+    def build_trace(self, dev_eui: str) -> DeliveryTrace:
+        collar, delivery = self._collars.get(dev_eui), self._dispatcher.backlog.by_collar.get(dev_eui)
+        uplinks = self._uplink_log.list_uplinks(collar) if collar else []
+        return build_trace(delivery, self.downlinks.get_queue(dev_eui), uplinks)
 
     def _build_contact(self, collar: CollarState) -> Contact:
         delivery = self._dispatcher.backlog.by_collar.get(collar.record.dev_eui)
@@ -240,6 +249,7 @@ class RanchReconciler:
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.measure_link(collar, frame_gap)
         self.link_survey.record_uplink(collar, frame_gap)
+        self._uplink_log.record_uplink(collar)
         collar.is_malformed = report is None and uplink.port == PORT
         self._contacted[collar.record.dev_eui] = collar
         if report is None:
@@ -249,10 +259,13 @@ class RanchReconciler:
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)
         if setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
             self.groups.record_setup(uplink.dev_eui, now)
-        if delivery is None or (has_groups and self.groups.take_delivery(delivery, now)):
+        if delivery is None:
+            return
+        if has_groups and self.groups.take_delivery(delivery, now):
+            delivery.waiting_reason = WaitingReason.AWAITING_GROUP_FRAME
             return
         receptions = collar.receptions
         if collar.has_separate_copies:
             # The other gateways' copies come too late to wait for, so the previous uplink stands in for them.
             receptions = merge_receptions(receptions, previous_receptions)
-        self._dispatcher.offer_fragment(delivery, uplink, receptions, now)
+        delivery.waiting_reason = self._dispatcher.offer_fragment(delivery, uplink, receptions, now)

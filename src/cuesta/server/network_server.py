@@ -10,8 +10,9 @@ from cuesta.integrations.errors import (
 )
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.integrations.queue_client import QueueClient
-from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
+from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.server.observability.logs import ThrottledWarning
 from cuesta.server.observability.metrics import Metrics
@@ -75,6 +76,22 @@ class NetworkServer:
         except NetworkServerError as error:
             self._tasks.record_failure("fetch_counters", error, ranch_id=ranch_id)
             return None
+
+    async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
+        try:
+            return await self._queues.fetch_frame_log(ranch_id, dev_eui)
+        except NetworkServerError as error:
+            self._tasks.record_failure("fetch_frame_log", error, ranch_id=ranch_id)
+            return FrameLog()
+
+    async def fetch_gateway_hours(
+        self, ranch_id: str, gateway_id: str, start: float, end: float
+    ) -> list[GatewayHour]:
+        try:
+            return await self._queues.fetch_gateway_hours(ranch_id, gateway_id, start, end)
+        except NetworkServerError as error:
+            self._tasks.record_failure("fetch_gateway_hours", error, ranch_id=ranch_id)
+            return []
 
     async def aclose(self) -> None:
         await self._queues.aclose()

@@ -14,7 +14,7 @@ from cuesta.integrations.dialect import Dialect
 from cuesta.server.connections.inbound import InboundConnections
 from cuesta.server.connections.messages import PLACEMENT_PROCEDURE, Hints, NodeAddress, NodeStatus
 from cuesta.server.connections.outbound import ConnectionSettings, build_unavailable_error
-from cuesta.server.gateways import leases, links
+from cuesta.server.gateways import leases, links, restored_airtime
 from cuesta.server.gateways.counter_reads import CounterReads
 from cuesta.server.membership import coordinator
 from cuesta.server.membership.ownership import Ownership
@@ -225,6 +225,7 @@ class Node:
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
             (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
             (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
+            (self._measure_lost_airtime, restored_airtime.MEASUREMENT_INTERVAL_S),
             (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),
             (self._links.poll_store, links.POLL_INTERVAL_S),
         ]:
@@ -317,6 +318,11 @@ class Node:
 
     async def _check_foreign_versions(self) -> None:
         await check_foreign_versions(self.database, self.ranches, self.clock)
+
+    async def _measure_lost_airtime(self) -> None:
+        await restored_airtime.measure_lost_airtime(
+            self.settings.delivery, self.ranches, self.network_server, self.clock
+        )
 
     async def _poll_standbys(self) -> None:
         standby_count = None

@@ -12,8 +12,11 @@ from msgspec import structs
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.integrations.chirpstack import webhook as chirpstack_webhook
 from cuesta.integrations.chirpstack.queue_items import get_item_id
+from cuesta.integrations.chirpstack.records import parse_frame_log
 from cuesta.integrations.tts import webhook as tts_webhook
-from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
+from cuesta.integrations.tts.correlation import format_correlation_id
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.server_records import DownlinkCounters
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import ClaimResult, CollarRecord
@@ -28,6 +31,7 @@ from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
 from cuesta.simulator.world.messages import QueueItem, QueueRequest, Webhook
+from cuesta.simulator.world.network_server.chirpstack_frame_log import encode_log_item
 from cuesta.simulator.world.randomness import create_stream
 from cuesta.simulator.world.results import PredictedTimes
 
@@ -138,8 +142,11 @@ class CellRun:
         for downlinks in self._other_downlinks:
             for dev_eui in downlinks.new_dev_euis + downlinks.pop_due_reads(now):
                 response = self.cell.update_queue(QueueRequest(dev_eui, [], False, reads_counter=True))
-                if response.status == 200:
-                    downlinks.record_counters(dev_eui, DownlinkCounters(response.downlink_counter, 0), now)
+                counters = DownlinkCounters(response.downlink_counter, 0)
+                if response.status == 200 and (read := downlinks.record_counters(dev_eui, counters, now)):
+                    downlinks.charge_frames(
+                        read, parse_frame_log(map(encode_log_item, response.frame_log)), now
+                    )
             downlinks.new_dev_euis.clear()
 
     def _start_writes(self, tracker: DownlinkTracker) -> None:
@@ -167,7 +174,16 @@ class CellRun:
         item_id, items = get_item_id(dev_eui), []
         is_queued = any(item.port == update.port for item in self.cell.get_queue(dev_eui))
         if update.payload:
-            items.append(QueueItem(update.port, update.payload, "HIGH", item_id, update.expires_at or 0))
+            items.append(
+                QueueItem(
+                    update.port,
+                    update.payload,
+                    "HIGH",
+                    item_id,
+                    update.expires_at or 0,
+                    (format_correlation_id(update.downlink_id),),
+                )
+            )
         elif is_queued and not self._settings.profile.can_delete_items:
             return Signal.QUEUE_OCCUPIED
         elif precedes_enqueue or not is_queued:

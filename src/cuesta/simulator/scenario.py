@@ -123,6 +123,7 @@ class CollarSettings(_Table, frozen=True):
     empty_uplink_probability: Fraction = 0.0
     other_port_probability: Fraction = 0.0
     data_rate_drop_probability: Fraction = 0.0
+    adr_bit: bool = False
     gps_error_m: Annotated[float, Meta(ge=0, le=1000)] = 0.0
     protocol_1_fraction: Fraction = 0.0
     # The remaining keys describe the protocol 2 collars.
@@ -146,6 +147,10 @@ class CollarSettings(_Table, frozen=True):
         ):
             raise ValueError(
                 "silent_fraction, deaf_fraction, replaced_fraction and storage_loss_fraction sum to over 1"
+            )
+        if self.adr_bit and self.group_fraction:
+            raise ValueError(
+                "adr_bit needs group_fraction = 0, because a group member sends each report once"
             )
 
 

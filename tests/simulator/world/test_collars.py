@@ -225,3 +225,20 @@ def test_offline_gateway_hears_nothing_until_it_returns():
     driver.cell.set_gateway_online("ranch-001-gateway-1", True)
     driver.run_rollout()
     assert driver.cell.is_converged()
+
+
+@pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
+def test_adr_bit_makes_lossy_collars_repeat_uplinks_without_further_webhooks(dialect):
+    heard_ratios = []
+    for adr_bit in ("false", "true"):
+        driver = create_driver(
+            ONE_COLLAR,
+            f"network_server.dialect={dialect}",
+            f"collar.adr_bit={adr_bit}",
+            "radio.frame_loss_probability=0.5",
+        )
+        driver.advance_by(86_400)
+        counters = [uplink.frame_counter for uplink in driver.select_events(Uplink)]
+        assert len(counters) == len(set(counters))
+        heard_ratios.append(len(counters) / max(counters))
+    assert heard_ratios == pytest.approx([0.5, 1 - 0.5**3], abs=0.1)

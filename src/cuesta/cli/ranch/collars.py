@@ -10,6 +10,7 @@ from cuesta.cli.common.files import write_output
 from cuesta.cli.common.output import print_json, print_table
 from cuesta.cli.common.session import Columns, Session, api_command, format_value, get_time_zone
 from cuesta.cli.imports.collars import import_collars
+from cuesta.cli.ranch.delivery_trace import print_trace
 from cuesta.cli.ranch.review import (
     CollarsArgument,
     ConfirmRemovalOption,
@@ -77,6 +78,14 @@ async def show_collar(session: Session, dev_eui: CollarArgument) -> None:
     else:
         time_zone = await get_time_zone(ranch)
         print_table(["Field", "Value"], ((name, format_value(value, time_zone)) for name, value in collar))
+
+
+@app.command("trace")
+@api_command
+async def trace_delivery(session: Session, dev_eui: CollarArgument) -> None:
+    """Show why a collar is waiting, with its latest uplinks and downlinks."""
+    ranch = await session.select_ranch()
+    await print_trace(session, ranch, await ranch.get_delivery_trace(dev_eui))
 
 
 @app.command("update")

@@ -1,5 +1,6 @@
 """Transport for ChirpStack's gRPC API, for management. Queue updates have a cheaper one in `queue_api`."""
 
+import asyncio
 from typing import Any
 from urllib.parse import urlsplit
 from uuid import UUID
@@ -68,6 +69,29 @@ class ChirpStackApi:
             return await method(request, metadata=self._metadata, timeout=self._timeout_s)
         except grpc.aio.AioRpcError as error:
             raise convert_status(self._url, request, error.code(), error.details()) from error
+
+    async def read_stream(
+        self, method: Any, request: Any, idle_timeout_s: float, max_count: int
+    ) -> list[Any]:
+        """Return the messages of a streaming `method` until it ends or pauses for `idle_timeout_s`."""
+        call = method(request, metadata=self._metadata)
+        messages: list[Any] = []
+        try:
+            while len(messages) < max_count:
+                message = await asyncio.wait_for(call.read(), idle_timeout_s if messages else self._timeout_s)
+                if message is grpc.aio.EOF:
+                    break
+                messages.append(message)
+        except TimeoutError:
+            if not messages:
+                raise NetworkServerUnavailableError(
+                    f"{type(request).__name__} to {self._url} returned nothing within {self._timeout_s} s"
+                ) from None
+        except grpc.aio.AioRpcError as error:
+            raise convert_status(self._url, request, error.code(), error.details()) from error
+        finally:
+            call.cancel()
+        return messages
 
     async def fetch_gateway_name(self, gateway_id: str) -> str:
         request = api.GetGatewayRequest(gateway_id=gateway_id)

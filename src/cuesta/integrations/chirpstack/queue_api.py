@@ -1,16 +1,19 @@
 """Keeps at most one item of the backend in each ChirpStack device queue."""
 
 from contextlib import suppress
+from functools import cache, partial
 from typing import Any
 
 import grpc
 from chirpstack_api import api
 from google.protobuf.message import DecodeError
 
-from cuesta.integrations.chirpstack.api import InternalError, convert_status
+from cuesta.integrations.chirpstack import records
+from cuesta.integrations.chirpstack.api import ChirpStackApi, InternalError, convert_status
 from cuesta.integrations.chirpstack.queue_items import get_item_id
 from cuesta.integrations.errors import NetworkServerError, NotFoundError, QueueOccupiedError, convert_os_error
-from cuesta.lorawan.events import DownlinkCounters, QueueUpdate
+from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
@@ -20,6 +23,7 @@ class ChirpStackQueueApi:
     def __init__(self, url: str, key: str, timeout_s: float) -> None:
         self._url = url
         self._client = GrpcClient(url, key, timeout_s)
+        self._open_records_api = cache(partial(ChirpStackApi, url, key, timeout_s))
 
     def get_application_id(self, queue_address: str) -> None:
         """ChirpStack has no rate limits, though a proxy in front of it may."""
@@ -39,8 +43,16 @@ class ChirpStackQueueApi:
             raise NetworkServerError(f"{self._url} returned an invalid activation of {dev_eui}") from None
         return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down)
 
+    async def fetch_frame_log(self, dev_eui: str) -> FrameLog:
+        return await records.fetch_frame_log(self._open_records_api(), dev_eui)
+
+    async def fetch_gateway_hours(self, gateway_id: str, start: float, end: float) -> list[GatewayHour]:
+        return await records.fetch_gateway_hours(self._open_records_api(), gateway_id, start, end)
+
     async def aclose(self) -> None:
         self._client.close()
+        if self._open_records_api.cache_info().currsize:
+            await self._open_records_api().aclose()
 
     async def enqueue_item(self, update: QueueUpdate) -> None:
         request = api.EnqueueDeviceQueueItemRequest()

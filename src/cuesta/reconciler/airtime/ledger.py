@@ -8,9 +8,9 @@ spent, so a node that fails, or that cannot report, never makes them exceed the 
 """
 
 from collections.abc import Iterable
-from math import ceil, inf, sqrt
+from math import ceil, inf
 
-from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge
+from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge, MeasuredAirtime
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import SubBand
 
@@ -23,7 +23,6 @@ MAX_ITEM_LIFETIME_S = 700.0  # Two idle intervals with their jitter.
 TRANSMIT_DELAY_S = 20.0  # From the last read of a queue to the end of the frame, with any RX1 delay.
 FRAME_CHARGE_DURATION_S = TRANSMIT_DELAY_S + HOUR_S
 LEASE_CHARGE_DURATION_S = LEASE_DURATION_S + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S
-_STANDARD_DEVIATION_COUNT = 3
 _REPORT_INTERVAL_S = 60.0
 _EXPIRY_STEP_S = 20.0  # Rounding expiry times up to this bounds the size of an account.
 
@@ -70,35 +69,26 @@ class AirtimeAccount:
         self.others = Charges()
         self.paid_from_reserve = Charges()
         self.unread = Charges()  # Frames that the network server may just have sent by itself.
-        self._variance = Charges()  # Of `own`, in square seconds.
+        self.needs_measurement = False
+        self._measured: MeasuredAirtime | None = None
         self.paid_airtime_s = self.unpaid_airtime_s = 0.0  # Of the latest such reservations.
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
         self._max_lease_s = MAX_LEASE_FRACTION * self.allowance_s * is_leased
         self._reported_at = -inf
-        self._is_enforced = is_enforced
 
     def get_used_s(self, now: float) -> float:
         return self._limit_s - self.get_free_s(now)
 
     def get_free_s(self, now: float) -> float:
         free_s = self._limit_s - (self.own.get_total_s(now) + self.others.get_total_s(now))
-        if self._is_enforced:
-            return free_s
-        return free_s - self.unread.get_total_s(now) - self._get_margin_s(now)
+        return free_s - self.unread.get_total_s(now)
 
-    def charge_frames(
-        self, now: float, airtime_s: float, probability: float = 1.0, count: float = 1.0
-    ) -> None:
-        """Charge `count` frames, each of which this gateway has sent with `probability`."""
-        expires_at, mean_s = now + FRAME_CHARGE_DURATION_S, count * probability * airtime_s
-        self.own.add_charge(expires_at, mean_s)
-        if probability < 1:
-            self._variance.add_charge(expires_at, mean_s * (1 - probability) * airtime_s)
+    def charge_frames(self, sent_at: float, airtime_s: float) -> None:
+        self.own.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
 
-    def _get_margin_s(self, now: float) -> float:
-        variance = self._variance.get_total_s(now)
-        return _STANDARD_DEVIATION_COUNT * sqrt(variance) if variance > 0 else 0.0
+    def record_measurement(self, measured: MeasuredAirtime) -> None:
+        self._measured, self._reported_at = measured, -inf
 
     def get_lease_s(self, now: float) -> float:
         return self.lease_s if now < self._lease_expires_at else 0.0
@@ -133,24 +123,23 @@ class AirtimeAccount:
         """Request a lease if `is_in_use`, and otherwise give it up."""
         if self._max_lease_s:
             self.lease_s = self.get_lease_s(now) * is_in_use
-        charges = self.own.list_charges(now)
-        if margin_s := self._get_margin_s(now):
-            charges.append((now + FRAME_CHARGE_DURATION_S, margin_s))
         return AirtimeReport(
             self.gateway_id,
             self.sub_band.min_frequency_hz,
             now,
             self._limit_s,
-            charges,
+            self.own.list_charges(now),
             held_lease_s=min(self.lease_s, self._max_lease_s),
             requested_lease_s=self._compute_request_s(now) * is_in_use,
             lease_charged_until=now + LEASE_CHARGE_DURATION_S,
             is_leased=self._max_lease_s > 0,
+            measured=self._measured,
         )
 
     def apply_grant(self, report: AirtimeReport, grant: AirtimeGrant) -> None:
         """What the lease has paid since `report` was built stays deducted."""
         self.others, self._reported_at = Charges(grant.other_charges), report.now
+        self.needs_measurement = grant.needs_measurement
         if self._max_lease_s:
             self.lease_s += grant.lease_s - report.held_lease_s
             self._lease_expires_at = report.now + LEASE_DURATION_S

@@ -1,6 +1,6 @@
 """Turns the decision to answer an uplink into a downlink, with the reservation that its routes need."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 from math import inf
 
 from msgspec import Struct
@@ -11,7 +11,7 @@ from cuesta.reconciler.airtime.duty_cycle_guard import DutyCycleGuard
 from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.airtime.reservation import Reservation, build_reservation
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey
 from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.routes import Route
@@ -41,7 +41,9 @@ class Answers:
         if self._guard:
             self._guard.record_receptions(collar, is_new_uplink)
 
-    def add_downlink(self, answer: Answer, payload: bytes, content: Hashable) -> Downlink | None:
+    def add_downlink(
+        self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None
+    ) -> Downlink | None:
         """Return None if `payload` must not be enqueued, because it could exceed a duty cycle."""
         collar, tracker, lifetime_s = answer.collar, self._tracker, inf
         dev_eui, now = collar.record.dev_eui, collar.uplink_at
@@ -65,7 +67,7 @@ class Answers:
             payload_bytes=len(payload),
             reservation=reservation,
             request=QueueUpdate(answer.queue_address, PORT, payload, expires_at),
-            content=content,
+            fragment=fragment,
             uplink_timestamp=collar.uplink_timestamp,
             lifetime_s=lifetime_s,
             write_deadline=now + lifetime_s,

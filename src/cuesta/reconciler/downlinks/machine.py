@@ -5,31 +5,17 @@ is late or repeated, and changes nothing. Airtime is released only if the frame 
 is charged in its place, so a lost result or event leaves it reserved.
 """
 
-from collections.abc import Hashable
-from enum import Enum, Flag, StrEnum, auto
+from enum import Enum, Flag, auto
 from math import inf
+from typing import NamedTuple
 
 from msgspec import Struct
 
+from cuesta.delivery_states import DownlinkState as DownlinkState
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
+from cuesta.protocol.fragment import Transfer
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission
-
-
-class DownlinkState(StrEnum):
-    NEW = auto()
-    RESERVED = auto()  # It waits for the time of its write, or for its payload.
-    READY = auto()  # It waits for its queue's writer.
-    WRITING = auto()
-    QUEUED = auto()
-    OVERDUE = auto()  # Its windows have passed without an event, so the next uplink probably takes it.
-    UNCERTAIN = auto()  # It may have been sent, and it may be queued.
-    UNREPORTED = auto()  # It may have been sent, and it is no longer queued.
-    SENT = auto()
-    FAILED = auto()  # The gateway did not transmit it.
-    REFUSED = auto()  # The server was unavailable, or limited the rate of requests.
-    REJECTED = auto()  # The server does not accept this item, this device or this API key.
-    CANCELLED = auto()  # It was never written.
 
 
 class Signal(Enum):
@@ -99,6 +85,11 @@ TRANSITIONS = {
 }
 
 
+class FragmentKey(NamedTuple):
+    transfer: Transfer
+    fragment_index: int
+
+
 class Downlink(Struct, gc=False):
     """A `timestamp` is on the network server's clock, and every other time on the backend's."""
 
@@ -108,13 +99,14 @@ class Downlink(Struct, gc=False):
     payload_bytes: int
     reservation: Reservation | None = None  # None if no route was predicted.
     request: QueueUpdate | MulticastFrame | None = None  # It is dropped once it cannot be written again.
-    content: Hashable = None  # Equal for downlinks that tell a collar the same.
+    fragment: FragmentKey | None = None
     success_probability: float = 0.0  # That the collar hears it on the predicted route.
     uplink_timestamp: float = 0.0
     lifetime_s: float = inf  # From the uplink. The server then discards the item.
     write_deadline: float = inf
     downlink_id: int = 0
     state: DownlinkState = DownlinkState.NEW
+    is_superseded: bool = False
     may_retry_write: bool = True  # After the removal of an item that prevented it.
     accepted_at: float = inf
     sent_timestamp: float | None = None

@@ -30,7 +30,8 @@ class ServerEvents:
         self._tracker = tracker
         self._sent_events = tracker.sent_events
 
-    def record_sent(self, collar: CollarState, event: DownlinkSent, now: float) -> None:
+    def record_sent(self, collar: CollarState, event: DownlinkSent, now: float) -> bool:
+        """Return whether `event` is that of a downlink of this node."""
         self._sent_events.are_enabled = True
         if not event.is_own(PORT):
             # Where counters are read, OtherDownlinks charges the frame. The event omits its length.
@@ -38,11 +39,13 @@ class ServerEvents:
                 transmission := self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now)
             ):
                 transmission.charge_capacity()
-            return
+            return False
         queue = self._tracker.get_queue(event.dev_eui)
+        if any(each.sent_timestamp == event.sent_at for each in queue.downlinks):
+            return True
         downlink = self._find_downlink(event, event.sent_at)
-        if downlink is None or any(each.sent_timestamp == event.sent_at for each in queue.downlinks):
-            return
+        if downlink is None:
+            return event.sent_at < collar.uplink_timestamp  # It is a replay, and its downlink is forgotten.
         downlink.sent_timestamp, queue.unsent_count = event.sent_at, 0
         reservation, elapsed_s = downlink.reservation, event.sent_at - downlink.uplink_timestamp
         # A frame that left before the write was an earlier item's, and this one awaits the next uplink.
@@ -57,6 +60,7 @@ class ServerEvents:
             transmission = self._locate_unreserved_frame(collar, event, downlink.payload_bytes, now)
             is_reserved = bool(transmission and reservation and reservation.covers_later_uplinks)
         downlink.apply_signal(Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmission)
+        return True
 
     def record_failure(self, event: DownlinkFailed) -> None:
         # An expired item may have been sent, if the gateway's acknowledgement was lost.

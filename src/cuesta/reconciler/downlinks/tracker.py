@@ -4,7 +4,6 @@ A writer keeps no command across a wait. It asks `get_next_write` again, so that
 that has been superseded meanwhile, and it reports each result under the id of the downlink that caused it.
 """
 
-from collections.abc import Hashable
 from heapq import heappop, heappush
 from math import inf
 from typing import NamedTuple
@@ -20,6 +19,7 @@ from cuesta.reconciler.downlinks.machine import (
     UNWRITTEN_STATES,
     Downlink,
     DownlinkState,
+    FragmentKey,
     Signal,
 )
 from cuesta.reconciler.downlinks.sent_events import SentEvents
@@ -38,7 +38,7 @@ class DownlinkQueue(Struct, gc=False):
     may_hold_unknown_item: bool = False  # Another node may have written one.
     needs_removal: bool = False  # Its item is superseded, and the server can delete it.
     carried_over: Downlink | None = None  # An earlier downlink that probably answers the latest uplink.
-    unsent_count: int = 0  # Consecutive uplinks that should have taken the same content, and did not.
+    unsent_count: int = 0  # Consecutive uplinks that should have taken the same fragment, and did not.
     is_displaced: bool = False  # MAC commands seem to leave no room for its items.
 
     @property
@@ -56,9 +56,9 @@ class DownlinkQueue(Struct, gc=False):
             downlink.state in POSSIBLY_QUEUED_STATES for downlink in self.downlinks
         )
 
-    def may_hold_content(self, content: Hashable) -> bool:
-        """Like `may_hold_item`, but a collar that now needs `content` has received any other."""
-        return self.may_hold_item and (not self.downlinks or self.downlinks[-1].content == content)
+    def may_hold_fragment(self, fragment: FragmentKey) -> bool:
+        """Like `may_hold_item`, but a collar that now needs `fragment` has received any other."""
+        return self.may_hold_item and (not self.downlinks or self.downlinks[-1].fragment == fragment)
 
     def find_downlink(self, downlink_id: int) -> Downlink | None:
         return next((each for each in reversed(self.downlinks) if each.downlink_id == downlink_id), None)
@@ -100,7 +100,7 @@ class DownlinkTracker:
         """Call for each new uplink, before deciding its answer.
 
         An item that missed its windows leaves with this uplink, possibly before the webhook is handled.
-        Writing the same content again could send it twice, so the item gets this one uplink.
+        Writing the same fragment again could send it twice, so the item gets this one uplink.
         """
         self.expire_downlinks(now)
         queue = self._queues.get(dev_eui)
@@ -112,6 +112,7 @@ class DownlinkTracker:
             return
         is_carried_over = (
             last.state in (DownlinkState.QUEUED, DownlinkState.OVERDUE)
+            and not last.is_superseded
             and (self.sent_events.are_enabled or last.lifetime_s < inf)
             and timestamp < last.uplink_timestamp + last.lifetime_s
         )
@@ -140,7 +141,7 @@ class DownlinkTracker:
         if isinstance(downlink.request, QueueUpdate):
             downlink.request = structs.replace(downlink.request, downlink_id=downlink.downlink_id)
             queue.address = downlink.request.queue_address
-        if queue.downlinks and queue.downlinks[-1].content != downlink.content:
+        if queue.downlinks and queue.downlinks[-1].fragment != downlink.fragment:
             queue.unsent_count = 0
         queue.unsent_count += downlink.reservation is not None
         queue.downlinks = (*_trim_history(queue, HISTORY_LENGTH - 1), downlink)
@@ -162,8 +163,8 @@ class DownlinkTracker:
         queue = self.get_queue(queue_key)
         for downlink in queue.downlinks:
             self.cancel_downlink(downlink, "superseded")
-            downlink.may_retry_write, downlink.content = False, None
-        queue.unsent_count, queue.is_displaced = 0, False
+            downlink.is_superseded = True
+        queue.unsent_count, queue.is_displaced, queue.carried_over = 0, False, None
         queue.downlinks = _trim_history(queue, _IDLE_HISTORY_LENGTH)
         if self._can_delete_items and queue.address and queue.may_hold_item and not queue.needs_removal:
             queue.needs_removal = True
@@ -224,7 +225,7 @@ class DownlinkTracker:
             return
         if signal is Signal.QUEUE_OCCUPIED and downlink.state is DownlinkState.WRITING:
             # ChirpStack reports an occupied queue as an internal error, which can have other causes.
-            signal = signal if downlink.may_retry_write else Signal.REJECTED
+            signal = signal if downlink.may_retry_write and not downlink.is_superseded else Signal.REJECTED
             downlink.may_retry_write = False
         if downlink.apply_signal(signal):
             downlink.error = error

@@ -32,6 +32,7 @@ class LinkHistory(Struct, gc=False):
     frame_gap: RecentMean = field(default_factory=RecentMean)
     timestamp_age_s: float = 0.0  # Of the latest uplink on its arrival; 0 if the timestamp was plausible.
     is_webhook_late: bool = False  # It arrived after the receive windows had closed.
+    uplink_records: bytes = b""  # For the delivery trace.
 
 
 class UplinkLossModel:

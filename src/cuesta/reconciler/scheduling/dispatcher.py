@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from cuesta.delivery_states import WaitingReason
 from cuesta.lorawan.events import Reception, Uplink
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
@@ -9,7 +10,7 @@ from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.downlinks.answers import Answer, Answers
-from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, Router, list_candidates
 from cuesta.reconciler.links.uplink_loss import UplinkLossModel
@@ -89,7 +90,12 @@ class Dispatcher:
             return None
         delivery.apply_progress(self._tracker.estimate_arrival(dev_eui, previous_timestamp), now)
         delivery.withdraw_expected_uplinks()
-        return delivery if now >= delivery.retry_at else None
+        if self._tracker.get_queue(dev_eui).is_rejected:
+            delivery.flag_not_receiving(now)
+        if now < delivery.retry_at:
+            delivery.waiting_reason = WaitingReason.BACKING_OFF
+            return None
+        return delivery
 
     def offer_idle_payload(self, collar: CollarState, uplink: Uplink, payload: bytes) -> Downlink | None:
         """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway."""
@@ -110,7 +116,7 @@ class Dispatcher:
             and not route.gateway.pending_fragment_count
             for route in answer.routes
         )
-        return self.answers.add_downlink(answer, payload, payload) if answer.routes and is_idle else None
+        return self.answers.add_downlink(answer, payload) if answer.routes and is_idle else None
 
     def limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
         collar = delivery.collar
@@ -136,28 +142,30 @@ class Dispatcher:
 
     def offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
-    ) -> None:
+    ) -> WaitingReason:
         answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
         transfer, queue = delivery.plan.transfer, self._tracker.get_queue(delivery.collar.record.dev_eui)
         missing_indices = delivery.list_missing_fragments(transfer)
         self.backlog.update_gateway_totals(delivery, len(missing_indices))
-        content, hint = (transfer, missing_indices[0]), NO_HINT
-        if queue.carried_over and queue.carried_over.content == content:
-            return
+        fragment, hint = FragmentKey(transfer, missing_indices[0]), NO_HINT
+        if queue.carried_over and queue.carried_over.fragment == fragment:
+            return WaitingReason.DOWNLINK_QUEUED
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
         if answer.windows and answer.receptions:
             is_prompt = answer.arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
-            may_delay = is_prompt and not queue.may_hold_content(content)
+            may_delay = is_prompt and not queue.may_hold_fragment(fragment)
             opportunity = self._build_opportunity(delivery, answer, may_delay)
             if not (answer.candidates and self._scheduler.admit(opportunity)):
-                return
+                return _explain_refusal(answer, has_airtime=bool(opportunity.routes))
             answer.routes = opportunity.routes
             if self._settings.poll_hints:
                 hint = self._scheduler.choose_hint(opportunity)
-        if self.answers.add_downlink(answer, delivery.build_payload(missing_indices[0], hint), content):
-            delivery.collar.record_hint(hint)
+        if not self.answers.add_downlink(answer, delivery.build_payload(missing_indices[0], hint), fragment):
+            return _explain_refusal(answer, has_airtime=False)
+        delivery.collar.record_hint(hint)
+        return WaitingReason.DOWNLINK_QUEUED
 
     def _build_opportunity(self, delivery: Delivery, answer: Answer, may_delay: bool) -> Opportunity:
         collar, payload_bytes = delivery.collar, delivery.plan.payload_bytes
@@ -180,6 +188,14 @@ class Dispatcher:
             self.gateways.table,
             len(self.backlog.by_version[delivery.assignment.version]),
         )
+
+
+def _explain_refusal(answer: Answer, has_airtime: bool) -> WaitingReason:
+    if not answer.candidates:
+        return WaitingReason.NO_GATEWAY
+    if answer.collar.link.is_webhook_late:
+        return WaitingReason.LATE_WEBHOOK
+    return WaitingReason.YIELDED if has_airtime else WaitingReason.NO_AIRTIME
 
 
 def _detect_late_webhook(collar: CollarState) -> None:

@@ -7,6 +7,7 @@ from functools import cache
 
 from msgspec import Struct
 
+from cuesta.delivery_states import WaitingReason
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import (
     MAX_FRAGMENT_BYTES,
@@ -21,7 +22,7 @@ from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.airtime.gateways import Gateway
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.storage_probe import StorageProbe, build_challenge_transfer, plan_challenge
-from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplink
+from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplink
 from cuesta.reconciler.settings import EncodingName
 from cuesta.reconciler.transfers.transfer_planning import plan_delivery
 
@@ -47,6 +48,7 @@ class Delivery(Struct, gc=False):
     encoding: EncodingName
     condition: Condition | None = None
     retry_at: float = 0.0
+    waiting_reason: WaitingReason = WaitingReason.AWAITING_REPORT
     gateway: Gateway | None = None  # The one that hears the collar best.
     missing_count: int = 0
     expected_uplinks: tuple[ExpectedUplink, ...] = ()  # Its next uplink, at each gateway.
@@ -54,6 +56,7 @@ class Delivery(Struct, gc=False):
     _payload_limit: int = MAX_FRAGMENT_BYTES
     _progress: TransferSection = NO_TRANSFER
     _expected_arrival_count: float = 0.0
+    _first_loss_at: float = 0.0  # When the first of those downlinks was found to have had no effect.
     _checksum_failure_count: int = 0
     _condition_since: float = 0.0
     _inherited_queued_at: float = 0.0
@@ -141,17 +144,32 @@ class Delivery(Struct, gc=False):
             self._checksum_failure_count += progress.state is TransferState.CHECKSUM_FAILED
             if self.condition is Condition.NOT_RECEIVING:
                 self.condition = None
-        elif sent_success_probability is None:
-            return
-        else:
+        elif sent_success_probability is not None:
+            if not self._expected_arrival_count:
+                self._first_loss_at = now
             self._expected_arrival_count += max(sent_success_probability, _MIN_SUCCESS_PROBABILITY)
+        if self._seems_deaf(now):
+            self.flag_not_receiving(now)
+        if has_changed or sent_success_probability is not None:
+            self._update_backoff(now)
+
+    def _update_backoff(self, now: float) -> None:
+        is_challenge_over = self._answer_arrival_count is None or self.is_ignored
         if self._shows_key_mismatch():
             self._back_off(Condition.KEY_MISMATCH, now)
-        elif self._expected_arrival_count >= _MAX_BURST_ARRIVAL_COUNT:
-            if self._answer_arrival_count is None or self.is_ignored:
-                self._back_off(Condition.NOT_RECEIVING, now)
-        elif self._expected_arrival_count >= _DEAF_ARRIVAL_COUNT and self.condition is None:
+        elif self._expected_arrival_count >= _MAX_BURST_ARRIVAL_COUNT and is_challenge_over:
+            self._back_off(Condition.NOT_RECEIVING, now)
+
+    def flag_not_receiving(self, now: float) -> None:
+        if self.condition is None:
             self.condition, self._condition_since = Condition.NOT_RECEIVING, now
+
+    def _seems_deaf(self, now: float) -> bool:
+        """A backlog gives a collar few attempts, so fewer suffice after as long as all would have taken."""
+        is_overdue = now >= self._first_loss_at + _DEAF_ARRIVAL_COUNT * IDLE_INTERVAL_S
+        return self._expected_arrival_count >= (
+            _CHALLENGE_ARRIVAL_COUNT if is_overdue else _DEAF_ARRIVAL_COUNT
+        )
 
     def _renew_plan(self) -> None:
         """Once the collar holds a part of the body, only the checksum that it still lacks may change.

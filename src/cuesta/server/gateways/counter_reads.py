@@ -71,5 +71,6 @@ class CounterReads:
     async def _read_counters(
         self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, now: float
     ) -> None:
-        if counters := await self._server.fetch_counters(ranch_id, dev_eui):
-            downlinks.record_counters(dev_eui, counters, now)
+        counters = await self._server.fetch_counters(ranch_id, dev_eui)
+        if counters and (read := downlinks.record_counters(dev_eui, counters, now)):
+            downlinks.charge_frames(read, await self._server.fetch_frame_log(ranch_id, dev_eui), now)

@@ -13,6 +13,7 @@ from msgspec import Struct
 from cuesta.reconciler.airtime.gateways import GatewayLoad
 from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.links.survey import RanchSurvey
+from cuesta.reconciler.trace import DeliveryTrace
 
 LIVE_VIEW_TIMEOUT_S = 0.25
 SURVEY_TIMEOUT_S = 2.0
@@ -26,6 +27,7 @@ class RanchView(Struct, frozen=True):
     estimates: dict[int, Estimate | None]  # By requested version.
     gateway_loads: list[GatewayLoad]  # Only if no version was requested.
     completion_time: float | None = None  # Of all versions. Only if no version was requested.
+    trace: DeliveryTrace | None = None  # Only if it was requested.
 
 
 class Proposal(Struct, frozen=True):
@@ -57,5 +59,7 @@ class LiveView(Protocol):
 
     async def get_survey(self, ranch_id: str) -> RanchSurvey | None:
         """Return the links of the ranch's collars, within `SURVEY_TIMEOUT_S`."""
+
+    async def get_trace(self, ranch_id: str, dev_eui: str) -> DeliveryTrace | None: ...
 
     async def get_nodes(self) -> list[NodeView]: ...

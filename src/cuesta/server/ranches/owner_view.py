@@ -9,6 +9,7 @@ from cuesta.domain.clock import Clock
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.reconciler.estimates.model import Estimate
 from cuesta.reconciler.links.survey import RanchSurvey
+from cuesta.reconciler.trace import DeliveryTrace
 from cuesta.server.connections.messages import NodeStatus
 from cuesta.server.connections.outbound import CallError
 from cuesta.server.membership.ownership import Ownership
@@ -31,6 +32,7 @@ class RanchQuery(Struct, frozen=True):
     min_version: int  # The owner loads this version before it answers.
     versions: list[int]  # Those to estimate.
     proposal: Proposal | None = None  # Its estimate is that of version 0.
+    traced_dev_eui: str | None = None
 
 
 class OwnerView:
@@ -57,6 +59,10 @@ class OwnerView:
 
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
         await self._ask_owner(RanchQuery(ranch_id, version, []))
+
+    async def get_trace(self, ranch_id: str, dev_eui: str) -> DeliveryTrace | None:
+        view = await self._ask_owner(RanchQuery(ranch_id, 0, [], traced_dev_eui=dev_eui))
+        return view.trace if view else None
 
     async def get_survey(self, ranch_id: str) -> RanchSurvey | None:
         if (owner := self._find_remote_owner(ranch_id)) is None:
@@ -101,6 +107,10 @@ class OwnerView:
             if self._ranches.is_store_available:
                 ranch.loaded_version = max(ranch.loaded_version, query.min_version)
         reconciler, now = ranch.reconciler, self._clock.get_time(query.ranch_id)
+        if query.traced_dev_eui:
+            return RanchView(
+                self._ownership.own_address, now, {}, [], trace=reconciler.build_trace(query.traced_dev_eui)
+            )
         estimates = {
             version: reconciler.estimator.estimate_version(version, now) for version in query.versions
         }

@@ -14,13 +14,14 @@ import grpc
 from chirpstack_api import api
 from google.protobuf.empty_pb2 import Empty
 from starlette.requests import ClientDisconnect, Request
-from starlette.responses import Response, StreamingResponse
+from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from cuesta.cluster.network.ports import LOOPBACK_HOST
 from cuesta.simulator.run.http_server import serve_application
-from cuesta.simulator.world.messages import MulticastRequest, QueueItem, QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server import chirpstack_format, tts_format
+from cuesta.simulator.world.network_server.chirpstack_frame_log import encode_log_item
 from cuesta.simulator.world.network_server.tts_multicast_devices import MulticastDeviceRegistry
 
 MulticastHandler = Callable[[MulticastRequest], QueueResponse]
@@ -90,8 +91,6 @@ class _TtsServer(_QueueServer):
     async def _process_request(self, scope: Scope, receive: Receive) -> Response:
         if not self._is_authorized(dict(scope["headers"]).get(b"authorization", b"")):
             return Response(status_code=HTTPStatus.UNAUTHORIZED)
-        if scope["path"] == "/api/v3/events":
-            return await self._stream_events(await Request(scope, receive).body())
         try:
             body = await Request(scope, receive).body()
             if route := _TTS_DEVICE_PATH.fullmatch(scope["path"]):
@@ -123,17 +122,6 @@ class _TtsServer(_QueueServer):
             return Response(None, response.status, {"X-Rate-Limit-Retry": str(int(response.retry_after_s))})
         return Response(tts_format.encode_queue(() if operation else response.queue), response.status)
 
-    async def _stream_events(self, body: bytes) -> Response:
-        items: asyncio.Queue[QueueItem] = asyncio.Queue()
-        response = await self._update_queue(tts_format.parse_subscription(body, items.put_nowait))
-
-        async def generate_events() -> AsyncIterator[bytes]:
-            yield tts_format.encode_stream_events(None)
-            while True:
-                yield tts_format.encode_stream_events(await items.get())
-
-        return StreamingResponse(generate_events(), response.status)
-
 
 class _ChirpStackServer(_QueueServer):
     @contextlib.asynccontextmanager
@@ -141,7 +129,10 @@ class _ChirpStackServer(_QueueServer):
         service = api.DeviceServiceServicer()
         service.Enqueue, service.FlushQueue = self._enqueue_item, self._flush_queue
         service.DeleteQueueItem, service.GetActivation = self._delete_item, self._get_activation
+        internal_service = api.InternalServiceServicer()
+        internal_service.StreamDeviceFrames = self._stream_frame_log
         server = grpc.aio.server()
+        api.add_InternalServiceServicer_to_server(internal_service, server)
         api.add_DeviceServiceServicer_to_server(service, server)
         port = server.add_insecure_port(f"{host}:{port}")
         await server.start()
@@ -162,6 +153,12 @@ class _ChirpStackServer(_QueueServer):
         request = QueueRequest(message.dev_eui.upper(), [], False, reads_counter=True)
         response = await self._process_request(request, context)
         return api.GetDeviceActivationResponse(device_activation={"n_f_cnt_down": response.downlink_counter})
+
+    async def _stream_frame_log(self, message: Any, context: Any) -> AsyncIterator[Any]:
+        """Unlike the real stream, this one ends after the stored entries."""
+        request = QueueRequest(message.dev_eui.upper(), [], False, reads_counter=True)
+        for frame in (await self._process_request(request, context)).frame_log:
+            yield encode_log_item(frame)
 
     async def _flush_queue(self, message: Any, context: Any) -> Empty:
         await self._process_request(QueueRequest(message.dev_eui.upper(), [], replace=True), context)

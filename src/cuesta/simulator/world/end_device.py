@@ -11,6 +11,7 @@ from random import Random
 from typing import Any, Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from cuesta.checker.events import UplinkFlag
 from cuesta.lorawan.airtime import DataRate, compute_airtime_s, compute_uplink_airtime_s
@@ -130,6 +131,7 @@ class EndDevice:
         self._stop_time_s = layout.silent_from_s
         self._uplink_event_id: int | None = None
         self._uplink_start_s = 0.0
+        self._unanswered_transmission: Transmission | None = None  # The next uplink repeats it.
         self._slot_spreading_factor = self.initial_spreading_factor
         if not self._schedule_burst(self._charged_until_s):
             self._schedule_uplink(layout.first_uplink_s, is_regular=True)
@@ -166,6 +168,7 @@ class EndDevice:
         if self._layout.is_deaf or self._events.time_s >= self._stop_time_s:
             return
         payload = self._mac.receive_downlink(frame)
+        self._unanswered_transmission = None
         self.receiver.cancel_windows(self._events.time_s, includes_group_windows=False)
         if payload:
             self._application.receive_payload(payload)
@@ -225,6 +228,7 @@ class EndDevice:
         self._uplink_event_id = None
         if self._application.prepare_uplink():
             self._mac.reset_session()
+            self._unanswered_transmission = None
 
     def _compute_max_airtime(self, data_rate: DataRate) -> float:
         """The payload is built only once a channel is free, so this assumes the longest report."""
@@ -236,16 +240,21 @@ class EndDevice:
     def _send_frame(self, channel: Channel, is_regular: bool, burst: TimedBurst | None) -> None:
         time_s, application = self._events.time_s, self._application
         frequency_hz, data_rate = channel
-        uplink = self._mac.build_uplink(
-            self._region.uplink_payload_limits[data_rate], application.build_payload
-        )
+        if repeated := self._unanswered_transmission:
+            uplink = replace(repeated.uplink, repetition_count=repeated.uplink.repetition_count - 1)
+        else:
+            uplink = self._mac.build_uplink(
+                self._region.uplink_payload_limits[data_rate], application.build_payload
+            )
         airtime_s = compute_airtime_s(uplink.phy_payload_bytes, data_rate)
         self._use.transmit_s += airtime_s
         if self._settings.enforce_duty_cycle:
             self._budget.record_transmission(time_s, airtime_s, frequency_hz)
         eirp_dbm = self._region.device_eirp_dbm - POWER_REDUCTION_DB * application.firmware.is_low_power
         signal = UplinkSignal(time_s, time_s + airtime_s, frequency_hz, data_rate, self.links, eirp_dbm)
-        transmission = Transmission(self._layout.dev_eui, signal, uplink, application.pop_reported_state())
+        report = repeated.report if repeated else application.pop_reported_state()
+        transmission = Transmission(self._layout.dev_eui, signal, uplink, report)
+        self._unanswered_transmission = transmission if uplink.repetition_count else None
         if application.is_in_coverage():
             self._start_transmission(transmission)
         last_window_s = self._plan_windows(transmission, burst)
@@ -299,7 +308,7 @@ class EndDevice:
         report_s = self._interval_start_s + self._jitter_factor * interval_s
         if self._application.firmware.is_next_report_timed:
             report_s = self._uplink_start_s + interval_s
-        if self._mac.needs_uplink:
+        if self._mac.needs_uplink or self._unanswered_transmission:
             self._schedule_uplink(earliest_s + self._stream.uniform(0, MAX_BACKOFF_S), is_regular=False)
         elif not self._schedule_burst(max(earliest_s, self._interval_start_s + MIN_REPORT_GAP_MS / 1000)):
             self._schedule_uplink(max(earliest_s, report_s), is_regular=True)

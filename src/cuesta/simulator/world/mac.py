@@ -22,6 +22,7 @@ class MacUplink(Struct, frozen=True, gc=False):
     phy_payload_bytes: int
     rx1_delay_s: float
     rx2_spreading_factor: int
+    repetition_count: int = 0  # The frame is sent again this often, until a downlink answers it.
 
 
 # Takes the available size in bytes. Returns None if the application has nothing that fits.

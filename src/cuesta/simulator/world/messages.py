@@ -1,6 +1,5 @@
 """What a cell emits and accepts. Times are simulated seconds from the start of the run."""
 
-from collections.abc import Callable
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -11,6 +10,7 @@ from cuesta.lorawan.frame_security import FrameNonce
 from cuesta.lorawan.regions import Channel
 from cuesta.protocol.fence import Fence, Point
 
+LoggedFrameType = Literal["UnconfirmedDataUp", "UnconfirmedDataDown", "JoinAccept"]
 EventType = Literal["uplink", "join", "downlink_sent", "downlink_failed", "unknown"]
 GatewayStatus = Literal[
     "OK", "TOO_LATE", "COLLISION_PACKET", "GPS_UNLOCKED", "DUTY_CYCLE_OVERFLOW", "INTERNAL_ERROR"
@@ -90,6 +90,7 @@ class QueueItem(Struct, frozen=True, gc=False):
     priority: Priority = "HIGH"
     item_id: str = ""  # The server assigns an id if this is empty.
     expires_at: float = 0.0  # On the server's clock; 0 for never.
+    correlation_ids: tuple[str, ...] = ()  # The Things Stack returns them in the item's events.
 
 
 class QueueRequest(Struct, frozen=True):
@@ -99,13 +100,10 @@ class QueueRequest(Struct, frozen=True):
     items: list[QueueItem]
     replace: bool
     deleted_item_id: str = ""
-    reads_counter: bool = False  # ChirpStack's GetActivation, which does not concern the queue.
-    on_push: Callable[[QueueItem], None] | None = None  # Subscribes to the other service's pushes.
+    reads_counter: bool = False  # ChirpStack's GetActivation and frame log, which do not concern the queue.
 
     @property
-    def method(self) -> Literal["replace", "delete", "push", "list", "counter", "subscribe"]:
-        if self.on_push:
-            return "subscribe"
+    def method(self) -> Literal["replace", "delete", "push", "list", "counter"]:
         if self.reads_counter:
             return "counter"
         if self.replace or self.deleted_item_id:
@@ -125,6 +123,17 @@ class MulticastRequest(Struct, frozen=True):
     nonce: FrameNonce | None = None
 
 
+class LoggedFrame(Struct, frozen=True, gc=False):
+    timestamp: float  # On the server's clock.
+    frame_type: LoggedFrameType
+    channel: Channel
+    gateway_eui: str = ""  # Of a downlink.
+    frame_counter: int = 0
+    mac_command_bytes: int = 0
+    port: int | None = None
+    payload: bytes = b""
+
+
 class QueueResponse(Struct, frozen=True, gc=False):
     """The outcome of a QueueRequest or a MulticastRequest, which the caller receives after `delay_s`."""
 
@@ -134,4 +143,5 @@ class QueueResponse(Struct, frozen=True, gc=False):
     queue: tuple[QueueItem, ...] = ()  # As it was before the request.
     retry_after_s: float = 0.0
     downlink_counter: int = 0
+    frame_log: tuple[LoggedFrame, ...] = ()
     gateway_statuses: tuple[GatewayStatus, ...] = ()  # The answers to a command through ChirpStack's broker.

@@ -49,10 +49,7 @@ async def exchange_airtime(
         loss_age_s = await connection.fetchval(_SELECT_LOSS_AGE)
         grants, rows = [], []
         for key, report in zip(keys, reports, strict=True):
-            if report.is_leased:
-                lost_lease = report.lease_charged_until - loss_age_s, report.limit_s
-                other_charges[key].append(lost_lease)
-            grants.append(grant := grant_lease(report, other_charges[key]))
+            grants.append(grant := grant_lease(report, other_charges[key], loss_age_s))
             charges = [*report.charges, (report.lease_charged_until, grant.lease_s)]
             rows.append((*key, process_id, *zip(*charges, strict=True)))
         await connection.executemany(_REPLACE_CHARGES, rows)

@@ -26,6 +26,7 @@ from cuesta.simulator.world.network_server.frames import (
     SimulatedMac,
 )
 from cuesta.simulator.world.network_server.queue_service import QueueService
+from cuesta.simulator.world.network_server.repetitions import Repetitions
 from cuesta.simulator.world.network_server.session import ReceivedUplink, Session
 from cuesta.simulator.world.network_server.webhook_sender import WebhookSender
 from cuesta.simulator.world.radio_network import RadioNetwork
@@ -52,6 +53,8 @@ class EventEncoder(Protocol):
 class NetworkServer(ABC):
     default_rx1_delay_s: ClassVar[int]
     flushes_queue_on_join: ClassVar[bool]
+    min_adr_uplink_count: ClassVar[int]  # The loss of fewer uplinks is not evaluated.
+    answers_repetitions: ClassVar[bool]  # A repeated uplink causes no webhook, but may open its windows.
 
     def __init__(self, context: CellContext, encoder: EventEncoder) -> None:
         self._events = context.events
@@ -69,7 +72,9 @@ class NetworkServer(ABC):
         self.queue_service = QueueService(context, self._sessions, self._stream, self._handle_enqueue)
         self.webhook_sender = WebhookSender(context)
         self.radio = RadioNetwork(
-            context, lambda _: SimulatedMac(rx1_delay_s, rx2_spreading_factor), self._receive_uplink
+            context,
+            lambda _: SimulatedMac(rx1_delay_s, rx2_spreading_factor, context.scenario.collar.adr_bit),
+            self._receive_uplink,
         )
 
     def set_online(self, is_online: bool) -> None:
@@ -101,6 +106,7 @@ class NetworkServer(ABC):
     def _activate_session(self, session: Session, session_number: int) -> None:
         session.number, session.rejects_mac_command = session_number, False
         session.downlink_counter = session.mac_command_bytes = 0
+        session.repetitions = Repetitions()
 
     def _receive_uplink(self, transmission: Transmission, receptions: list[GatewayReception]) -> None:
         uplink = ReceivedUplink(transmission, receptions)
@@ -116,7 +122,12 @@ class NetworkServer(ABC):
             return
         if frame.session_number != session.number:
             self._activate_session(session, frame.session_number)
-        if session.rejects_mac_command:
+        if frame.has_adr_bit and not session.repetitions.record_uplink(frame, self.min_adr_uplink_count):
+            if self.answers_repetitions:
+                session.open_uplink = uplink
+                self._open_receive_windows(session, uplink)
+            return
+        if session.rejects_mac_command or session.repetitions.needs_request:
             session.mac_command_bytes = MAC_REQUEST_BYTES
         elif frame.mac_command_bytes:
             session.mac_command_bytes = 0

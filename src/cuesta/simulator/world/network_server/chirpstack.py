@@ -5,11 +5,14 @@ selects one gateway, which tries RX1 and then RX2. An item leaves the queue, and
 only on a positive transmit acknowledgement.
 """
 
+from typing import Any
+
+from cuesta.lorawan.regions import Channel
 from cuesta.lorawan.sensitivity import REQUIRED_SNR_DB
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.end_device import Window
 from cuesta.simulator.world.gateway import Gateway
-from cuesta.simulator.world.messages import QueueItem
+from cuesta.simulator.world.messages import LoggedFrame, LoggedFrameType, QueueItem
 from cuesta.simulator.world.network_server.base import NetworkServer
 from cuesta.simulator.world.network_server.chirpstack_format import ChirpStackEncoder
 from cuesta.simulator.world.network_server.frames import DataFrame, JoinAccept
@@ -17,12 +20,15 @@ from cuesta.simulator.world.network_server.session import ReceivedUplink, Sessio
 from cuesta.simulator.world.randomness import draw_event
 
 DOWNLINK_DATA_DELAY_S = 0.1
+_FRAME_LOG_LENGTH = 10  # The default of `per_device_frame_log_max_history`.
 PREFERRED_GATEWAY_MARGIN_DB = 10.0
 
 
 class ChirpStackServer(NetworkServer):
     default_rx1_delay_s = 1
     flushes_queue_on_join = True
+    min_adr_uplink_count = 20
+    answers_repetitions = False
     _encoder: ChirpStackEncoder
 
     def __init__(self, context: CellContext) -> None:
@@ -34,9 +40,17 @@ class ChirpStackServer(NetworkServer):
         gateway = self._select_gateway(uplink)
         for window in self._list_windows(uplink):
             if self._attempt_window(uplink, gateway, window, accept):
+                self._log_frame(session, "JoinAccept", window.channel, gateway_eui=gateway.layout.eui)
                 return
 
     def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
+        signal, counter = uplink.transmission.signal, uplink.transmission.uplink.frame.frame_counter
+        self._log_frame(
+            session,
+            "UnconfirmedDataUp",
+            Channel(signal.frequency_hz, signal.data_rate),
+            frame_counter=counter,
+        )
         added_delay_s = uplink.transmission.uplink.rx1_delay_s - self.default_rx1_delay_s
         self._schedule_queue_read(session, DOWNLINK_DATA_DELAY_S + added_delay_s)
 
@@ -100,7 +114,23 @@ class ChirpStackServer(NetworkServer):
                 session,
                 self._encoder.encode_tx_ack(session, item, gateway.layout.eui, window.channel, delay_s),
             )
+        self._log_frame(
+            session,
+            "UnconfirmedDataDown",
+            window.channel,
+            gateway_eui=gateway.layout.eui,
+            frame_counter=session.downlink_counter,
+            mac_command_bytes=session.mac_command_bytes,
+            port=item.port if item else None,
+            payload=item.payload if item else b"",
+        )
         session.downlink_counter += 1
+
+    def _log_frame(
+        self, session: Session, frame_type: LoggedFrameType, channel: Channel, **fields: Any
+    ) -> None:
+        frame = LoggedFrame(self._get_server_time(self._events.time_s), frame_type, channel, **fields)
+        session.frame_log = (*session.frame_log, frame)[-_FRAME_LOG_LENGTH:]
 
     def _select_gateway(self, uplink: ReceivedUplink) -> Gateway:
         """Select a random gateway among those with the preferred margin, otherwise the best by SNR."""

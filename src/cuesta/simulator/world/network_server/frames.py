@@ -32,6 +32,8 @@ class DataFrame(Struct, frozen=True, gc=False):
     payload: ApplicationPayload | None
     mac_command_bytes: int = 0
     is_frame_pending: bool = False
+    has_adr_bit: bool = False
+    transmission_count: int = 1  # NbTrans: the one that a downlink's LinkADRReq sets, or an uplink's own.
 
     @property
     def phy_payload_bytes(self) -> int:
@@ -42,7 +44,8 @@ class DataFrame(Struct, frozen=True, gc=False):
 class SimulatedMac:
     """A DeviceMac that starts in session 0, as a collar that joined before the run."""
 
-    def __init__(self, rx1_delay_s: float, rx2_spreading_factor: int) -> None:
+    def __init__(self, rx1_delay_s: float, rx2_spreading_factor: int, has_adr_bit: bool = False) -> None:
+        self._has_adr_bit = has_adr_bit
         self._rx1_delay_s = rx1_delay_s
         self._rx2_spreading_factor = rx2_spreading_factor
         self._start_session(0)
@@ -51,6 +54,7 @@ class SimulatedMac:
         self.needs_uplink = False
         self._session_number = session_number
         self._uplink_counter = 0
+        self._transmission_count = 1
         self._min_downlink_counter = 0
         self._answer_bytes = 0
         self._is_frame_pending = False
@@ -65,11 +69,24 @@ class SimulatedMac:
             )
         # The reference device stack answers FPending with an empty uplink.
         payload = None if self._is_frame_pending else build_payload(max_payload_bytes - self._answer_bytes)
-        frame = DataFrame(self._session_number, self._uplink_counter, payload, self._answer_bytes)
+        frame = DataFrame(
+            self._session_number,
+            self._uplink_counter,
+            payload,
+            self._answer_bytes,
+            has_adr_bit=self._has_adr_bit,
+            transmission_count=self._transmission_count,
+        )
         self._uplink_counter += 1
         self._answer_bytes = 0
         self.needs_uplink = self._is_frame_pending = False
-        return MacUplink(frame, frame.phy_payload_bytes, self._rx1_delay_s, self._rx2_spreading_factor)
+        return MacUplink(
+            frame,
+            frame.phy_payload_bytes,
+            self._rx1_delay_s,
+            self._rx2_spreading_factor,
+            self._transmission_count - 1,
+        )
 
     def receive_downlink(self, frame: JoinAccept | DataFrame) -> ApplicationPayload | None:
         if isinstance(frame, JoinAccept):
@@ -80,5 +97,7 @@ class SimulatedMac:
             return None
         self._min_downlink_counter = frame.frame_counter + 1
         self._answer_bytes = MAC_ANSWER_BYTES if frame.mac_command_bytes else 0
+        if frame.mac_command_bytes:
+            self._transmission_count = frame.transmission_count
         self.needs_uplink = self._is_frame_pending = frame.is_frame_pending
         return frame.payload

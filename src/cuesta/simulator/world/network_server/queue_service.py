@@ -32,17 +32,14 @@ class QueueService:
         self._sessions = sessions
         self._stream = stream
         self._on_enqueue = on_enqueue
-        self._subscribers: dict[str, Callable[[QueueItem], None]] = {}  # The latest of each DevEUI.
         self._theoretical_arrival_times_s: dict[tuple[str, str], float] = {}
 
     def handle_request(self, request: QueueRequest) -> QueueResponse:
         if not self._is_available():
             return QueueResponse(503)
-        if request.on_push:
-            self._subscribers[request.dev_eui] = request.on_push
-            return QueueResponse(200)
         if request.reads_counter and request.dev_eui in self._sessions:
-            return QueueResponse(200, downlink_counter=self._sessions[request.dev_eui].downlink_counter)
+            device = self._sessions[request.dev_eui]
+            return QueueResponse(200, downlink_counter=device.downlink_counter, frame_log=device.frame_log)
         if failure := self._draw_failure():
             return failure
         delay_s = self._settings.queue_api_delay_s
@@ -97,8 +94,6 @@ class QueueService:
 
     def _push_other_item(self, session: Session, item: QueueItem) -> None:
         self._apply_request(session, QueueRequest(session.dev_eui, [item], False))
-        if self.is_online and (on_push := self._subscribers.get(session.dev_eui)):
-            on_push(item)
 
     def _apply_request(self, session: Session, request: QueueRequest) -> None:
         if not self.is_online or _has_duplicate_id(session, request):

@@ -8,8 +8,9 @@ from msgspec import Struct
 from cuesta.simulator.world.air import GatewayReception
 from cuesta.simulator.world.end_device import Transmission
 from cuesta.simulator.world.mac import ApplicationPayload
-from cuesta.simulator.world.messages import QueueItem
+from cuesta.simulator.world.messages import LoggedFrame, QueueItem
 from cuesta.simulator.world.network_server.frames import DataFrame
+from cuesta.simulator.world.network_server.repetitions import Repetitions
 
 DEVICE_ADDRESS_BITS = 25  # The address space of a private network (NetID 0).
 
@@ -31,6 +32,8 @@ class Session:
     queue: list[QueueItem] = field(default_factory=list)
     open_uplink: ReceivedUplink | None = None  # The latest uplink, until a downlink is attempted for it.
     task_event_id: int | None = None
+    frame_log: tuple[LoggedFrame, ...] = ()
+    repetitions: Repetitions = field(default_factory=Repetitions)
 
     @property
     def device_address(self) -> str:
@@ -41,5 +44,10 @@ class Session:
         payload = ApplicationPayload(item.port, item.payload) if item else None
         is_frame_pending = len(self.queue) > (item is not None)
         return DataFrame(
-            self.number, self.downlink_counter, payload, self.mac_command_bytes, is_frame_pending
+            self.number,
+            self.downlink_counter,
+            payload,
+            self.mac_command_bytes,
+            is_frame_pending,
+            transmission_count=self.repetitions.requested_count,
         )

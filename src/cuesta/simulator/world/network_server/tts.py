@@ -27,6 +27,8 @@ _PATH_ORDER = {"own": 0, "prefer_other": 1, "packet_broker": 2, "relay": 2}
 class TtsServer(NetworkServer):
     default_rx1_delay_s = 5
     flushes_queue_on_join = False
+    min_adr_uplink_count = 10
+    answers_repetitions = True
     _encoder: TtsEncoder
 
     def __init__(self, context: CellContext) -> None:

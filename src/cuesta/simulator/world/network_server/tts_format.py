@@ -3,7 +3,6 @@
 As on the real server, a field with a zero value is omitted.
 """
 
-from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import Annotated, Literal
 
@@ -51,7 +50,7 @@ _decode_queue_request = msgspec.json.Decoder(_QueueRequestBody).decode
 def parse_queue_request(device_id: str, operation: str, body: bytes) -> QueueRequest:
     """Parse a request to `down`, `down/push` or `down/replace`. Raise ValueError if `body` is invalid."""
     items = [
-        QueueItem(item.f_port, item.frm_payload, item.priority)
+        QueueItem(item.f_port, item.frm_payload, item.priority, correlation_ids=item.correlation_ids)
         for item in _decode_queue_request(body or b"{}").downlinks
     ]
     return QueueRequest(device_id.removeprefix(DEVICE_ID_PREFIX).upper(), items, operation == "replace")
@@ -59,22 +58,6 @@ def parse_queue_request(device_id: str, operation: str, body: bytes) -> QueueReq
 
 def encode_queue(queue: tuple[QueueItem, ...]) -> bytes:
     return msgspec.json.encode({"downlinks": list(map(_build_downlink, queue))} if queue else {})
-
-
-def parse_subscription(body: bytes, on_push: Callable[[QueueItem], None]) -> QueueRequest:
-    """Parse a request to `events` for one device."""
-    device_id = msgspec.json.decode(body)["identifiers"][0]["device_ids"]["device_id"]
-    return msgspec.structs.replace(parse_queue_request(device_id, "", b""), on_push=on_push)
-
-
-def encode_stream_events(item: QueueItem | None) -> bytes:
-    """Encode the events of a push, or without `item` the start of the stream."""
-    events: list[dict[str, object]] = [{"name": "events.stream.start"}]
-    if item:
-        events = [
-            {"name": f"as.down.data.{name}", "data": _build_downlink(item)} for name in ("receive", "forward")
-        ]
-    return b"".join(msgspec.json.encode({"result": event}) + b"\n" for event in events)
 
 
 class TtsEncoder:
@@ -164,4 +147,10 @@ def _build_rx_metadata(
 
 
 def _build_downlink(item: QueueItem, frame_counter: int = 0) -> _Downlink:
-    return _Downlink(item.port, item.payload, item.priority, frame_counter, (f"as:downlink:{item.item_id}",))
+    return _Downlink(
+        item.port,
+        item.payload,
+        item.priority,
+        frame_counter,
+        (*item.correlation_ids, f"as:downlink:{item.item_id}"),
+    )

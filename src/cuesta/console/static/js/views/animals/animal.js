@@ -25,12 +25,14 @@ import {
   getFenceName,
 } from "../../status.js";
 import { confirmRetirement, promptForHerd, promptForReplacement, reviewRejoin } from "./animal-actions.js";
+import { createDeliveryTrace } from "./delivery-trace.js";
 
 const DELIVERY_TONES = { confirmed: "good", waiting: "waiting", unassigned: "neutral" };
 
 export function createAnimalView(context, devEui) {
   const { api, store, map, buildLink } = context;
   const poller = context.startPoller(() => api.get(["collars", devEui, "plan"]));
+  const tracePoller = context.startPoller(() => api.get(["collars", devEui, "trace"]));
   const element = createStack();
   let isMapFitted = false;
 
@@ -56,6 +58,7 @@ export function createAnimalView(context, devEui) {
         createLinkButton(translate("History and proof"), buildLink("animal-history", getAnimalName(collar))),
         context.canEdit && createActions(context, collar),
       ),
+      createDeliveryTrace(context, tracePoller),
     );
   }
 

@@ -1,0 +1,34 @@
+"""The states and reasons that a delivery trace shows."""
+
+from enum import StrEnum, auto
+
+
+class DownlinkState(StrEnum):
+    NEW = auto()
+    RESERVED = auto()  # It waits for the time of its write, or for its payload.
+    READY = auto()  # It waits for its queue's writer.
+    WRITING = auto()
+    QUEUED = auto()
+    OVERDUE = auto()  # Its windows have passed without an event, so the next uplink probably takes it.
+    UNCERTAIN = auto()  # It may have been sent, and it may be queued.
+    UNREPORTED = auto()  # It may have been sent, and it is no longer queued.
+    SENT = auto()
+    FAILED = auto()  # The gateway did not transmit it.
+    REFUSED = auto()  # The server was unavailable, or limited the rate of requests.
+    REJECTED = auto()  # The server does not accept this item, this device or this API key.
+    CANCELLED = auto()  # It was never written.
+
+
+class WaitingReason(StrEnum):
+    AWAITING_REPORT = auto()  # A collar can receive, and can confirm, only when it transmits.
+    DOWNLINK_QUEUED = auto()
+    AWAITING_GROUP_FRAME = auto()
+    NO_GATEWAY = auto()  # No gateway that heard the collar can transmit.
+    NO_AIRTIME = auto()
+    YIELDED = (
+        auto()
+    )  # The gateway's free slots were kept for collars of higher priority, or with better links.
+    LATE_WEBHOOK = auto()
+    SERVER_UNAVAILABLE = auto()
+    SERVER_REJECTS = auto()
+    BACKING_OFF = auto()  # Many downlinks have had no effect.

@@ -1,0 +1,72 @@
+"""A network server's own records of its downlinks. Timestamps are on its clock."""
+
+from collections.abc import Sequence
+from math import inf
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from cuesta.lorawan.airtime import compute_downlink_airtime_s
+from cuesta.lorawan.data_rate_index import encode_downlink_data_rate
+from cuesta.lorawan.regions import Channel, Region, SubBand
+
+
+class DownlinkCounters(NamedTuple):
+    """A session's next FCntDown values. LoRaWAN 1.0 counts all frames in `network`."""
+
+    network: int
+    application: int
+
+    def count_frames_since(self, previous: "DownlinkCounters", reported_counters: Sequence[int]) -> float:
+        """Count the frames that have no sent event; inf if a new session has begun."""
+        if self.network < previous.network or self.application < previous.application:
+            return inf
+        index = self.application > 0
+        reported = {counter for counter in reported_counters if previous[index] <= counter < self[index]}
+        return sum(self) - sum(previous) - len(reported)
+
+
+class LoggedDownlink(Struct):
+    timestamp: float
+    gateway_id: str
+    channel: Channel
+    payload_bytes: int  # MAC commands included.
+    uplink_counter: int = -1  # The frame counter of the uplink that it answered.
+    counter: int = -1
+    port: int = 0
+
+
+class FrameLog(Struct, frozen=True):
+    """A device's latest frames. The default stands for a log that could not be read."""
+
+    first_uplink_counter: float = inf  # The log has the answers to all uplinks from this one on.
+    join_accepts: list[LoggedDownlink] = []
+    answers: list[LoggedDownlink] = []
+
+
+class GatewayHour(Struct, frozen=True):
+    """The frames that a gateway has counted in one clock hour."""
+
+    ends_at: float
+    uplink_count: int
+    downlink_count: int
+    counts_by_frequency: dict[int, int]  # Of downlinks, like the next.
+    counts_by_data_rate: dict[int, int]  # By the region's index.
+
+    def compute_max_airtime_s(self, region: Region, sub_band: SubBand) -> float:
+        """Assume that the downlinks in `sub_band` were the slowest of all, and as long as possible."""
+        other_count = sum(
+            count
+            for frequency_hz, count in self.counts_by_frequency.items()
+            if not sub_band.min_frequency_hz <= frequency_hz <= sub_band.max_frequency_hz
+        )
+        total_count = max(self.downlink_count, sum(self.counts_by_frequency.values()))
+        max_airtimes_s = {
+            encode_downlink_data_rate(data_rate): compute_downlink_airtime_s(payload_limit, data_rate)
+            for data_rate, payload_limit in region.downlink_payload_limits.items()
+        }
+        airtimes_s = []
+        for index, airtime_s in max_airtimes_s.items():
+            airtimes_s += [airtime_s] * self.counts_by_data_rate.get(index, 0)
+        airtimes_s += [max(max_airtimes_s.values())] * (total_count - len(airtimes_s))
+        return sum(sorted(airtimes_s, reverse=True)[: total_count - other_count])

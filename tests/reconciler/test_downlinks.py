@@ -1,0 +1,177 @@
+"""The downlink state machine, with results that come late, twice or never."""
+
+import pytest
+from msgspec import structs
+
+from cuesta.lorawan.airtime import DataRate
+from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, Reception
+from cuesta.lorawan.multicast import MulticastFrame
+from cuesta.lorawan.regions import Channel
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.records import Condition
+from cuesta.reconciler.airtime.gateways import GatewayTable
+from cuesta.reconciler.downlinks.machine import Signal
+from cuesta.reconciler.links.windows import find_window
+from cuesta.reconciler.settings import DeliverySettings, EncodingName
+from tests.reconciler.harness import Ranch, accept_writes
+from tests.support.fences import create_paddock
+
+FIRST, SECOND = Assignment(1, create_paddock(1)), Assignment(2, create_paddock(2))
+GROUP_WINDOW = find_window(DeliverySettings(), Channel(869_525_000, DataRate(9)))
+
+
+def decide_write(ranch, collar, **options):
+    """Send an uplink, and return the write that it causes without performing it."""
+    ranch.reconciler.handle_event(ranch.build_uplink(collar, **options), ranch.now)
+    ranch.reconciler.downlinks.drain_wakeups()
+    return ranch.reconciler.downlinks.get_next_write(collar.dev_eui, ranch.now)
+
+
+def sum_charges_s(ranch):
+    return sum(account.own.get_total_s(ranch.now) for account in ranch.gateways["near"].accounts.values())
+
+
+def list_states(ranch, collar):
+    return [downlink.state for downlink in ranch.reconciler.build_trace(collar.dev_eui).downlinks]
+
+
+def test_no_webhook_of_a_delayed_burst_gets_an_expired_item():
+    ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
+    for collar in [ranch.add_collar(FIRST) for _ in range(200)]:
+        uplink = ranch.build_uplink(collar, after_s=0.3)
+        assert not ranch.request_payload(collar, structs.replace(uplink, received_at=ranch.now - 60))
+    assert sum_charges_s(ranch) == 0
+    assert ranch.reconciler.build_trace(collar.dev_eui).waiting_reason == "late_webhook"
+    assert ranch.handle_event(ranch.build_uplink(collar)).queue_update.expires_at == ranch.now + 5
+
+
+def test_fragment_that_is_superseded_while_it_waits_for_a_lease_is_not_written():
+    ranch = Ranch(GatewayTable(DeliverySettings("chirpstack"), is_shared=True), network_server="chirpstack")
+    collar = ranch.add_collar(FIRST)
+    write = decide_write(ranch, collar)
+    ranch.update_record(collar, assignments=(SECOND,))
+    assert not write.unpaid_reservation.pay_airtime(ranch.now, reserve_fraction=0.01)
+    assert ranch.reconciler.downlinks.get_next_write(collar.dev_eui, ranch.now) is None
+
+
+def test_late_failure_of_a_write_leaves_the_next_downlink_charged():
+    ranch = Ranch(network_server="chirpstack")
+    collar, tracker = ranch.add_collar(FIRST), ranch.reconciler.downlinks
+    write = decide_write(ranch, collar)
+    tracker.record_write(write, Signal.WRITE_STARTED, ranch.now)
+    collar.receive_downlink(write.request.payload, ranch.now)
+    assert ranch.request_payload(collar, after_s=10)
+    charged_s = sum_charges_s(ranch)
+    tracker.record_write(write, Signal.WRITE_REFUSED, ranch.now + 0.2)
+    tracker.expire_downlinks(ranch.now + 9)
+    assert sum_charges_s(ranch) == charged_s > 0
+
+
+@pytest.mark.parametrize(
+    ("signal", "is_charged"), [(Signal.WRITE_REFUSED, False), (Signal.WRITE_UNANSWERED, True)]
+)
+def test_only_an_answered_failure_releases_airtime(signal, is_charged):
+    ranch = Ranch(network_server="chirpstack")
+    write, tracker = decide_write(ranch, ranch.add_collar(FIRST)), ranch.reconciler.downlinks
+    for each in (Signal.WRITE_STARTED, signal):
+        tracker.record_write(write, each, ranch.now)
+    tracker.expire_downlinks(ranch.now + 9)
+    assert (sum_charges_s(ranch) > 0.01) == is_charged
+
+
+def test_event_with_an_id_affects_only_its_downlink_and_only_once():
+    ranch = Ranch()
+    collar = ranch.add_collar(FIRST)
+    update = ranch.handle_event(ranch.build_uplink(collar)).queue_update
+    sent_at = ranch.now + 1
+    collar.receive_downlink(update.payload, ranch.now)
+    ranch.request_payload(collar)
+    charged_s = sum_charges_s(ranch)
+    for _ in range(2):
+        ranch.handle_event(DownlinkSent(collar.dev_eui, sent_at, downlink_id=update.downlink_id))
+    assert (list_states(ranch, collar), sum_charges_s(ranch)) == (
+        ["queued", "sent"],
+        pytest.approx(charged_s),
+    )
+
+
+@pytest.mark.parametrize("reason", ["unknown_session", "f_cnt_too_low"])
+def test_collar_whose_items_the_server_discards_is_flagged_until_it_progresses(reason):
+    ranch = Ranch()
+    ranch.run_transfer(ranch.add_collar(FIRST))
+    collar = ranch.add_collar(FIRST)
+    for _ in range(3):
+        assert ranch.request_payload(collar, after_s=300)
+        ranch.handle_event(DownlinkFailed(collar.dev_eui, ranch.now + 0.3, reason))
+    assert ranch.reconciler.build_trace(collar.dev_eui).downlinks[0].error == reason
+    ranch.exchange_frames(collar)
+    assert ranch.reconciler.drain_contacts()[-1].condition is Condition.NOT_RECEIVING
+    ranch.exchange_frames(collar)
+    assert ranch.reconciler.drain_contacts()[-1].condition is None
+
+
+def test_deaf_collar_is_flagged_although_a_backlog_gives_it_few_attempts():
+    ranch = Ranch(max_downlinks_per_minute=1)
+    deaf = ranch.add_collar(FIRST)
+    for index in range(9):
+        ranch.now += 300
+        if index % 3:
+            ranch.exchange_frames(ranch.add_collar(FIRST), after_s=0)
+        assert bool(ranch.exchange_frames(deaf, is_lost=True, after_s=2)) == (index % 3 == 0)
+    assert ranch.reconciler.drain_contacts()[0].condition is Condition.NOT_RECEIVING
+
+
+@pytest.mark.parametrize("node_lead_s", [-3, 0, 0.5, 1, 4])
+def test_enqueue_for_rx2_is_never_early_enough_for_rx1(node_lead_s):
+    ranch = Ranch()
+    ranch.run_transfer(ranch.add_collar(FIRST))
+    uplink = ranch.build_uplink(ranch.add_collar(FIRST), receptions=[Reception("far", -117, -11)])
+    ranch.now += 0.2 + node_lead_s
+    enqueue_at = ranch.handle_event(uplink).enqueue_at
+    assert enqueue_at or node_lead_s >= 1
+    assert enqueue_at is None or 4.67 < enqueue_at - node_lead_s - uplink.received_at < 5.67
+
+
+def test_item_that_cannot_be_deleted_fits_beside_mac_commands():
+    ranch = Ranch(rx2_spreading_factor=12, encoding=EncodingName.RAW)
+    assert len(ranch.request_payload(ranch.add_collar(FIRST), spreading_factor=12)) <= 51 - 15
+
+
+def reserve_group_frame(ranch, after_s):
+    frames = ranch.reconciler.group_frames
+    return frames.reserve_frame("group", ["near"], GROUP_WINDOW, ranch.now + after_s, 51, ranch.now)
+
+
+def test_reserved_group_frames_precede_unicast_and_free_their_slots_if_unused():
+    ranch = Ranch()
+    frames = [reserve_group_frame(ranch, 20 + index) for index in range(7)]
+    assert list(map(bool, frames)) == [True] * 6 + [False]
+    assert not ranch.request_payload(ranch.add_collar(FIRST), after_s=1)
+    assert ranch.request_payload(ranch.add_collar(FIRST), after_s=20)
+
+
+def test_group_frame_takes_its_transmit_interval_and_stays_charged_without_an_event():
+    ranch = Ranch(network_server="chirpstack")
+    downlink = reserve_group_frame(ranch, 10)
+    assert reserve_group_frame(ranch, 10.2) is None
+    frame = MulticastFrame(None, 1, 10, bytes(51), ranch.now + 10, ("near",))
+    with pytest.raises(ValueError, match="reserved"):
+        ranch.reconciler.group_frames.submit_frame(downlink, structs.replace(frame, gateway_ids=("b",)))
+    ranch.reconciler.group_frames.submit_frame(downlink, frame)
+    assert accept_writes(ranch.reconciler.downlinks, ranch.now)[0] == frame
+    ranch.reconciler.downlinks.expire_downlinks(ranch.now + 60)
+    assert sum_charges_s(ranch) == pytest.approx(GROUP_WINDOW.compute_airtime_s(51))
+
+
+def test_trace_is_bounded_and_shows_the_held_fragments():
+    ranch = Ranch(max_downlinks_per_minute=1)
+    collar = ranch.add_collar(FIRST)
+    ranch.exchange_frames(collar)
+    for _ in range(12):
+        ranch.exchange_frames(collar, is_lost=True, after_s=70)
+    assert ranch.reconciler.build_trace(collar.dev_eui).waiting_reason == "awaiting_report"
+    ranch.exchange_frames(collar, after_s=10)
+    trace = ranch.reconciler.build_trace(collar.dev_eui)
+    assert (trace.waiting_reason, trace.held_fragment_indices, trace.fragment_count) == ("no_airtime", [0], 2)
+    assert [uplink.frame_counter for uplink in trace.uplinks] == list(range(14, 6, -1))
+    assert [(each.state, each.fragment_index) for each in trace.downlinks] == [("sent", 1)] * 8
