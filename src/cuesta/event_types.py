@@ -6,6 +6,7 @@ from typing import Literal
 EventType = Literal[
     "ranch_released",
     "animal_outside",
+    "animal_unfenced",
     "gateway_silent",
     "collar_overdue",
     "move_at_risk",

@@ -39,7 +39,12 @@ def test_verdict_names_the_fence_and_follows_the_confirmations(ranch, page):
     expect(page.locator(".gate")).to_contain_text("Keep the gate closedRiver: 0 of 2 confirmed · 9 in 10")
     check_screen(page, "waiting")
     ranch.deliver_fences()
-    expect(page.locator(".gate")).to_contain_text("You may open the gate to River")
+    expect(page.locator(".gate .notice.bad")).to_contain_text(
+        "2 animals are unfencedYou may open the gate to River"
+    )
+    check_screen(page, "unfenced")
+    follow_link(page, "Bella")
+    expect(page.locator(".notice.bad")).to_contain_text("No fence holds it")
 
 
 def test_handover_shows_both_fences_until_the_animals_have_crossed(ranch, desktop):

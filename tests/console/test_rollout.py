@@ -44,7 +44,9 @@ def test_every_collar_confirms_a_fence_redrawn_in_mid_rollout(sign_in_link, desk
     draw_ring(page, CORNERS)
     send_move(page)
     expect(page.locator(".gate")).to_contain_text("Keep the gate closed")
-    expect(page.locator(".gate .detail")).not_to_have_text(re.compile(": 0 of"), timeout=ROLLOUT_TIMEOUT_MS)
+    expect(page.locator(".gate .detail").first).not_to_have_text(
+        re.compile(": 0 of"), timeout=ROLLOUT_TIMEOUT_MS
+    )
 
     follow_link(page, "Move herd")
     page.get_by_role("combobox").select_option(label="Adjust the current fence")

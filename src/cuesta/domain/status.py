@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 from cuesta.domain.schedules import VERSION_BURST
 
 SILENCE_S = 1800  # Six idle reports in a row were missed.
+NO_FIX_TIMEOUT_S = 900  # A collar enforces nothing without a valid fix, but single fixes often fail.
 EARLY_ACTIVATION_S = 30  # Well above the disagreement of two nodes' clocks.
 LATE_ACTIVATION_S = 600  # Two idle reports, so that a delayed uplink is not taken for a slow clock.
 
@@ -26,6 +27,7 @@ CollarFlag = Literal[
     "no_valid_time",
 ]
 AssignmentState = Literal["confirmed", "stored", "superseded", "pending", "unreachable"]
+AnimalState = Literal["inside", "previous", "unfenced", "escaped"]
 Readiness = Literal["ready", "waiting", "needs_attention", "no_fence"]
 
 
@@ -69,6 +71,27 @@ class CollarFacts(NamedTuple):
     @property
     def is_synced(self) -> bool:
         return 0 < self.desired_version == self.confirmed_version and not self.is_ahead_of_backup
+
+
+class AnimalFacts(NamedTuple):
+    """What a collar's latest report says about its animal."""
+
+    reported_version: int | None  # None if no report is as recent as the collar's latest receipt.
+    is_escaped: bool
+    is_contained: bool
+    has_open_fence: bool
+    is_unenforced: bool  # The collar has no fence, or does not enforce the one that it has.
+
+
+def get_animal_state(facts: AnimalFacts, is_fence_due: bool, reports_due_fence: bool) -> AnimalState | None:
+    """Return where an animal is held. None means unknown, or that no fence is due or enforced."""
+    if facts.is_escaped:
+        return "escaped"
+    if facts.is_unenforced:
+        return "unfenced" if is_fence_due else None
+    if facts.reported_version is None or not (facts.is_contained or facts.has_open_fence):
+        return None
+    return "inside" if reports_due_fence and not facts.has_open_fence else "previous"
 
 
 def get_status(facts: CollarFacts, versions: Sequence[int]) -> CollarStatus:

@@ -116,6 +116,7 @@ class Collar(CollarContact):
     status: CollarStatus
     has_due_fence: bool = Field(description="Whether it has confirmed the fence that is due.")
     needs_attention: bool = Field(description="Whether the animal has escaped or the collar has a fault.")
+    is_unfenced: bool = Field(description="Whether a fence is due, and no fence holds the animal.")
     is_penned: bool = Field(description="Whether an individual fence is due, instead of its herd's.")
     desired_version: int = Field(description="The version of the last move of its plan.")
     due_version: int

@@ -26,6 +26,9 @@ class Herd(ResponseModel):
     attention_count: int = Field(description="Collars that lack that fence, and will not get it by waiting.")
     synced_count: int = Field(description="Collars that have confirmed the last move of their plan.")
     penned_count: int
+    inside_count: int = Field(description="Animals that their due fence holds, with no earlier fence open.")
+    previous_count: int = Field(description="Animals that an earlier fence still holds.")
+    unfenced_count: int = Field(description="Animals that have a due fence, and that no fence holds.")
     escaped_count: int
     may_still_switch_count: int = Field(description="Collars that may store a move that was dropped.")
     warnings: list[RiskWarning] = Field(default=[], description=_STANDING_WARNINGS)

@@ -31,6 +31,7 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
             "status": status,
             "has_due_fence": collar.has_due_fence,
             "needs_attention": containment == "escaped" or any(flag != "never_heard" for flag in flags),
+            "is_unfenced": collar.is_unenforced and collar.plan.is_fence_due,
             "is_penned": collar.plan.is_penned,
             "desired_version": facts.desired_version,
             "due_version": collar.due_version,

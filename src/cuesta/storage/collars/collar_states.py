@@ -6,8 +6,9 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from cuesta.domain.ear_tags import normalize_ear_tag
-from cuesta.domain.status import SILENCE_S, CollarFacts, get_collar_readiness
+from cuesta.domain.status import NO_FIX_TIMEOUT_S, SILENCE_S, CollarFacts, get_collar_readiness
 from cuesta.protocol.fence import Point
+from cuesta.protocol.report import Containment
 from cuesta.storage.collars.ear_tags import resolve_collar
 from cuesta.storage.connection.batches import BATCH_SIZE, iterate_batches
 from cuesta.storage.connection.database import Connection, Database
@@ -38,15 +39,32 @@ FACT_COLUMNS = f"""
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
+# Contacts are saved later than receipts, so the last one can still refer to the previous fence.
+_IS_REPORT_CURRENT = "(reported_version >= confirmed_version OR reported_at > confirmed_at)"
+HAS_FIX_WHILE_UNFENCED = "position_at >= coalesce(unfenced_since, seen_at)"
+IS_UNENFORCED = f"""(CASE
+    WHEN {_IS_REPORT_CURRENT} IS NOT TRUE THEN confirmed_version = 0
+    WHEN containment = {Containment.NOT_ENTERED}
+        THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
+    ELSE containment = {Containment.NO_FENCE}
+END IS TRUE)"""
+# The fields of `AnimalFacts`, from the same tables.
+ANIMAL_FACTS = f"""ROW(
+    CASE WHEN {_IS_REPORT_CURRENT} THEN reported_version END, (containment = {Containment.ESCAPED}) IS TRUE,
+    (containment = {Containment.CONTAINED}) IS TRUE, (handover > 0) IS TRUE, {IS_UNENFORCED}
+)"""
+
 
 class CollarPlan(NamedTuple):
     versions: Sequence[int] = (0,)  # The due one first.
     is_penned: bool = False
+    is_fence_due: bool = False
 
 
 class Collar(Struct, frozen=True, gc=False):
     facts: CollarFacts
     plan: CollarPlan
+    is_unenforced: bool
     dev_eui: str
     herd_id: str
     animal_id: str | None
@@ -78,7 +96,7 @@ class Collar(Struct, frozen=True, gc=False):
 
 _FACT_COUNT = len(CollarFacts._fields)
 _SELECT_COLLARS = f"""
-    SELECT {FACT_COLUMNS}, cohort_id, {", ".join(Collar.__struct_fields__[2:])}
+    SELECT {FACT_COLUMNS}, cohort_id, {IS_UNENFORCED}, {", ".join(Collar.__struct_fields__[3:])}
     FROM collars c LEFT JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1
 """
 
@@ -105,12 +123,17 @@ async def fetch_collar_plans(
     connection: Connection, cohort_ids: Collection[str | None]
 ) -> dict[str | None, CollarPlan]:
     query = """
-        SELECT cohort_id, versions, move_keys[1], individual_moves::text FROM cohorts
+        SELECT cohort_id, versions, move_keys[1], individual_moves::text, coalesce((
+            SELECT fence <> '' FROM versions v JOIN edits USING (edit_id)
+            WHERE v.cohort_id = cohorts.cohort_id AND v.version = cohorts.versions[1]
+        ), false) FROM cohorts
         WHERE cohort_id = ANY ($1)
     """
     return {None: CollarPlan()} | {
-        cohort_id: CollarPlan(versions, any(move.key == due_key for move in decode_timeline(moves)))
-        for cohort_id, versions, due_key, moves in await connection.fetch(query, cohort_ids)
+        cohort_id: CollarPlan(
+            versions, any(move.key == due_key for move in decode_timeline(moves)), is_fence_due
+        )
+        for cohort_id, versions, due_key, moves, is_fence_due in await connection.fetch(query, cohort_ids)
     }
 
 

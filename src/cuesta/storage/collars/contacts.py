@@ -10,6 +10,7 @@ from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import Contact, ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.storage.collars.animals import AWAITS_UNFENCED_CHECK, find_unfenced_events
 from cuesta.storage.collars.escapes import record_escapes
 from cuesta.storage.collars.incidents import HAS_UNFENCED_CHANGE, update_unfenced_periods
 from cuesta.storage.connection.database import Connection, Database
@@ -87,7 +88,7 @@ _UPSERT_CONTACTS = f"""
         WHERE excluded.seen_at > stored.seen_at
         RETURNING dev_eui, seen_at, previous_seen_at, longitude, latitude,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
-            {HAS_UNFENCED_CHANGE} AS has_unfenced_change
+            {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change
     ), silences AS (
         INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
         SELECT dev_eui, 'silent', started_at, seen_at FROM written w, coalesce(
@@ -105,7 +106,7 @@ _UPSERT_CONTACTS = f"""
 async def write_contacts(
     database: Database, contacts: Iterable[Contact], lock_timeout_s: float | None = None
 ) -> set[str]:
-    """Store the contacts of any number of ranches, with an event for each new escape or straggler.
+    """Store the contacts of any number of ranches, with the events of their animals.
 
     A contact is discarded if its collar has been transferred out of `contact.ranch_id`. Return the DevEUIs
     whose containment reports leave an escape in progress.
@@ -136,6 +137,7 @@ async def write_contacts(
         escaped_dev_euis, events = await record_escapes(connection, relevant_reports, ranch_ids)
         if rows:
             await update_unfenced_periods(connection, list(ranch_ids))
+            events += await find_unfenced_events(connection, list(ranch_ids))
         events += [_build_straggler_event(row) for row in rows if row["is_new_straggler"]]
         await append_events(connection, events)
     return escaped_dev_euis

@@ -4,16 +4,14 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from cuesta.domain.status import CollarFacts
-from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import FACT_COLUMNS, FACT_NAMES
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.queue import QUEUE_EXPIRY_S
 
 _COUNT_COLLARS = f"""
-    SELECT cohort_id, count(*), count(*) FILTER (WHERE containment = {Containment.ESCAPED}),
-        count(*) FILTER (WHERE queued_at > $2 - {QUEUE_EXPIRY_S}), {FACT_NAMES}
+    SELECT cohort_id, count(*), count(*) FILTER (WHERE queued_at > $2 - {QUEUE_EXPIRY_S}), {FACT_NAMES}
     FROM (
-        SELECT cohort_id, containment, queued_at, {FACT_COLUMNS}
+        SELECT cohort_id, queued_at, {FACT_COLUMNS}
         FROM collars c LEFT JOIN contacts USING (dev_eui)
         WHERE c.ranch_id = $1 AND (herd_id = ANY ($3) OR $3 IS NULL) AND retired_at IS NULL
     ) AS facts GROUP BY cohort_id, {FACT_NAMES}
@@ -23,7 +21,6 @@ _COUNT_COLLARS = f"""
 class CollarGroup(NamedTuple):
     cohort_id: str
     collar_count: int
-    escaped_count: int
     queued_count: int
     facts: CollarFacts
 
@@ -32,7 +29,7 @@ async def fetch_collar_groups(
     connection: Connection, ranch_id: str, now: float, herd_ids: Collection[str] | None = None
 ) -> list[CollarGroup]:
     rows = await connection.fetch(_COUNT_COLLARS, ranch_id, now, herd_ids)
-    return [CollarGroup(row[0], row[1], row[2], row[3], CollarFacts(*row[4:])) for row in rows]
+    return [CollarGroup(row[0], row[1], row[2], CollarFacts(*row[3:])) for row in rows]
 
 
 async def sample_herd(database: Database, ranch_id: str, herd_id: str, count: int) -> list[str]:

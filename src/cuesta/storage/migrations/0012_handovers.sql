@@ -14,3 +14,6 @@ UPDATE contacts c SET settled_version = CASE WHEN handover = 0 THEN reported_ver
     SELECT version FROM receipts WHERE dev_eui = c.dev_eui AND kind = 'confirmed' AND version < reported_version
     ORDER BY version DESC OFFSET handover - 1 LIMIT 1
 ) END WHERE handover IS NOT NULL;
+
+-- The start of the latest unfenced period for which the event animal_unfenced has been considered.
+ALTER TABLE contacts ADD checked_unfenced_since float8;

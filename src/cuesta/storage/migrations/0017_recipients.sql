@@ -48,5 +48,6 @@ UPDATE destinations d SET person_id = coalesce(find_namesake(ranch_id, destinati
 
 -- Whoever is told of escapes is also told of the alerts that release 0.2.0 did not have.
 UPDATE destinations SET event_types = event_types || ARRAY(
-    SELECT unnest(ARRAY['ranch_released', 'notification_failing']) EXCEPT SELECT unnest(event_types)
+    SELECT unnest(ARRAY['animal_unfenced', 'ranch_released', 'notification_failing'])
+    EXCEPT SELECT unnest(event_types)
 ) WHERE 'animal_outside' = ANY (event_types);

@@ -8,8 +8,15 @@ from math import inf
 from typing import NamedTuple
 
 from cuesta.domain.state import Cohort, Herd, PlanState
-from cuesta.domain.status import Readiness, get_collar_readiness, get_delivery_state, get_herd_readiness
+from cuesta.domain.status import (
+    AnimalState,
+    Readiness,
+    get_collar_readiness,
+    get_delivery_state,
+    get_herd_readiness,
+)
 from cuesta.domain.timelines import Move, Timeline, get_due_move, list_pending_moves
+from cuesta.storage.collars.animals import count_animals
 from cuesta.storage.collars.groups import CollarGroup, fetch_collar_groups
 from cuesta.storage.edits.progress import Progress
 from cuesta.storage.plans.loading import load_plans
@@ -30,7 +37,7 @@ class HerdStatus:
     readiness_counts: Counter[Readiness]
     synced_count: int
     penned_count: int
-    escaped_count: int
+    animal_counts: Counter[AnimalState | None]
 
     @property
     def due_move(self) -> Move:
@@ -76,11 +83,13 @@ async def fetch_herds(ranch: RanchSnapshot, herd_ids: Collection[str] | None) ->
     for group in await fetch_collar_groups(ranch.connection, ranch.ranch_id, ranch.now, herd_ids):
         cohort = cohorts[group.cohort_id]
         members[cohort.herd_key].setdefault(group.cohort_id, []).append(group)
+    animal_counts = await count_animals(ranch, state)
     return [
         _summarize_herd(
             state,
             herd,
             [(cohorts[key], groups) for key, groups in members[herd.key].items()],
+            animal_counts[herd.key],
         )
         for herd in state.herds.values()
     ]
@@ -90,10 +99,11 @@ def _summarize_herd(
     state: PlanState,
     herd: Herd,
     members: Sequence[tuple[Cohort, Sequence[CollarGroup]]],
+    animal_counts: Counter[AnimalState | None],
 ) -> HerdStatus:
     plans = []
     readiness_counts: Counter[Readiness] = Counter()
-    synced_count = penned_count = escaped_count = 0
+    synced_count = penned_count = 0
     for cohort, groups in members:
         steps, versions = state.list_steps(cohort), cohort.schedule.versions
         step_keys = ((step.starts_at, step.move.key) for step in steps)
@@ -104,5 +114,4 @@ def _summarize_herd(
             readiness_counts[get_collar_readiness(facts, versions[0])] += count
             synced_count += count * facts.is_synced
             penned_count += count * steps[0].is_individual
-            escaped_count += group.escaped_count
-    return HerdStatus(herd, state.now, plans, readiness_counts, synced_count, penned_count, escaped_count)
+    return HerdStatus(herd, state.now, plans, readiness_counts, synced_count, penned_count, animal_counts)

@@ -4,6 +4,7 @@ import { translate } from "./i18n.js";
 
 export const EVENT_TYPES = {
   animal_outside: { tone: "bad", label: translate("An animal escapes") },
+  animal_unfenced: { tone: "bad", label: translate("No fence holds an animal") },
   ranch_released: { tone: "bad", label: translate("Emergency release") },
   animal_not_entered: { tone: "waiting", label: translate("An animal has not entered its fence") },
   collar_overdue: { tone: "bad", label: translate("A move is late") },

@@ -1,6 +1,6 @@
 // Text for the API's answers about herds, collars and fences. The console derives no status of its own.
 
-import { formatArea, formatDateTime, formatDuration, joinDetails } from "./format.js";
+import { formatArea, formatDateTime, formatDuration, formatNumber, joinDetails } from "./format.js";
 import { translate } from "./i18n.js";
 
 export const UNKNOWN_STATUS = {
@@ -82,7 +82,8 @@ export function describeCollar(collar) {
   return CAUSE_LABELS[cause] ?? DELIVERY_LABELS[getDeliveryState(collar)];
 }
 
-export function describeContainment({ containment, handover }) {
+export function describeContainment({ containment, handover, is_unfenced: isUnfenced }) {
+  if (isUnfenced) return translate("No fence holds it");
   return (containment !== "escaped" && HANDOVER_LABELS[handover]) || CONTAINMENT_LABELS[containment];
 }
 
@@ -123,7 +124,7 @@ export function describeEstimate(estimate) {
   });
 }
 
-/** Return { tone, title, detail, counts? } for a herd's readiness. `isCurrent` is that of its poller. */
+/** Return { tone, title, detail, animals?, counts? } for a herd's readiness. `isCurrent` is that of its poller. */
 export function describeReadiness(herd, isCurrent) {
   if (!isCurrent) return UNKNOWN_STATUS;
   if (!herd.collar_count) return { tone: "neutral", title: translate("The herd is empty") };
@@ -135,14 +136,39 @@ export function describeReadiness(herd, isCurrent) {
   }
   const edit = herd.current_edit;
   const parameters = { fence: getFenceName(edit), count: herd.ready_count, total: herd.collar_count };
+  const verdict = describeVerdict(herd);
+  const alert = herd.readiness === "ready" && describeLooseAnimals(herd);
   return {
-    ...describeVerdict(herd),
+    ...(alert || verdict),
+    animals: describeAnimalCounts(herd),
     detail: joinDetails(
+      alert && verdict.title,
       translate("{fence}: {count} of {total} confirmed", parameters),
       herd.waiting_count && edit?.estimate && describeEstimate(edit.estimate),
     ),
     counts: { good: herd.ready_count, empty: herd.waiting_count, bad: herd.attention_count },
   };
+}
+
+function describeAnimalCounts(herd) {
+  const describeCount = (label, count) => count > 0 && `${label}: ${formatNumber(count)}`;
+  return joinDetails(
+    describeCount(translate("Inside"), herd.inside_count),
+    describeCount(translate("Still in the previous paddock"), herd.previous_count),
+    describeCount(translate("Unfenced"), herd.unfenced_count),
+    describeCount(translate("Escaped"), herd.escaped_count),
+  );
+}
+
+/** A herd can be ready while no fence holds some of its animals. That takes the place of the good verdict. */
+function describeLooseAnimals({ escaped_count: escapedCount, unfenced_count: unfencedCount }) {
+  if (escapedCount) {
+    const parameters = { count: escapedCount };
+    return { tone: "bad", title: translate("{count} animal has escaped|{count} animals have escaped", parameters) };
+  }
+  if (!unfencedCount) return null;
+  const title = translate("{count} animal is unfenced|{count} animals are unfenced", { count: unfencedCount });
+  return { tone: "bad", title };
 }
 
 function describeVerdict({ readiness, current_edit: edit, attention_count: count }) {

@@ -67,7 +67,8 @@ export function createAnimalView(context, devEui) {
 
 function createStatusNotice(collar, isCurrent) {
   if (!isCurrent) return createNotice(UNKNOWN_STATUS.tone, UNKNOWN_STATUS.title);
-  const tone = collar.needs_attention ? "bad" : DELIVERY_TONES[getDeliveryState(collar)];
+  const isAtRisk = collar.needs_attention || (collar.is_unfenced && collar.has_due_fence);
+  const tone = isAtRisk ? "bad" : DELIVERY_TONES[getDeliveryState(collar)];
   // Until it has the due fence, a collar reports on an earlier one.
   const isWaiting = !collar.has_due_fence && collar.containment !== "escaped";
   const state = isWaiting ? DELIVERY_LABELS.waiting : describeContainment(collar);

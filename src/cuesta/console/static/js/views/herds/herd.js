@@ -89,18 +89,17 @@ function createActions(context, herd) {
   ];
 }
 
-function createHerdFacts({ current_edit: edit, collars }, ranch) {
-  const count = collars.filter((collar) => collar.contained).length;
+function createHerdFacts({ current_edit: edit }, ranch) {
   return createFacts(
     [translate("Fence"), describeFence(edit)],
     [translate("Saved"), edit && describeAuthor(edit, ranch)],
-    [translate("Inside"), translate("{count} of {total}", { count, total: collars.length })],
   );
 }
 
 function createAnimalSections(context, { collars }) {
   const sections = [
     [translate("Animals to find"), collars.filter((collar) => collar.needs_attention)],
+    [translate("Unfenced"), collars.filter((collar) => collar.is_unfenced && collar.has_due_fence)],
     [translate("Penned"), collars.filter((collar) => collar.is_penned)],
     [
       translate("Not yet confirmed"),

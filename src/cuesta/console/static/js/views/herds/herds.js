@@ -46,8 +46,8 @@ export function createHerdsView(context) {
   return { element, update };
 }
 
-export function createReadinessNotice({ tone, title, detail, counts }) {
-  return [createNotice(tone, title, detail), counts && tone !== "good" && createBar(counts)];
+export function createReadinessNotice({ tone, title, detail, animals, counts }) {
+  return [createNotice(tone, title, detail, animals), (counts?.empty > 0 || counts?.bad > 0) && createBar(counts)];
 }
 
 function createSummary({ store, buildLink }, herds) {

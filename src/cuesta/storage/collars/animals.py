@@ -1,0 +1,111 @@
+"""Counts animals by what holds them, and finds those that are unfenced without a warning."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection
+
+from asyncpg import Record
+
+from cuesta.domain.state import PlanState
+from cuesta.domain.status import AnimalFacts, AnimalState, get_animal_state
+from cuesta.domain.timelines import digest_fence
+from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.report import Containment
+from cuesta.storage.collars.collar_states import (
+    ANIMAL_FACTS,
+    HAS_FIX_WHILE_UNFENCED,
+    IS_UNENFORCED,
+    fetch_collar_plans,
+)
+from cuesta.storage.connection.database import Connection
+from cuesta.storage.plans.announcements import list_announced_collars
+from cuesta.storage.plans.versions import fetch_version_fences
+from cuesta.storage.ranches.event_log import NewEvent
+from cuesta.storage.ranches.transactions import RanchSnapshot
+
+_IS_UNCHECKED = "unfenced_since > coalesce(checked_unfenced_since, 0)"
+# True for a row of `contacts` that `find_unfenced_events` must see again, because its fix was invalid.
+AWAITS_UNFENCED_CHECK = f"(containment = {Containment.NOT_ENTERED} AND {_IS_UNCHECKED})"
+
+_COUNT_ANIMALS = f"""
+    SELECT cohort_id, {ANIMAL_FACTS}, count(*) FROM collars c LEFT JOIN contacts USING (dev_eui)
+    WHERE c.ranch_id = $1 AND herd_id = ANY ($2) AND retired_at IS NULL GROUP BY 1, 2
+"""
+
+# A collar without a fence counts only if it has lost one: a farmer knows of a removal, and of a new collar.
+# The move of a version that has been superseded is the one that preceded its successor.
+_CLAIM_UNFENCED_PERIODS = f"""
+    WITH claimed AS (
+        UPDATE contacts SET checked_unfenced_since = unfenced_since FROM collars c
+        WHERE contacts.dev_eui = ANY ($1) AND c.dev_eui = contacts.dev_eui
+            AND {_IS_UNCHECKED} AND {IS_UNENFORCED}
+            AND (containment = {Containment.NOT_ENTERED} OR reported_version < confirmed_version)
+        RETURNING c.dev_eui, ranch_id, cohort_id, seen_at, longitude, latitude, reported_version, CASE
+            WHEN containment = {Containment.NO_FENCE} THEN 'storage_lost'
+            WHEN {HAS_FIX_WHILE_UNFENCED} THEN 'not_entered'
+            ELSE 'no_valid_fix'
+        END AS cause
+    )
+    SELECT claimed.*, coalesce(
+        move_keys[array_position(versions, reported_version)],
+        (
+            SELECT preceding_key FROM versions v
+            WHERE v.cohort_id = claimed.cohort_id AND version > reported_version ORDER BY version LIMIT 1
+        ),
+        move_keys[1]
+    ) AS move_key
+    FROM claimed JOIN cohorts USING (cohort_id) ORDER BY dev_eui
+"""
+
+
+async def count_animals(ranch: RanchSnapshot, state: PlanState) -> dict[str, Counter[AnimalState | None]]:
+    """Return the number of animals in each state, by the key of each herd of `state`."""
+    rows = await ranch.connection.fetch(_COUNT_ANIMALS, ranch.ranch_id, list(state.herds_by_id))
+    cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
+    groups = [(cohorts[cohort_id], AnimalFacts._make(facts), count) for cohort_id, facts, count in rows]
+    # An earlier version has the due fence too if that fence was assigned again.
+    other_versions = {
+        facts.reported_version
+        for cohort, facts, _ in groups
+        if facts.reported_version and facts.reported_version != cohort.schedule.versions[0]
+    }
+    digests: dict[int | None, str] = {
+        version: digest_fence(each.fence)
+        for version, each in (await fetch_version_fences(ranch, other_versions)).items()
+    }
+    counts: dict[str, Counter[AnimalState | None]] = {herd_key: Counter() for herd_key in state.herds}
+    for cohort, facts, count in groups:
+        due_digest = state.list_steps(cohort)[0].move.fence_digest
+        version = facts.reported_version
+        reports_due_fence = version == cohort.schedule.versions[0] or digests.get(version) == due_digest
+        counts[cohort.herd_key][get_animal_state(facts, bool(due_digest), reports_due_fence)] += count
+    return counts
+
+
+async def find_unfenced_events(connection: Connection, dev_euis: Collection[str]) -> list[NewEvent]:
+    """Return an event for each of `dev_euis` whose animal has become unfenced without a warning.
+
+    Call this in the transaction that writes their contacts. It marks each unfenced period as checked.
+    """
+    rows = await connection.fetch(_CLAIM_UNFENCED_PERIODS, dev_euis)
+    if not rows:
+        return []
+    plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
+    walking: defaultdict[tuple[str, int], list[str]] = defaultdict(list)
+    for row in rows:
+        if row["cause"] == "not_entered":
+            walking[row["ranch_id"], row["move_key"]].append(row["dev_eui"])
+    announced: set[str] = set()
+    for (ranch_id, move_key), members in walking.items():
+        announced |= await list_announced_collars(connection, ranch_id, move_key, members)
+    return [
+        _build_event(row)
+        for row in rows
+        if plans[row["cohort_id"]].is_fence_due and row["dev_eui"] not in announced
+    ]
+
+
+def _build_event(row: Record) -> NewEvent:
+    details = {"cause": row["cause"]}
+    if row["longitude"] is not None:
+        details["position"] = convert_to_degrees((row["longitude"], row["latitude"]))
+    return NewEvent(row["ranch_id"], "animal_unfenced", row["seen_at"], row["dev_eui"], details=details)
