@@ -6,6 +6,7 @@ from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.plans.announcements import list_announced_collars
 from tests.support.api import HERD_ID
+from tests.support.paddock_files import make_geojson
 from tests.support.plans import PADDOCKS
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 
@@ -247,3 +248,22 @@ async def test_release_reaches_a_retired_collar_until_it_is_undone(farmer, colla
     await farmer.post("/release/undo")
     assert await farmer.deliver() == ["A"]
     assert [bool(farmer.devices[dev_eui].active.fence.rings) for dev_eui in collars] == [False, True, True]
+
+
+async def test_imported_map_warns_of_strips_and_copies_of_a_halved_paddock(farmer):
+    strips = (await farmer.post("/paddocks/A/strips", {"count": 3, "bearing_deg": 80}))["strips"]
+    moves = [
+        {
+            "geometry": each["geometry"],
+            "paddock_name": each["name"],
+            "activate_at": farmer.get_time(day).isoformat(),
+        }
+        for day, each in enumerate([*strips, {"geometry": PADDOCKS["A"], "name": "A"}], 1)
+    ]
+    assert list_codes(await farmer.send("PUT", PLAN_PATH, {"moves": moves})) == []
+    content = make_geojson({"A": make_polygon(make_rectangle(0, 0, 100, 200))})
+    for _ in range(2):  # The repetition follows a lost response.
+        path = "/imports/paddocks?filename=map.geojson&replace=true"
+        reply = await farmer.ranch.send_request("POST", path, content, {"Idempotency-Key": "import"})
+        assert list_codes(reply.json) == ["paddock_changed", "strip_outside_paddock"]
+    assert await list_marks(farmer) == [[], *[["strip_outside_paddock"]] * 2, ["paddock_changed"]]

@@ -6,6 +6,7 @@ coordinate by at most half a grid unit.
 
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 import shapely
@@ -36,6 +37,8 @@ MAX_EXTENT_KM = 500
 MAX_LONGITUDE_SPAN_DEG = 179
 # Area over perimeter, in grid units, of a sliver triangle that is half a grid unit high.
 MIN_RING_THICKNESS = 0.125
+# An overlap or gap below this area is floating-point error along a shared edge.
+ROUNDING_AREA_M2 = 1e-3
 
 _GEOS_REASON = re.compile(r"(?P<reason>.+)\[(?P<x>\S+) (?P<y>\S+)\]")
 _SELF_INTERSECTION = ("self_intersection", "the boundary has a self-intersection")
@@ -134,6 +137,15 @@ def build_fence_polygon(fence: Fence) -> Polygon:
     """Return a fence other than NO_FENCE as a polygon in degrees with continuous longitudes."""
     shell, *holes = (ring / GRID_UNITS_PER_DEGREE for ring in _unwrap_rings(fence.rings))
     return Polygon(shell, holes)
+
+
+@lru_cache(4096)
+def is_covered(inner: Fence, outer: Fence, margin_m: float = 0) -> bool:
+    """Return whether all of `inner` lies in `outer`, or within `margin_m` of it."""
+    polygons = build_fence_polygon(inner), build_fence_polygon(outer)
+    projection = LocalProjection(polygons[1])
+    first, second = (projection.project_geometry(polygon) for polygon in polygons)
+    return (first.buffer(0) - second.buffer(margin_m)).area < ROUNDING_AREA_M2
 
 
 def _unwrap_rings(rings: Sequence[Ring]) -> list[Coordinates]:

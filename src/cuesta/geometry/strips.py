@@ -1,18 +1,21 @@
 """Cuts a paddock into parallel strips of equal area."""
 
+import re
 from itertools import pairwise
 
 import shapely
 from shapely import Polygon, affinity
 
 from cuesta.geometry.errors import InputError, prefix_errors
-from cuesta.geometry.polygons import build_fence_polygon, snap_polygon
+from cuesta.geometry.polygons import build_fence_polygon, is_covered, snap_polygon
 from cuesta.geometry.projection import LocalProjection
 from cuesta.protocol.fence import Fence
 
 _CUT_TOLERANCE_M = 0.01
 # A cut that passes this close to a corner would leave a sliver that does not survive snapping.
 _SLIVER_AREA_M2 = 25
+_MAX_NAME_PREFIX_LENGTH = 190
+_SNAP_TOLERANCE_M = 2
 
 
 def cut_strips(paddock: Fence, count: int, bearing_deg: float, has_back_fence: bool) -> list[Fence]:
@@ -53,3 +56,17 @@ def _find_cut(polygon: Polygon, area_fraction: float) -> float:
 def _clip(polygon: Polygon, south: float, north: float) -> shapely.geometry.base.BaseGeometry:
     west, _, east, _ = polygon.bounds
     return polygon & shapely.box(west - 1, south, east + 1, north)
+
+
+def build_strip_name(paddock_name: str, number: int, count: int) -> str:
+    return f"{paddock_name[:_MAX_NAME_PREFIX_LENGTH]} {number}/{count}"
+
+
+def parse_strip_name(name: str | None) -> str | None:
+    """Return the paddock's name if `name` has the form of `build_strip_name`."""
+    match = re.fullmatch(r"(.+) \d+/\d+", name or "")
+    return match[1] if match else None
+
+
+def is_strip_of(fence: Fence, paddock: Fence) -> bool:
+    return is_covered(fence, paddock, _SNAP_TOLERANCE_M)

@@ -9,15 +9,18 @@ from shapely.geometry.base import BaseGeometry
 from cuesta.geometry.corner_reduction import reduce_corners
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.hazards import HazardIndex
-from cuesta.geometry.polygons import build_fence_polygon, select_largest_polygon, snap_polygon
+from cuesta.geometry.polygons import (
+    ROUNDING_AREA_M2,
+    build_fence_polygon,
+    select_largest_polygon,
+    snap_polygon,
+)
 from cuesta.geometry.projection import LocalProjection
 from cuesta.geometry.simplification import SNAP_MARGIN_M
 from cuesta.geometry.warnings import MIN_CORRIDOR_WIDTH_M
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 
 CORRIDOR_WIDTH_M = 2 * MIN_CORRIDOR_WIDTH_M
-# An overlap or gap below this area is floating-point error along a shared edge.
-ROUNDING_AREA_M2 = 1e-3
 
 
 def build_transit_fence(origin: Fence, destination: Fence) -> Fence:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence, Set
 
 from cuesta.domain.state import PlanState
+from cuesta.geometry.strips import is_strip_of, parse_strip_name
 from cuesta.risk.dropped_moves import find_held_moves, find_lost_suspended_moves
 from cuesta.risk.exposures import Exposure, list_exposures, list_new_exposures
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
@@ -103,4 +104,7 @@ def _find_land_risks(content: MoveContent, ranch_map: RanchMap, *, is_pending: b
         )
     elif paddock.fence != content.fence:
         details = ("paddock_id", content.paddock_id), ("name", paddock.name)
-        yield Risk("paddock_changed", "caution", details)
+        if parse_strip_name(content.paddock_name) is None or content.paddock_name == paddock.name:
+            yield Risk("paddock_changed", "caution", details)
+        elif not is_strip_of(content.fence, paddock.fence):
+            yield Risk("strip_outside_paddock", "caution", details)

@@ -2,14 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cache, lru_cache
+from functools import cache
 
 from cuesta.domain.holdings import Holding, list_open_fences_after, may_lose_handover
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.geometry.hazards import HazardHit, HazardIndex, exclude_hazards
-from cuesta.geometry.polygons import build_fence_polygon
-from cuesta.geometry.projection import LocalProjection
-from cuesta.geometry.transit import ROUNDING_AREA_M2
+from cuesta.geometry.polygons import is_covered
 from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.risk.inputs import Circumstances, MoveContent
 from cuesta.risk.warnings import Risk, Severity
@@ -49,7 +47,7 @@ class WalkAssessor:
             risk, dev_euis = _NO_HANDOVER, self._select_incapable(dev_euis)
             if not dev_euis:
                 return {}
-        if _is_covered(origin, move.fence):
+        if is_covered(origin, move.fence):
             return {}
         return dict.fromkeys([risk, *self._list_route_risks(origin, move.fence)], dev_euis)
 
@@ -103,7 +101,7 @@ class WalkAssessor:
         if not (risk or is_refused or not holding.supports_handover or may_lose_handover(holding, fence)):
             return
         for origin in origins:
-            if not _is_covered(origin, fence):
+            if not is_covered(origin, fence):
                 yield risk or _NO_HANDOVER
                 yield from () if is_inside else self._list_route_risks(origin, fence)
 
@@ -145,12 +143,3 @@ def _exclude_move(holding: Holding, fence: Fence) -> Holding:
         # A collar that was never heard has received nothing. It is assessed as if it followed the plan.
         unconfirmed = unconfirmed[:1]
     return holding._replace(unconfirmed=unconfirmed)
-
-
-@lru_cache(4096)
-def _is_covered(origin: Fence, fence: Fence) -> bool:
-    """Return whether every animal in `origin` is also in `fence`, and so needs no handover."""
-    polygons = build_fence_polygon(origin), build_fence_polygon(fence)
-    projection = LocalProjection(polygons[1])
-    first, second = (projection.project_geometry(polygon).buffer(0) for polygon in polygons)
-    return (first - second).area < ROUNDING_AREA_M2

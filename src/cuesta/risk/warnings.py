@@ -49,6 +49,7 @@ _MESSAGES: dict[str, str | None] = {
         "release is undone."
     ),
     "paddock_changed": "Paddock {name} was redrawn, but these moves still have its former outline.",
+    "strip_outside_paddock": "Paddock {name} was redrawn, and these strips now reach beyond it.",
     "paddock_deleted": "Paddock {name} was deleted from the map, but these moves still happen.",
     "no_water": None,
     "acute_corner": None,

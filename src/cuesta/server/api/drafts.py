@@ -14,6 +14,7 @@ from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.landmarks import Landmark
 from cuesta.geometry.projection import Position
+from cuesta.geometry.strips import is_strip_of, parse_strip_name
 from cuesta.geometry.transit import build_transit_fence, check_transit_hazards
 from cuesta.geometry.warnings import find_warnings
 from cuesta.protocol.fence import NO_FENCE, Fence, convert_to_degrees
@@ -85,7 +86,7 @@ class Drafter:
             urgent=request.urgent,
             handover=request.handover,
             paddock_name=paddock_name,
-            paddock_id=paddock_id,
+            paddock_id=paddock_id or self._find_paddock_id(fence, paddock_name),
         )
         if source and source.fence == fence and (source.activate_at or 0) > self.now:
             # The move is kept or rescheduled.
@@ -97,6 +98,15 @@ class Drafter:
                 **inherited,
             )
         return self.add_warnings(draft)
+
+    def _find_paddock_id(self, fence: Fence, name: str | None) -> str | None:
+        """Return the paddock of which a fence that was given as a geometry is a copy or a strip."""
+        for paddock in self.paddocks.values() if fence.rings else ():
+            if paddock.name == name and parse_fence(paddock.geometry) == fence:
+                return paddock.id
+            if paddock.name == parse_strip_name(name) and is_strip_of(fence, parse_fence(paddock.geometry)):
+                return paddock.id
+        return None
 
     def build_plan_draft(self, move: PlanMove, source: Edit | None) -> EditDraft:
         """Accept a local time that a clock change skips or repeats, which one day of a rotation can have."""
@@ -190,7 +200,10 @@ async def load_drafter(
     dev_euis = collar_names and await resolve_collars(ranch, collar_names)
     points = await list_positions(ranch, herd_id=herd_id, dev_euis=dev_euis)
     paddock_ids = [move.paddock_id for move in moves if move.paddock_id]
-    records = await fetch_edit_features(ranch.connection, ranch.ranch_id, paddock_ids)
+    names = [
+        name for move in moves for name in (move.paddock_name, parse_strip_name(move.paddock_name)) if name
+    ]
+    records = await fetch_edit_features(ranch.connection, ranch.ranch_id, paddock_ids, names)
     return Drafter(
         now=ranch.plan_time,
         time_zone=load_time_zone((await fetch_ranch(ranch.connection, ranch.ranch_id)).time_zone),

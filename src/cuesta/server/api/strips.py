@@ -3,7 +3,7 @@
 import asyncio
 
 from cuesta.geometry.geojson import parse_fence
-from cuesta.geometry.strips import cut_strips
+from cuesta.geometry.strips import build_strip_name, cut_strips
 from cuesta.schema.base import RanchId, ResourceId
 from cuesta.schema.strips import Strip, StripRequest, Strips
 from cuesta.server.api.change_views import describe_fence
@@ -12,8 +12,6 @@ from cuesta.server.api.route_class import create_router
 from cuesta.storage.ranches.features import get_feature
 
 router = create_router("map")
-
-_MAX_NAME_PREFIX_LENGTH = 190
 
 
 @router.post("/paddocks/{feature_id}/strips")
@@ -29,7 +27,7 @@ async def cut_paddock(
         )
         return [
             Strip(
-                name=f"{paddock.name[:_MAX_NAME_PREFIX_LENGTH]} {number}/{request.count}",
+                name=build_strip_name(paddock.name, number, request.count),
                 **describe_fence(fence),
             )
             for number, fence in enumerate(fences, 1)

@@ -4,9 +4,13 @@
 ALTER TABLE ranches ADD map_revision uuid NOT NULL DEFAULT gen_random_uuid();
 
 ALTER TABLE edits ADD paddock_id text COLLATE "C";  -- The paddock whose outline the fence copied.
-UPDATE edits e SET paddock_id = feature_id FROM map_features f
-WHERE f.ranch_id = e.ranch_id AND f.kind = 'paddock' AND f.name = e.paddock_name
-    AND e.activate_at IS NOT NULL AND f.geometry = e.submitted_geometry::jsonb;
+UPDATE edits e SET paddock_id = feature_id FROM (
+    -- A rescheduled move has no submitted geometry, but the same name and fence. jsonb cannot hold a NUL.
+    SELECT DISTINCT ranch_id, paddock_name, fence, feature_id FROM edits JOIN map_features f USING (ranch_id)
+    WHERE f.kind = 'paddock' AND f.name = paddock_name AND CASE
+        WHEN strpos(submitted_geometry::text, '\u0000') = 0 THEN f.geometry = submitted_geometry::jsonb
+    END
+) AS copied WHERE (e.ranch_id, e.paddock_name, e.fence) = (copied.ranch_id, copied.paddock_name, copied.fence);
 
 -- A change warned that these moves leave animals unfenced.
 CREATE TABLE announced_risks (

@@ -26,7 +26,7 @@ export function createPlanRemedy(context, warning, onSaved) {
 
 function buildUpdate(plan, { parameters: { paddock_id: paddockId } }) {
   const moves = plan.moves.map(({ id, activate_at, urgent, handover, warnings }) => {
-    const isOutdated = warnings.some(({ parameters }) => parameters.paddock_id === paddockId);
+    const isOutdated = warnings.some(({ code, parameters }) => code === "paddock_changed" && parameters.paddock_id === paddockId);
     return { id, activate_at, urgent, handover, paddock_id: isOutdated ? paddockId : undefined };
   });
   return { method: "PUT", path: ["herds", plan.herd_id, "plan"], body: { version: plan.version, moves } };

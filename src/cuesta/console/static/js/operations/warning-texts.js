@@ -41,6 +41,8 @@ const WARNINGS = {
     translate("The emergency release suspended these moves. Undoing it will no longer resume them."),
   paddock_changed: (parameters) =>
     translate("{name} was redrawn, but planned moves still have its former outline.", parameters),
+  strip_outside_paddock: (parameters) =>
+    translate("Planned strips reach beyond the new outline of {name}.", parameters),
   paddock_deleted: (parameters) =>
     translate("{name} is deleted from the map, but planned moves still go there.", parameters),
   replaces_individual_fences: () => translate("This ends the separate fence of penned animals."),
