@@ -5,7 +5,7 @@ import pytest
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.storage.plans.announcements import list_announced_collars
-from tests.support.api import HERD_ID
+from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.paddock_files import make_geojson
 from tests.support.plans import PADDOCKS
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
@@ -267,3 +267,31 @@ async def test_imported_map_warns_of_strips_and_copies_of_a_halved_paddock(farme
         reply = await farmer.ranch.send_request("POST", path, content, {"Idempotency-Key": "import"})
         assert list_codes(reply.json) == ["paddock_changed", "strip_outside_paddock"]
     assert await list_marks(farmer) == [[], *[["strip_outside_paddock"]] * 2, ["paddock_changed"]]
+
+
+@pytest.mark.parametrize("first_day", [None, 1])
+@pytest.mark.parametrize("order", [1, -1])
+async def test_covering_move_without_a_handover_warns_of_the_fence_that_is_still_open(
+    farmer, first_day, order
+):
+    await farmer.send(
+        "PUT", "/paddocks/Wide", {"name": "Wide", "geometry": make_polygon(make_rectangle(200, 0, 500, 200))}
+    )
+    for paddock, day, handover in [("AB", first_day, None), ("Wide", 2, False)][::order]:
+        edit = await farmer.move(paddock, day=day, handover=handover, scheduled_moves="keep")
+    assert list_codes(edit) == ["unfenced_walk"]
+    assert (await list_marks(farmer))[-1] == ["unfenced_walk"]
+    farmer.set_day(1.5)
+    await deliver_plan(farmer, (250, 100))
+    assert await list_marks(farmer) == [[]]
+
+
+async def test_unheard_replacement_of_a_protocol_1_collar_may_lack_handovers(farmer, collars):
+    await farmer.ranch.report_contact(collars[0], reported_version=1)
+    await save_plan(farmer, ["AB"])
+    [dev_eui] = allocate_dev_euis(1)
+    replacement = await farmer.post(f"/collars/{collars[0]}/replace", {"dev_eui": dev_eui})
+    assert [(each["code"], each["dev_euis"]) for each in replacement["warnings"]] == [
+        ("no_handover", [dev_eui]),
+        ("keeps_fence", collars[:1]),
+    ]

@@ -16,7 +16,9 @@ def assess_change(
 ) -> list[Finding]:
     """Return the risks that `after` has and `before` has not, now and at every pending move."""
     return [
-        *_evaluate_exposures(list_new_exposures(before, after), after.now, ranch_map, circumstances),
+        *_evaluate_exposures(
+            list_new_exposures(before, after, circumstances.contents), after.now, ranch_map, circumstances
+        ),
         *find_held_moves(after, circumstances, before),
         *find_lost_suspended_moves(before, after, circumstances),
     ]
@@ -25,7 +27,9 @@ def assess_change(
 def assess_plans(plans: PlanState, ranch_map: RanchMap, circumstances: Circumstances) -> list[Finding]:
     """Return all risks that `plans` have."""
     return [
-        *_evaluate_exposures(list_exposures(plans), plans.now, ranch_map, circumstances),
+        *_evaluate_exposures(
+            list_exposures(plans, circumstances.contents), plans.now, ranch_map, circumstances
+        ),
         *find_held_moves(plans, circumstances),
     ]
 
@@ -61,6 +65,11 @@ def _evaluate_exposures(
         elif kind == "walk":
             origin = circumstances.contents[previous_move.edit_id].fence
             affected = walks.assess_pending_move(origin, content, dev_euis)
+        elif kind == "straggling":
+            earlier = circumstances.contents[previous_move.edit_id]
+            affected = walks.assess_stragglers(
+                earlier, content.fence, dev_euis, is_due=previous_move.starts_at <= now
+            )
         else:
             affected = walks.assess_due_move(content, dev_euis)
         if (

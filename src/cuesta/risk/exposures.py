@@ -1,23 +1,29 @@
 """Breaks plans down into exposures: the facts about one move from which a risk can arise.
 
-Listing them takes no geometry. An operation is assessed by the exposures that it gives to collars that did
-not have them, so the moves that it leaves unchanged cost almost nothing.
+Listing them takes hardly any geometry. An operation is assessed by the exposures that it gives to collars
+that did not have them, so the moves that it leaves unchanged cost almost nothing.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
 from itertools import pairwise
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
+from cuesta.domain.openings import has_walkable_opening
+from cuesta.domain.schedules import MOVE_HORIZON
 from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.timelines import NO_MOVE, Move, Step, count_own_steps
+from cuesta.geometry.polygons import is_covered
+from cuesta.risk.inputs import MoveContent
 
 # "land": the animals get the fence of a move. "walk": they reach a pending move from the one before it.
 # "arrival": they reach the due move from whatever their collars hold.
-ExposureKind = Literal["land", "walk", "arrival"]
+# "straggling": a pending move without a handover closes an earlier fence that can still be open.
+ExposureKind = Literal["land", "walk", "arrival", "straggling"]
+Contents = Mapping[str, MoveContent]
 
 
 class Exposure(NamedTuple):
@@ -34,20 +40,22 @@ class Exposure(NamedTuple):
         return self.kind, self.step.starts_at, self.step.move.key, self.previous_move.fence_digest
 
 
-def list_exposures(plans: PlanState) -> list[Exposure]:
+def list_exposures(plans: PlanState, contents: Contents) -> list[Exposure]:
     cohorts: defaultdict[str, list[Cohort]] = defaultdict(list)
     for cohort in plans.cohorts:
         cohorts[cohort.herd_key].append(cohort)
     return [
-        each for key, herd in plans.herds.items() for each in _list_herd_exposures(plans, herd, cohorts[key])
+        each
+        for key, herd in plans.herds.items()
+        for each in _list_herd_exposures(plans, herd, cohorts[key], contents)
     ]
 
 
-def list_new_exposures(before: PlanState, after: PlanState) -> list[Exposure]:
+def list_new_exposures(before: PlanState, after: PlanState, contents: Contents) -> list[Exposure]:
     """Return the exposures of `after`, each reduced to the collars that did not have it in `before`."""
     earlier_collars: defaultdict[object, set[frozenset[str]]] = defaultdict(set)
     earlier_herd_keys: defaultdict[object, set[str]] = defaultdict(set)
-    for exposure in list_exposures(before):
+    for exposure in list_exposures(before, contents):
         earlier_collars[exposure.identity].add(exposure.dev_euis)
         if exposure.is_whole_herd:
             earlier_herd_keys[exposure.identity].add(exposure.herd.key)
@@ -55,7 +63,7 @@ def list_new_exposures(before: PlanState, after: PlanState) -> list[Exposure]:
     subtract_collars = cache(frozenset.difference)
     unite_collars = cache(lambda identity: _unite_sets(list(earlier_collars[identity])))
     exposures = []
-    for exposure in list_exposures(after):
+    for exposure in list_exposures(after, contents):
         herd, identity = exposure.herd, exposure.identity
         timeline_keys = [herd.key] if herd.key in before.herds else herd.source_keys[:1]
         if exposure.is_whole_herd and earlier_herd_keys[identity].isdisjoint(timeline_keys):
@@ -69,7 +77,9 @@ def _unite_sets(sets: Sequence[frozenset[str]]) -> frozenset[str]:
     return sets[0] if len(sets) == 1 else frozenset().union(*sets)
 
 
-def _list_herd_exposures(plans: PlanState, herd: Herd, cohorts: Sequence[Cohort]) -> Iterator[Exposure]:
+def _list_herd_exposures(
+    plans: PlanState, herd: Herd, cohorts: Sequence[Cohort], contents: Contents
+) -> Iterator[Exposure]:
     # The collars that follow the herd's timeline from each time on.
     followers: defaultdict[float, list[frozenset[str]]] = defaultdict(list)
     for cohort in cohorts:
@@ -79,30 +89,47 @@ def _list_herd_exposures(plans: PlanState, herd: Herd, cohorts: Sequence[Cohort]
             # The collars get the due fence from an edit of their own, which can be urgent.
             restated_move = structs.replace(steps[0].move, edit_id=cohort.restated_edit_id)
             steps, own_count = [steps[0]._replace(move=restated_move), *steps[1:]], max(own_count, 1)
-        for previous_move, step in _pair_steps(steps[:own_count]):
-            yield from _list_step_exposures(step, previous_move, herd, cohort.dev_euis, is_whole_herd=False)
+        for index, step in enumerate(steps[:own_count]):
+            for kind, previous_move in _list_step_exposures(steps, index, contents):
+                yield Exposure(kind, step, previous_move, herd, cohort.dev_euis, is_whole_herd=False)
         if own_count < len(steps):
             followers[steps[own_count].starts_at].append(cohort.dev_euis)
     dev_euis: frozenset[str] = frozenset()
-    for previous_move, step in _pair_steps(plans.list_herd_steps(herd)):
+    steps = plans.list_herd_steps(herd)
+    for index, step in enumerate(steps):
         if joining := followers.get(step.starts_at):
             dev_euis = dev_euis.union(*joining)
-        yield from _list_step_exposures(step, previous_move, herd, dev_euis, is_whole_herd=True)
-
-
-def _pair_steps(steps: Sequence[Step]) -> Iterator[tuple[Move | None, Step]]:
-    """Yield each step with the move before it, which is None for the due step."""
-    if steps:
-        yield None, steps[0]
-    yield from ((previous.move, step) for previous, step in pairwise(steps))
+        for kind, previous_move in _list_step_exposures(steps, index, contents):
+            yield Exposure(kind, step, previous_move, herd, dev_euis, is_whole_herd=True)
 
 
 def _list_step_exposures(
-    step: Step, previous_move: Move | None, herd: Herd, dev_euis: frozenset[str], *, is_whole_herd: bool
-) -> Iterator[Exposure]:
-    if step.move.fence_digest:
-        yield Exposure("land", step, NO_MOVE, herd, dev_euis, is_whole_herd)
-    if previous_move is None:
-        yield Exposure("arrival", step, NO_MOVE, herd, dev_euis, is_whole_herd)
-    elif previous_move.fence_digest not in ("", step.move.fence_digest):
-        yield Exposure("walk", step, previous_move, herd, dev_euis, is_whole_herd)
+    steps: Sequence[Step], index: int, contents: Contents
+) -> Iterator[tuple[ExposureKind, Move]]:
+    """Yield the kind and the previous move of each exposure of the step at `index`."""
+    move = steps[index].move
+    if move.fence_digest:
+        yield "land", NO_MOVE
+    if index == 0:
+        yield "arrival", NO_MOVE
+        return
+    previous_move = steps[index - 1].move
+    if previous_move.fence_digest in ("", move.fence_digest):
+        return
+    yield "walk", previous_move
+    fence, requests_handover, *_ = contents[move.edit_id]
+    if fence.rings and not requests_handover and is_covered(contents[previous_move.edit_id].fence, fence):
+        yield from (("straggling", each) for each in _list_open_moves(steps[:index], contents))
+
+
+def _list_open_moves(steps: Sequence[Step], contents: Contents) -> Iterator[Move]:
+    """Yield the last of `steps`, and each earlier move from which handovers lead to it."""
+    yield steps[-1].move
+    for later, earlier in pairwise(reversed(steps[-MOVE_HORIZON:])):
+        origin, (fence, requests_handover, *_) = (
+            contents[earlier.move.edit_id].fence,
+            contents[later.move.edit_id],
+        )
+        if origin != fence and not (requests_handover and has_walkable_opening(origin, fence)):
+            return
+        yield earlier.move

@@ -63,6 +63,7 @@ class Circumstances:
     holdings: Mapping[str, Holding]  # By DevEUI.
     positions: Mapping[str, Point]  # By DevEUI, for the collars that have reported one.
     suspended_moves: Mapping[str, Sequence[Move]]  # By the key of a released herd.
+    uncertain_dev_euis: frozenset[str]  # Never heard, on a ranch where other collars speak protocol 1.
 
     def refer_to_move(self, move: Move, now: float) -> MoveReference:
         activate_at = move.starts_at if move.starts_at > now else None

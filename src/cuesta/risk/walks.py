@@ -34,7 +34,7 @@ class WalkAssessor:
         self._holdings = circumstances.holdings
         self._positions = circumstances.positions
         incapable = frozenset(key for key, holding in self._holdings.items() if not holding.supports_handover)
-        self._select_incapable = cache(incapable.intersection)
+        self._select_incapable = cache((incapable | circumstances.uncertain_dev_euis).intersection)
 
     def assess_pending_move(
         self, origin: Fence, move: MoveContent, dev_euis: frozenset[str]
@@ -50,6 +50,22 @@ class WalkAssessor:
         if is_covered(origin, move.fence):
             return {}
         return dict.fromkeys([risk, *self._list_route_risks(origin, move.fence)], dev_euis)
+
+    def assess_stragglers(
+        self, earlier: MoveContent, fence: Fence, dev_euis: frozenset[str], *, is_due: bool
+    ) -> AffectedCollars:
+        """Assess a pending move to `fence` that has no handover, for animals that lag at `earlier`."""
+        if not is_covered(earlier.fence, fence):
+            return dict.fromkeys([_HANDOVER_OFF, *self._list_route_risks(earlier.fence, fence)], dev_euis)
+        affected: defaultdict[Risk, set[str]] = defaultdict(set)
+        for dev_eui in dev_euis & self._holdings.keys() if is_due else ():
+            holding = self._holdings[dev_eui]
+            if earlier.requests_handover or holding.active == earlier.fence:
+                for origin in _list_origins(holding, earlier.fence):
+                    if not is_covered(origin, fence):
+                        for risk in (_HANDOVER_OFF, *self._list_route_risks(origin, fence)):
+                            affected[risk].add(dev_eui)
+        return {risk: frozenset(members) for risk, members in affected.items()}
 
     def assess_due_move(self, move: MoveContent, dev_euis: frozenset[str]) -> AffectedCollars:
         fence = move.fence
@@ -81,8 +97,7 @@ class WalkAssessor:
         self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent, is_inside: bool
     ) -> Iterator[Risk]:
         fence = move.fence
-        possible_fences = (*holding.unconfirmed, holding.active, *holding.open_fences)
-        origins = [each for each in possible_fences if each.rings and each != fence]
+        origins = _list_origins(holding, fence)
         if not origins:
             return
         if not fence.rings:
@@ -127,6 +142,12 @@ class WalkAssessor:
             [convert_to_degrees(self._positions[key]) for key in dev_euis], fence
         )
         return [_ANIMALS_OUTSIDE, *list_hazard_risks("hazard_on_route", "danger", hits)]
+
+
+def _list_origins(holding: Holding, fence: Fence) -> list[Fence]:
+    """Return the other fences in which the animal can be, the newest first."""
+    possible_fences = (*holding.unconfirmed, holding.active, *holding.open_fences)
+    return [each for each in possible_fences if each.rings and each != fence]
 
 
 def _find_missing_handover(origin: Fence, move: MoveContent) -> Risk | None:

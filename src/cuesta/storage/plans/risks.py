@@ -99,7 +99,20 @@ async def _load_circumstances(
         holdings={dev_eui: holding for dev_eui, (holding, _) in holdings.items()},
         positions={dev_eui: position for dev_eui, (_, position) in holdings.items() if position},
         suspended_moves=suspended_moves,
+        uncertain_dev_euis=await _find_uncertain_collars(ranch, holdings),
     )
+
+
+async def _find_uncertain_collars(
+    ranch: RanchSnapshot, holdings: Mapping[str, CollarHolding]
+) -> frozenset[str]:
+    query = """
+        SELECT EXISTS (
+            SELECT FROM collars c JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1 AND capabilities IS NULL
+        )
+    """
+    unheard = frozenset(dev_eui for dev_eui, (holding, _) in holdings.items() if holding.capabilities is None)
+    return unheard if unheard and await ranch.connection.fetchval(query, ranch.ranch_id) else frozenset()
 
 
 def _list_moves(plans: PlanState) -> list[Move]:
