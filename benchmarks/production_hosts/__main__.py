@@ -1,6 +1,6 @@
 """Installs three hosts under systemd by the manual, upgrades them under load, and injects faults.
 
-Usage, as root in a clone: python -m benchmarks.production_hosts DIRECTORY [--only outages|restores]
+Usage, as root in a clone: python -m benchmarks.production_hosts DIRECTORY [--only upgrade|outages|restores]
 It needs debootstrap, systemd-nspawn and 20 GB. DIRECTORY caches the image, and gets the hosts' journals.
 """
 
@@ -14,7 +14,7 @@ from pathlib import Path
 from benchmarks.production_hosts.containers import BRIDGE, BRIDGE_ADDRESS
 from benchmarks.production_hosts.image import build_image, run_shell
 from benchmarks.production_hosts.manual import Operator
-from benchmarks.production_hosts.outages import run_outages
+from benchmarks.production_hosts.outages import run_outages, run_upgrade
 from benchmarks.production_hosts.restores import run_restores
 
 
@@ -30,16 +30,16 @@ async def run_hosts(options):
             container.replace_disk()
             await container.power_on()
         await operator.start_object_store()
-        await (
-            operator.install_everywhere()
-            if options.only == "restores"
-            else operator.install_previous_release()
-        )
+        parts = [options.only] if options.only else ["upgrade", "outages", "restores"]
+        await (operator.install_previous_release() if "upgrade" in parts else operator.install_everywhere())
         os.environ["SSL_CERT_FILE"] = str(operator.output_directory / "public-authority.crt")
-        if options.only != "restores":
-            await run_outages(operator, f"--collars {options.collars} --rate {options.rate}")
+        bench_options = f"--collars {options.collars} --rate {options.rate}"
+        if "upgrade" in parts:
+            await run_upgrade(operator, bench_options)
+        if "outages" in parts:
+            await run_outages(operator, bench_options)
         await operator.wait_until_checks_pass()
-        if options.only != "outages":
+        if "restores" in parts:
             await run_restores(operator)
     finally:
         for container in operator.containers:
@@ -53,7 +53,7 @@ async def run_hosts(options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
-    parser.add_argument("--only", choices=["outages", "restores"])
+    parser.add_argument("--only", choices=["upgrade", "outages", "restores"])
     parser.add_argument("--collars", type=int, default=20_000)
     parser.add_argument("--rate", type=int, default=1100, help="webhooks per second")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)

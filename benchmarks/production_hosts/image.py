@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-PREVIOUS_RELEASE = "d8b026c"
+PREVIOUS_RELEASE = "99cc076"
 PACKAGES = "systemd,systemd-sysv,dbus,python3,python3-venv,ca-certificates,iproute2,procps"
 REPOSITORY = Path(__file__).parents[2]
 DOWNLOAD_SCRIPT = """
@@ -13,15 +13,16 @@ set -e
 mount -t proc proc /proc
 export CUESTA_CACHE_DIR=/opt/cuesta/programs
 if [ ! -e /opt/s3/bin/moto_server ]; then
-    python3 -m venv /opt/cuesta
-    /opt/cuesta/bin/pip install --quiet --constraint /srv/previous/constraints.txt /srv/previous
-    /opt/cuesta/bin/cuesta deploy install-programs
     python3 -m venv /opt/s3
     /opt/s3/bin/pip install --quiet 'moto[s3]' flask flask-cors
 fi
-rm -rf /opt/cuesta/releases
-/srv/current/install.sh --help > /dev/null
-/opt/cuesta/releases/*/bin/cuesta deploy install-programs --bin-dir /tmp/bin
+# An installation deletes the environments of other releases, so each is kept aside until a host needs it.
+for release in previous current; do
+    rm -rf /opt/cuesta/releases
+    /srv/$release/install.sh --help > /dev/null
+    /opt/cuesta/releases/*/bin/cuesta deploy install-programs --bin-dir /tmp/bin
+    mv /opt/cuesta/releases /srv/$release/releases
+done
 """
 
 

@@ -1,4 +1,4 @@
-"""The commands of docs/deployment.md, and of the previous release's manual."""
+"""The commands of docs/deployment.md."""
 
 import json
 
@@ -7,6 +7,7 @@ from cuesta.cluster.tasks import run_concurrently, wait_until
 from cuesta.deploy.credentials import TlsIdentity
 
 ADDRESSES = ["10.99.0.1", "10.99.0.2", "10.99.0.3"]
+ADDED_ADDRESS = "10.99.0.4"
 QUEUE_URL = f"http://{BRIDGE_ADDRESS}:9000"
 SETTINGS = (
     f"CUESTA_NETWORK_SERVER=tts\nCUESTA_NETWORK_SERVER_URL={QUEUE_URL}\nCUESTA_NETWORK_SERVER_KEY=test\n"
@@ -22,6 +23,10 @@ RENDER_ARGUMENTS = f"deploy render {' '.join(ADDRESSES)} --output /mnt/deploymen
 EXPECTED_PROBLEMS = ("this host's clock is not synchronized", f"cannot connect to {BRIDGE_ADDRESS}")
 
 
+def get_python_path(release):
+    return f"/srv/{release}/releases/*/bin/python"
+
+
 class Operator:
     """`workstation` is also the network server's host, and runs the object store."""
 
@@ -30,7 +35,8 @@ class Operator:
             Container(f"host{index}", address, directory) for index, address in enumerate(ADDRESSES)
         ]
         self.workstation = Container("workstation", BRIDGE_ADDRESS, directory)
-        self.containers = [*self.hosts, self.workstation]
+        self.added_host = Container("added", ADDED_ADDRESS, directory)
+        self.containers = [*self.hosts, self.added_host, self.workstation]
         self.output_directory = directory / "shared/deployment"
         self.output_directory.mkdir(parents=True)
         identity = TlsIdentity.generate(ADDRESSES)
@@ -54,18 +60,9 @@ class Operator:
         """)
 
     async def install_previous_release(self):
-        await self.workstation.run(f"cuesta {RENDER_ARGUMENTS}")
-        enable = """
-            systemd-sysusers /etc/sysusers.d/cuesta.conf
-            systemd-tmpfiles --create /etc/tmpfiles.d/cuesta.conf
-            systemctl daemon-reload; systemctl enable --now cuesta-nginx"""
-        for host in self.hosts:
-            await host.run(f"""
-                cd /mnt/deployment; cp -r {host.address}/etc /
-                cp public.crt public.key /etc/cuesta/nginx; cp settings.env /etc/cuesta/backend
-                {enable} cuesta-etcd cuesta-database cuesta-backend
-            """)
-        await self.workstation.run(f"cp -r /mnt/deployment/network-server/etc /; {enable}")
+        await self.render_deployment(release="previous")
+        for host in [*self.hosts, self.workstation]:
+            await self.install_host(host, "previous")
 
         async def is_replicating():
             return [member["State"] for member in await self._list_database_members()].count("streaming") == 2
@@ -77,16 +74,24 @@ class Operator:
         await self.install_last_hosts()
 
     async def install_first_hosts(self):
-        await self.workstation.run(f"/opt/cuesta/releases/*/bin/cuesta {RENDER_ARGUMENTS}")
+        await self.render_deployment()
         for host in self.hosts[:-1]:
             await self.install_host(host)
 
     async def install_last_hosts(self):
-        await run_concurrently(map(self.install_host, [self.hosts[-1], self.workstation]))
+        await self.install_host(self.hosts[-1])
+        await self.wait_until_checks_pass()
+        await self.install_host(self.workstation)
 
-    async def install_host(self, host):
+    async def render_deployment(self, added_address="", release="current"):
+        await self.workstation.run(f"{get_python_path(release)} -m cuesta {RENDER_ARGUMENTS} {added_address}")
+
+    async def install_host(self, host, release="current"):
         name = "network-server" if host is self.workstation else host.address
-        return await host.run(f"/srv/current/install.sh /mnt/deployment/{name} 2>&1")
+        return await host.run(f"""
+            cp --archive --no-clobber /srv/{release}/releases /opt/cuesta
+            /srv/{release}/install.sh /mnt/deployment/{name} 2>&1
+        """)
 
     async def restore_archive(self, options):
         for host in self.hosts:

@@ -1,4 +1,4 @@
-"""An upgrade, a rotation and machine faults, under the load of `cuesta bench` and the promise probe."""
+"""An upgrade, an added host, a rotation and machine faults, under `cuesta bench` and the promise probe."""
 
 import asyncio
 import itertools
@@ -8,11 +8,10 @@ from functools import partial
 
 from benchmarks.production_hosts.containers import BRIDGE
 from benchmarks.production_hosts.image import run_shell
-from benchmarks.production_hosts.manual import ADDRESSES, QUEUE_URL
+from benchmarks.production_hosts.manual import ADDED_ADDRESS, ADDRESSES, QUEUE_URL, get_python_path
 from cuesta.cluster.tasks import run_concurrently, wait_until
 
 URLS = [f"https://{address}" for address in ADDRESSES]
-PYTHON_PATHS = {"previous": "/opt/cuesta/bin/python", "current": "/opt/cuesta/releases/*/bin/python"}
 PROBE_PROGRAM = """
 import asyncio, json, sys
 from benchmarks.promise_probe import run_probes
@@ -42,6 +41,23 @@ async def upgrade_the_last_hosts(operator):
     await operator.install_last_hosts()
     await operator.wait_until_checks_pass()
     assert "Restarting" not in await operator.install_host(operator.hosts[0])
+
+
+async def add_a_backend_host(operator):
+    await operator.render_deployment(ADDED_ADDRESS)
+    for host in operator.hosts:
+        assert "Restarting" not in await operator.install_host(host)
+    await operator.install_host(operator.added_host)
+    await operator.wait_until_checks_pass()
+
+
+async def remove_the_backend_host(operator):
+    await operator.workstation.run(f"cuesta deploy remove-host {ADDED_ADDRESS} --output /mnt/deployment")
+    await operator.added_host.run("cuesta deploy uninstall")
+    await operator.render_deployment()
+    for host in operator.hosts:
+        assert "Restarting" not in await operator.install_host(host)
+    await operator.wait_until_checks_pass()
 
 
 async def rotate_node_token_and_signing_key(operator):
@@ -94,9 +110,18 @@ async def cut_all_power_and_resume_without_the_primary(operator):
     await lost.power_on()
 
 
+async def run_upgrade(operator, bench_options):
+    steps = [
+        upgrade_two_hosts,
+        partition_the_host_of_the_previous_release,
+        upgrade_the_last_hosts,
+        add_a_backend_host,
+        remove_the_backend_host,
+    ]
+    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 720, steps)
+
+
 async def run_outages(operator, bench_options):
-    steps = [upgrade_two_hosts, partition_the_host_of_the_previous_release, upgrade_the_last_hosts]
-    await _run_under_load(operator, "previous", f"{bench_options} --seed 1", 270, steps)
     steps = [
         cut_power_of_the_primary,
         cut_all_power_and_return_one_old_disk,
@@ -110,15 +135,17 @@ async def run_outages(operator, bench_options):
 
 async def _run_under_load(operator, client_release, bench_options, duration_s, steps):
     secrets = operator.read_secrets()
-    python = f"""
+    exports = f"""
         export CUESTA_ADMIN_TOKEN={secrets["admin_token"]} CUESTA_WEBHOOK_TOKEN={secrets["webhook_token"]}
         export CUESTA_NETWORK_SERVER_KEY=test SSL_CERT_FILE=/mnt/deployment/public-authority.crt
-        cd /srv/{client_release}; {PYTHON_PATHS[client_release]}"""
-    bench_options += f" --url http://127.0.0.1:8480 --queue-url {QUEUE_URL} --duration {duration_s}"
+    """
+    probe_command = f"cd /srv/{client_release}; {get_python_path(client_release)} -c '{PROBE_PROGRAM}'"
+    bench_options += f" --webhook-url http://127.0.0.1:8480 --queue-url {QUEUE_URL} --duration {duration_s}"
+    bench_options += "".join(f" --url {url}" for url in URLS)
     intervals, run = {}, operator.workstation.run
     async with asyncio.TaskGroup() as tasks:
-        bench = tasks.create_task(run(f"{python} -m cuesta bench {bench_options}"))
-        probing = tasks.create_task(run(f"{python} -c '{PROBE_PROGRAM}' {duration_s} {' '.join(URLS)}"))
+        bench = tasks.create_task(run(f"{exports} {get_python_path('current')} -m cuesta bench {bench_options}"))
+        probing = tasks.create_task(run(f"{exports} {probe_command} {duration_s} {' '.join(URLS)}"))
         await asyncio.sleep(20)  # The benchmark registers its collars.
         for step in steps:
             print(time.strftime("%T"), step.__name__, flush=True)
