@@ -59,7 +59,7 @@ def build_commands(design, port, node_ports, directory):
     """Return the command of the process that takes the webhooks, then those of the nodes."""
     python, granian = (
         f"{sys.executable} -m",
-        f"{sys.executable} -m granian --interface rsgi --loop uvloop --no-ws",
+        f"{sys.executable} -m granian --interface rsgi --loop uvloop --no-ws --backlog 8192",
     )
     if design == "ingress":
         nodes = ",".join(f"127.0.0.1:{each}" for each in node_ports)

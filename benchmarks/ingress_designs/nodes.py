@@ -47,11 +47,11 @@ class ProxiedNode:
         adjust_pace(loop)
 
     async def __rsgi__(self, scope, protocol):
-        event = parse_webhook(await protocol(), b"", b"")
+        event = parse_webhook(await protocol.read(), b"", b"")
         priority, _ = classifier.classify_event(event)
         response = self._loop.create_future()
         admission.add_webhook(Webhook(scope.path, event, priority, response.set_result, time.monotonic()))
-        protocol.response_empty(503 if await response else 204, [])
+        protocol.write(503 if await response else 204, [])
 
 
 proxied_node = ProxiedNode()

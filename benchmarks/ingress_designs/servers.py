@@ -54,8 +54,8 @@ async def handle_asgi(scope, receive, send):
 
 
 async def handle_rsgi(scope, protocol):
-    classify_body(await protocol())
-    protocol.response_empty(204, [])
+    classify_body(await protocol.read())
+    protocol.write(204, [])
 
 
 async def serve_webhooks(name, port):

@@ -3,7 +3,7 @@
 import json
 
 from benchmarks.production_hosts.containers import BRIDGE_ADDRESS, Container
-from cuesta.cluster.tasks import run_concurrently, wait_until
+from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.credentials import TlsIdentity
 
 ADDRESSES = ["10.99.0.1", "10.99.0.2", "10.99.0.3"]

@@ -144,7 +144,9 @@ async def _run_under_load(operator, client_release, bench_options, duration_s, s
     bench_options += "".join(f" --url {url}" for url in URLS)
     intervals, run = {}, operator.workstation.run
     async with asyncio.TaskGroup() as tasks:
-        bench = tasks.create_task(run(f"{exports} {get_python_path('current')} -m cuesta bench {bench_options}"))
+        bench = tasks.create_task(
+            run(f"{exports} {get_python_path('current')} -m cuesta bench {bench_options}")
+        )
         probing = tasks.create_task(run(f"{exports} {probe_command} {duration_s} {' '.join(URLS)}"))
         await asyncio.sleep(20)  # The benchmark registers its collars.
         for step in steps:

@@ -242,6 +242,48 @@ async def test_the_ingress_learns_the_ranch_of_a_collar_whose_url_names_another(
     await wait_until("the webhook is not forwarded", is_routed_to_the_owner)
 
 
+async def test_split_pipelined_and_chunked_requests_share_a_connection_and_keep_their_order(harness, collar):
+    await collar.receive_version(await collar.save_edit())
+    body = collar.build_uplink()  # Its response waits for a commit.
+    token = harness.cluster.secrets.webhook_token
+    head = f"POST {collar.path} HTTP/1.1\r\nHost: ingress\r\nAuthorization: Bearer {token}\r\n".encode()
+    webhook = head + b"Content-Length: %d\r\n\r\n%s" % (len(body), body)
+    malformed = head + b"Content-Length: 1\r\n\r\n{"
+    writes_and_statuses = [
+        ([head + b"Expect: 100-continue\r\nContent-Length: 1\r\n\r\n", b"{"], [100, 400]),
+        ([webhook, malformed], [204, 400]),
+        ([webhook + malformed], [204, 400]),
+        ([webhook[:20], webhook[20:-10], webhook[-10:]], [204]),
+        ([head + b"Content-Length: %d\r\n\r\n" % len(webhook), webhook], [400]),  # A body, not a request.
+        ([head + b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)], [204]),
+        ([b"HEAD /readyz HTTP/1.1\r\n\r\nGET /v1/ranches HTTP/1.1\r\n\r\n"], [200, 404]),
+        ([webhook, b"GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n"], [204, 200]),
+    ]
+    reader, writer = await connect_ingress(harness)
+    for data in (data for writes, _ in writes_and_statuses for data in writes):
+        writer.write(data)
+        await asyncio.sleep(0.002)
+    statuses = re.findall(rb"HTTP/1.1 (\d+)", await reader.read())
+    writer.close()
+    assert list(map(int, statuses)) == [status for _, expected in writes_and_statuses for status in expected]
+
+
+async def connect_ingress(harness):
+    host, port = harness.cluster.ingresses[0].endpoint.address.split(":")
+    return await asyncio.open_connection(host, port)
+
+
+@pytest.mark.parametrize(
+    ("data", "expected_start"),
+    [(b"\x16\x03\x01", b"HTTP/1.1 400"), (b"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{", b"")],
+)
+async def test_the_ingress_closes_a_connection_that_is_not_http_or_stalls(harness, data, expected_start):
+    reader, writer = await connect_ingress(harness)
+    writer.write(data)
+    assert (await asyncio.wait_for(reader.read(), 30))[:12] == expected_start
+    writer.close()
+
+
 async def test_alert_rules_use_only_exported_metrics(harness, collar):
     await collar.confirm_new_edit()
     used_names = set(re.findall(r"cuesta_\w+", (files("cuesta.server") / "alerts.yml").read_text()))

@@ -78,7 +78,7 @@ class HttpPool:
         self._connections: set[_Connection] = set()
         self._idle: dict[_Connection, None] = {}
         self._backlog: deque[_Request] = deque()
-        self._connect_tasks: set[asyncio.Task[None]] = set()
+        self._connect_tasks: set[asyncio.Task[bool]] = set()
 
     @property
     def is_idle(self) -> bool:
@@ -123,9 +123,14 @@ class HttpPool:
         if len(self._connect_tasks) < limit:
             task = asyncio.create_task(self._open_connection())
             self._connect_tasks.add(task)
-            task.add_done_callback(self._connect_tasks.discard)
+            task.add_done_callback(self._finish_connecting)
 
-    async def _open_connection(self) -> None:
+    def _finish_connecting(self, task: asyncio.Task[bool]) -> None:
+        self._connect_tasks.remove(task)
+        if self._backlog and not task.cancelled() and task.result():
+            self._start_connecting()
+
+    async def _open_connection(self) -> bool:
         retry_before = time.monotonic() - FAILED_URL_RETRY_S
         loop = asyncio.get_running_loop()
         self._servers.rotate()
@@ -142,4 +147,5 @@ class HttpPool:
                 if not connection.transport.is_closing():
                     self._connections.add(connection)
                     self.release_connection(connection)
-                return
+                return True
+        return False

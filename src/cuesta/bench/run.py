@@ -25,6 +25,7 @@ from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
 START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
+INGRESS_NICENESS = -10  # About ten times the weight of another service.
 
 # Takes a description of the current step, and the elapsed seconds of load.
 ProgressCallback = Callable[[str, int], None]
@@ -96,6 +97,7 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
                 _create_cluster(setup, options, directory, key, ranch_urls, clock)
             )
             os.sched_setaffinity(0, cpus[core_count:])
+            _prioritize_ingress(cluster)
             target = Target(
                 cluster.urls,
                 [cluster.webhook_url],
@@ -129,6 +131,12 @@ def _create_cluster(
         ingress_worker_count=None,
     )
     return LocalCluster(clock.configure_nodes(config))
+
+
+def _prioritize_ingress(cluster: LocalCluster) -> None:
+    """Give the ingress the CPU weight of its systemd unit. Only root can."""
+    with contextlib.suppress(OSError):
+        Path(f"/proc/{cluster.ingresses[0].pid}/autogroup").write_text(str(INGRESS_NICENESS))
 
 
 async def _measure_cluster(

@@ -96,7 +96,8 @@ class Deployment:
             "generated.env": format_environment(variables),
             NODE_AUTHORITY_PATH.name: self.node_identity.authority,
         }
-        directives = [f"EnvironmentFile={directory}/generated.env"]
+        # Without CPU time, it cannot find the receipts in a flood.
+        directives = [f"EnvironmentFile={directory}/generated.env", "CPUWeight=1000"]
         return Unit("ingress", "ingress", "webhook ingress", "cuesta ingress", files, directives)
 
     def _build_nginx_unit(self) -> Unit:

@@ -80,7 +80,7 @@ class OutboundConnection:
         self._call_ids = count()
         self._request = Request()
         self._next_number = self._credit_limit = self._tick_count = self._silent_tick_count = 0
-        self._batch_interval_s = 0.0
+        self.batch_interval_s = 0.0
         self._has_output = asyncio.Event()
         self._should_reconnect = asyncio.Event()
         self._attempt_ended = asyncio.Event()
@@ -200,9 +200,6 @@ class OutboundConnection:
         with suppress(ConnectionClosed):  # The reader reports it.
             while True:
                 await self._has_output.wait()
-                if self._batch_interval_s:
-                    # All processes of an ingress send at the same instants, so the node gets one batch.
-                    await asyncio.sleep(-time.monotonic() % self._batch_interval_s)
                 self._has_output.clear()
                 await websocket.send(messages.encode_message(self._take_request()))
 
@@ -218,7 +215,7 @@ class OutboundConnection:
 
     def _handle_response(self, response: Response) -> None:
         self._silent_tick_count = 0
-        self._credit_limit, self._batch_interval_s = response.credit_limit, response.batch_interval_s
+        self._credit_limit, self.batch_interval_s = response.credit_limit, response.batch_interval_s
         for number in response.accepted_numbers:
             if webhook := self._sent.pop(number, None):
                 webhook.respond(None)

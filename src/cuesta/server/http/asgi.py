@@ -30,6 +30,10 @@ class HttpError(Exception):
         self.headers = _STATUS_HEADERS.get(status, ())
 
 
+def build_size_error(max_bytes: int) -> HttpError:
+    return HttpError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "too_large", f"the body exceeds {max_bytes} bytes")
+
+
 async def receive_within(receive: Receive, timeout_s: float) -> Message:
     try:
         async with asyncio.timeout(timeout_s):
@@ -46,9 +50,7 @@ async def read_body(receive: Receive, max_bytes: int, timeout_s: float) -> bytes
         chunk: bytes = message.get("body", b"")
         body += chunk
         if len(body) > max_bytes:
-            raise HttpError(
-                HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "too_large", f"the body exceeds {max_bytes} bytes"
-            )
+            raise build_size_error(max_bytes)
         if message["type"] == "http.disconnect":
             raise HttpError(HTTPStatus.BAD_REQUEST, "disconnected", "the client closed the connection")
         if not message.get("more_body"):

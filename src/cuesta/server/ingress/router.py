@@ -45,6 +45,12 @@ class IngressRouter:
         self.tasks.start_periodic(self._check_timeouts, TICK_INTERVAL_S)
         self.tasks.start_periodic(self._report_outcomes, HEARTBEAT_INTERVAL_S)
 
+    def get_batch_interval(self) -> float:
+        """Return the time for which the busiest node asks to collect webhooks."""
+        return max(
+            (each.batch_interval_s for each in self.peers.connections.values() if each.status), default=0.0
+        )
+
     def route_webhook(self, webhook: Webhook) -> None:
         dev_eui = webhook.event.dev_eui
         webhook.ranch_id = self._ranch_ids.get(dev_eui, webhook.ranch_id)

@@ -2,23 +2,25 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from functools import partial
 from http import HTTPStatus
 
 from starlette.types import Receive, Scope, Send
 
 from cuesta.integrations.dialect import Dialect, load_adapter
 from cuesta.integrations.errors import WebhookError
-from cuesta.lorawan.events import NetworkEvent
-from cuesta.server.http.asgi import HttpError, read_body, send_no_content, send_problem
+from cuesta.server.http.asgi import HttpError, build_size_error, read_body, send_no_content, send_problem
 from cuesta.server.overload import WEBHOOK_BUDGET_S
 from cuesta.server.settings import AcceptedTokens
 from cuesta.server.webhooks.outcomes import OutcomeCounts
-from cuesta.server.webhooks.priorities import Classifier
+from cuesta.server.webhooks.priorities import Classifier, ReportedReceipts
 from cuesta.server.webhooks.webhook import Webhook
 
 WEBHOOK_PREFIX = "/v1/webhooks/"
 MAX_WEBHOOK_BYTES = 128 * 1024  # An uplink takes about 1.5 KB, and 0.5 KB more for each gateway.
+
+_Respond = Callable[[HttpError | None], None]
 
 
 class WebhookEndpoint:
@@ -33,6 +35,7 @@ class WebhookEndpoint:
         outcomes: OutcomeCounts,
     ) -> None:
         self._dialect = dialect
+        self._ranch_prefix = f"{WEBHOOK_PREFIX}{dialect}/"
         self._parse_webhook = load_adapter(dialect).parse_webhook
         self._tokens = tokens
         self._classifier = classifier
@@ -40,42 +43,56 @@ class WebhookEndpoint:
         self._outcomes = outcomes
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        dialect, _, ranch_id = scope["path"].removeprefix(WEBHOOK_PREFIX).partition("/")
+        """Serve a webhook that is sent straight to a node."""
+        path, headers = scope["path"], dict(scope["headers"])
+        if error := self.check_head(scope["method"].encode(), path, headers):
+            return await send_problem(send, error)
         try:
-            event = await self._read_event(dialect, scope, receive)
+            body = await read_body(receive, MAX_WEBHOOK_BYTES, WEBHOOK_BUDGET_S)
         except HttpError as refusal:
-            self._outcomes.count_refusal(refusal)
-            return await send_problem(send, refusal)
+            return await send_problem(send, self._outcomes.count_refusal(refusal))
+        response: asyncio.Future[HttpError | None] = asyncio.Future()
+        self.submit_body(path, scope["query_string"], headers, body, response.set_result)
+        error = await asyncio.shield(response)
+        return await (send_problem(send, error) if error else send_no_content(send))
+
+    def check_head(self, method: bytes, path: str, headers: Mapping[bytes, bytes]) -> HttpError | None:
+        if method != b"POST":
+            error = HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
+        elif headers.get(b"authorization", b"") not in self._tokens:
+            detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
+            error = HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
+        elif not f"{path}/".startswith(self._ranch_prefix):
+            expected_path = WEBHOOK_PREFIX + self._dialect
+            detail = f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {expected_path}"
+            error = HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
+        else:
+            return None
+        return self._outcomes.count_refusal(error)
+
+    def submit_body(
+        self, path: str, query: bytes, headers: Mapping[bytes, bytes], body: bytes, respond: _Respond
+    ) -> None:
+        """Call `respond` once, now or later, for a request that has passed `check_head`."""
+        if len(body) > MAX_WEBHOOK_BYTES:
+            return respond(self._outcomes.count_refusal(build_size_error(MAX_WEBHOOK_BYTES)))
+        try:
+            event = self._parse_webhook(body, headers.get(b"content-type", b""), query)
+        except WebhookError as error:
+            refusal = HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error))
+            return respond(self._outcomes.count_refusal(refusal))
         if event is None:
             self._outcomes.counts["ignored"] += 1
-            return await send_no_content(send)
+            return respond(None)
         priority, receipts = self._classifier.classify_event(event)
-        response: asyncio.Future[HttpError | None] = asyncio.Future()
-
-        def respond(error: HttpError | None) -> None:
-            if not response.cancelled():  # The server cancels its last requests when it exits.
-                response.set_result(error)
-
-        self._submit_webhook(Webhook(ranch_id, event, priority, respond, time.monotonic()))
-        if error := await response:
-            return await send_problem(send, error)
         if receipts:
-            self._classifier.record_receipts(event.dev_eui, receipts)
-        return await send_no_content(send)
+            respond = partial(self._record_receipts, event.dev_eui, receipts, respond)
+        ranch_id = path[len(self._ranch_prefix) :]
+        return self._submit_webhook(Webhook(ranch_id, event, priority, respond, time.monotonic()))
 
-    async def _read_event(self, dialect: str, scope: Scope, receive: Receive) -> NetworkEvent | None:
-        if scope["method"] != "POST":
-            raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, "method_not_allowed", "a webhook is a POST")
-        headers = dict(scope["headers"])
-        if headers.get(b"authorization", b"") not in self._tokens:
-            detail = "expected `Authorization: Bearer WEBHOOK_TOKEN`"
-            raise HttpError(HTTPStatus.UNAUTHORIZED, "unauthorized", detail)
-        if dialect != self._dialect:
-            path = WEBHOOK_PREFIX + self._dialect
-            detail = f"CUESTA_NETWORK_SERVER is {self._dialect}, so the webhook path is {path}"
-            raise HttpError(HTTPStatus.NOT_FOUND, "not_found", detail)
-        body = await read_body(receive, MAX_WEBHOOK_BYTES, WEBHOOK_BUDGET_S)
-        try:
-            return self._parse_webhook(body, headers.get(b"content-type", b""), scope["query_string"])
-        except WebhookError as error:
-            raise HttpError(HTTPStatus.BAD_REQUEST, "malformed", str(error)) from None
+    def _record_receipts(
+        self, dev_eui: str, receipts: ReportedReceipts, respond: _Respond, error: HttpError | None
+    ) -> None:
+        if error is None:
+            self._classifier.record_receipts(dev_eui, receipts)
+        respond(error)

@@ -12,10 +12,10 @@ class OutcomeCounts:
         self.counts: Counter[str] = Counter()
         self._refusal_warning = ThrottledWarning("webhook_refused")
 
-    def count_refusal(self, error: HttpError) -> None:
+    def count_refusal(self, error: HttpError) -> HttpError:
         self.counts[error.code] += 1
         self._refusal_warning.log(status=int(error.status), code=error.code, reason=str(error))
+        return error
 
     def refuse_webhook(self, error: HttpError, webhook: Webhook) -> None:
-        self.count_refusal(error)
-        webhook.respond(error)
+        webhook.respond(self.count_refusal(error))

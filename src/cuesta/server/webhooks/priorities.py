@@ -17,7 +17,7 @@ _COLLAR_SLOT_COUNT = 2**22  # Of a million collars, a ninth are displaced by ano
 _UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
 _HASH_BYTES = 8
 
-_Receipts = tuple[Receipt | None, ...]
+ReportedReceipts = tuple[Receipt | None, ...]
 
 
 class _SharedHashes:
@@ -35,7 +35,7 @@ class _SharedHashes:
 
 
 @lru_cache(maxsize=256)
-def _inspect_report(payload: bytes) -> tuple[Priority, _Receipts]:
+def _inspect_report(payload: bytes) -> tuple[Priority, ReportedReceipts]:
     """Return the priority that the report has whatever its receipts, and those if any has a tag."""
     try:
         report = decode_report(payload)
@@ -59,7 +59,7 @@ class Classifier:
         self._pending_collars = _SharedHashes(_COLLAR_SLOT_COUNT)
         self._latest_uplinks = _SharedHashes(_UPLINK_SLOT_COUNT)
 
-    def classify_event(self, event: NetworkEvent) -> tuple[Priority, _Receipts]:
+    def classify_event(self, event: NetworkEvent) -> tuple[Priority, ReportedReceipts]:
         """Return the priority, and any receipts to pass to `record_receipts` if the webhook succeeds."""
         if not isinstance(event, Uplink):
             return Priority.DELIVERY, ()
@@ -74,7 +74,7 @@ class Classifier:
         self._latest_uplinks.set_value(dev_eui, event.frame_counter)
         return Priority.DELIVERY if self._pending_collars.has_value(dev_eui, True) else priority, ()
 
-    def record_receipts(self, dev_eui: str, receipts: _Receipts) -> None:
+    def record_receipts(self, dev_eui: str, receipts: ReportedReceipts) -> None:
         self._accepted_receipts.set_value(dev_eui, receipts)
 
     def update_pending(self, is_pending_by_collar: dict[str, bool]) -> None:
