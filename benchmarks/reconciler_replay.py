@@ -6,7 +6,6 @@ The digest covers every command, so it shows whether an optimization has changed
 import gc
 import hashlib
 import time
-from itertools import islice
 from random import Random
 
 from cuesta.bench.fleet import PROJECTION, Fleet
@@ -65,15 +64,17 @@ def record_webhooks(dialect):
         trace.append((ranch, now, (body, b"application/json", target.partition(b"?")[2])))
         return handle_event(reconcilers[ranch], parse_webhook(*trace[-1][2]), now)
 
-    for device in islice(fleet.iterate_transmitters(), UPLINK_COUNT):
+    for _ in range(UPLINK_COUNT):
+        device = fleet.pop_transmitter()
         ranch, now = device.herd.ranch, EPOCH + fleet.time_s
-        payload, _ = device.build_report(now, stream)
+        payload, _, _ = device.build_report(now, stream)
         update = send_webhook(ranch, now, server.receive_uplink(device, payload, now))
         if update and update.payload:
             device.queue = (
                 QueueItem(update.port, update.payload, item_id=get_item_id(device.collar.dev_eui)),
             )
             send_webhook(ranch, now, server.transmit_downlink(device, now))
+        fleet.schedule_report(device)
     return fleet, trace
 
 

@@ -19,9 +19,9 @@ from cuesta.protocol.fence import Assignment
 from tests.support.fences import build_payloads, create_paddock
 
 
-async def run_bench(*options, **environment):
+async def run_bench(*options, load=("--rate=250", "--duration=4"), **environment):
     """Run about 20 minutes of a small fleet's time, and return the exit status and the output."""
-    arguments = ["bench", "--collars=200", "--rate=250", "--duration=4", "--json", *options]
+    arguments = ["bench", "--collars=200", *load, "--json", *options]
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-m", "cuesta", *arguments),
         env={**os.environ, **environment},
@@ -43,6 +43,14 @@ async def test_a_local_cluster_confirms_every_collar_while_a_node_is_killed(opti
     assert [name for name in report["phases"][0]["services"] if "backend" in name] == ["backend-1"]
     assert len(report["timeline"]) == 4
     assert report["phases"][0]["operations"]["release"]["success_count"] > 0
+
+
+async def test_collars_join_groups_in_the_warmup_and_decode_their_group_frames():
+    options = "--group-fraction=1", "--dialect=chirpstack", "--nodes=1", "--database-nodes=1", "--no-tls"
+    status, report = await run_bench(*options, "--max-downlinks-per-minute=0", load=["--duration=2"])
+    assert status == 0, report
+    assert report["violations"] == []
+    assert report["group_member_count"] >= 198
 
 
 async def test_a_running_cluster_is_reached_although_one_of_its_urls_is_down(tmp_path):
@@ -102,6 +110,7 @@ def test_a_failure_counts_as_an_infinite_latency():
     [
         ({"cores": 10_000}, "leaves no CPU"),
         ({"kill_node_at": 30}, "after the end of the run"),
+        ({"group_fraction": 1, "rate": [100]}, "runs in real time"),
         ({"database_nodes": 2}, "must be 1 or 3"),
         ({"url": ["not a URL"]}, "both --url and --queue-url"),
     ],

@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 import msgspec
 
 from cuesta.bench.tts_bodies import ReceptionGroups
+from cuesta.lorawan.gps_time import convert_unix_to_gps_s
 from cuesta.lorawan.regions import EU868, Channel
 from cuesta.simulator.world.network_server.chirpstack_format import build_modulation
 from cuesta.simulator.world.network_server.frames import DataFrame
@@ -25,6 +26,7 @@ def encode_uplink_bodies(
     frame: DataFrame,
     channel: Channel,
     groups: ReceptionGroups,
+    has_gps_time: bool = False,
 ) -> list[bytes]:
     event = _build_event(application_id, dev_eui, time, channel) | {
         "deduplicationId": _UUID,
@@ -37,10 +39,13 @@ def encode_uplink_bodies(
     }
     if frame.payload:
         event |= {"fPort": frame.payload.port, "data": frame.payload.data}
+    common_fields = _RECEPTION_FIELDS
+    if has_gps_time:
+        common_fields = common_fields | {"timeSinceGpsEpoch": f"{convert_unix_to_gps_s(time):.3f}s"}
     bodies = []
     for receptions in groups:
         event["rxInfo"] = [
-            {"gatewayId": eui, "nsTime": event["time"], "rssi": rssi_dbm, "snr": snr_db} | _RECEPTION_FIELDS
+            {"gatewayId": eui, "nsTime": event["time"], "rssi": rssi_dbm, "snr": snr_db} | common_fields
             for eui, rssi_dbm, snr_db in receptions
         ]
         bodies.append(msgspec.json.encode(event))

@@ -55,10 +55,12 @@ class Farmers:
         self._fleet = fleet
         self._stream = stream
 
-    async def register_fleet(self, pending_fraction: float) -> None:
-        """Register every collar, and save the edits that are pending at the peak."""
+    async def register_fleet(self) -> None:
         for ranch in self._fleet.ranches:
             await self._register_ranch(ranch)
+
+    async def save_pending_edits(self, pending_fraction: float) -> None:
+        """Save the edits that are pending at the peak."""
         herds = self._fleet.herds
         for herd in self._stream.sample(herds, math.ceil(pending_fraction * len(herds))):
             await self._save_edit(herd)

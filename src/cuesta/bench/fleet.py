@@ -1,7 +1,7 @@
 """The collars of one load generator. They run the reference state machine, and report when it says so."""
 
 import heapq
-from collections.abc import Iterator
+import math
 from dataclasses import dataclass, field
 from random import Random
 
@@ -9,13 +9,15 @@ from cuesta.bench import plan
 from cuesta.bench.plan import Mix, RanchPlan, Traffic
 from cuesta.lorawan.duty_cycle import TransmitBudget
 from cuesta.lorawan.regions import EU868, Channel
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.bursts import MIN_REPORT_GAP_MS, Burst, GroupWindow
+from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.protocol.report import Containment, decode_report
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.simulator.world.messages import QueueItem
 from cuesta.simulator.world.projection import Position, Projection
+from cuesta.simulator.world.randomness import draw_event
 
 PROJECTION = Projection.from_degrees(-4.5, 40.2)
 RANCH_RADIUS_M = 3000
@@ -61,6 +63,8 @@ class Device:
     open_window: Channel | None = None  # Of the latest uplink, until a downlink is attempted.
     uplink_scheduled_at: float = 0.0  # On the generator's monotonic clock.
     acknowledged_version: int = 0  # The highest in an uplink that the backend answered with 2xx.
+    next_burst: Burst | None = None
+    group_windows: tuple[GroupWindow, ...] = ()  # Of the latest uplink, until it brings a fragment.
 
     def build_report(self, now: float, stream: Random) -> tuple[bytes, int, bool]:
         """Return the next payload, the version of its new receipt or else 0, and whether it has an escape."""
@@ -80,6 +84,7 @@ class Device:
 class Fleet:
     def __init__(self, ranch_plans: list[RanchPlan], traffic: Traffic, stream: Random) -> None:
         self.time_s = 0.0
+        self.epoch = 0.0  # The Unix time of `time_s` 0.
         self.ranches: list[SyntheticRanch] = []
         self.herds: list[Herd] = []
         self.devices: dict[str, Device] = {}
@@ -94,21 +99,31 @@ class Fleet:
         for device in self.devices.values():
             self._push_report(device, self._stream.random() * self._get_interval_s(device))
 
-    def iterate_transmitters(self) -> Iterator[Device]:
-        """Yield devices in the order of their uplinks, for ever, and advance `time_s` to each uplink."""
+    def find_next_report_s(self) -> float:
+        """Discard outdated entries, and return the time of the next uplink."""
         while True:
-            time_s, dev_eui = heapq.heappop(self._reports)
-            device = self.devices[dev_eui]
-            if time_s == device.next_report_s:
-                device.reported_at_s = self.time_s = max(self.time_s, time_s)
-                yield device
-                self.schedule_report(device)
+            time_s, dev_eui = self._reports[0]
+            if time_s == self.devices[dev_eui].next_report_s:
+                return time_s
+            heapq.heappop(self._reports)
+
+    def pop_transmitter(self) -> Device:
+        """Advance `time_s` to the next uplink, and return its device. Then call `schedule_report` for it."""
+        self.time_s = max(self.time_s, self.find_next_report_s())
+        device = self.devices[heapq.heappop(self._reports)[1]]
+        device.reported_at_s = self.time_s
+        return device
 
     def schedule_report(self, device: Device) -> None:
         """Call after each downlink, which may change the interval."""
-        jitter = 0.0 if device.collar.is_next_report_timed else INTERVAL_JITTER
-        factor = self._stream.uniform(1 - jitter, 1 + jitter)
-        time_s = device.reported_at_s + factor * self._get_interval_s(device)
+        earliest_ms = math.ceil(1000 * (self.epoch + device.reported_at_s)) + MIN_REPORT_GAP_MS
+        device.next_burst = device.collar.plan_burst(earliest_ms)
+        if device.next_burst:
+            time_s = device.next_burst.uplink_at_ms / 1000 - self.epoch
+        else:
+            jitter = 0.0 if device.collar.is_next_report_timed else INTERVAL_JITTER
+            factor = self._stream.uniform(1 - jitter, 1 + jitter)
+            time_s = device.reported_at_s + factor * self._get_interval_s(device)
         if time_s != device.next_report_s:
             self._push_report(device, time_s)
 
@@ -142,6 +157,8 @@ class Fleet:
             dev_eui, key = f"{ranch_plan.first_dev_eui + index:016X}", self._stream.randbytes(KEY_BYTES)
             is_protocol_1 = self._stream.random() < traffic.protocol_1_fraction
             capabilities = None if is_protocol_1 else REFERENCE_CAPABILITIES
+            if capabilities and draw_event(self._stream, traffic.group_fraction):
+                capabilities = GROUP_CAPABILITIES
             self.devices[dev_eui] = Device(Collar(dev_eui, key, capabilities), key, herds[index % herd_count])
             ranch.devices.append(self.devices[dev_eui])
         self.ranches.append(ranch)

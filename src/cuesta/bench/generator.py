@@ -24,9 +24,10 @@ from cuesta.bench.plan import LoadPlan, RanchPlan, Target, Traffic
 from cuesta.bench.samples import OPERATIONS, Operation, Samples
 from cuesta.client.transport import ClientError, RetryPolicy, Transport
 from cuesta.simulator.run.errors import SimulationError
+from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.simulator.run.shared_clock import SharedClock
-from cuesta.simulator.world.messages import QueueRequest, QueueResponse
+from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, QueueResponse
 
 TICK_S = 0.001
 MAX_UPLINKS_PER_TICK = 50  # A generator that is behind must still read responses.
@@ -42,6 +43,8 @@ class GeneratorResult:
     failure_statuses: Counter[int]  # Of webhooks; 0 means no response.
     confirmation_count: int = 0
     queue_request_count: int = 0
+    group_member_count: int = 0
+    group_fragment_count: int = 0
     max_cpu_cores: float = 0.0  # Of any phase.
 
 
@@ -70,7 +73,6 @@ class Generator:
         self._stream = Random(ranch_plans[0].ranch_id)
         self._fleet = Fleet(ranch_plans, traffic, self._stream)
         self._server = NetworkServer(traffic, self._stream)
-        self._transmitters = self._fleet.iterate_transmitters()
         self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
         self._next_api_call_s = 0.0  # On the fleet's clock.
@@ -78,10 +80,17 @@ class Generator:
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:
         try:
-            server = serve_queue_api(self._traffic.dialect, key, self._update_queue, address)
+            server = serve_queue_api(
+                self._traffic.dialect, key, self._update_queue, address, self._request_multicast
+            )
             return await self._cleanup.enter_async_context(server)
         except OSError as error:
             raise SimulationError(f"cannot serve the queue API: {error.strerror}") from None
+
+    async def start_gateway_broker(self, password: str) -> str:
+        return await self._cleanup.enter_async_context(
+            serve_gateway_broker(password, self._request_multicast)
+        )
 
     async def register_fleet(self, target: Target) -> None:
         self._pool = HttpPool(
@@ -89,9 +98,14 @@ class Generator:
         )
         transport = Transport(target.urls, target.admin_token, RetryPolicy(wait_for_queue=True), None)
         self._farmers = Farmers(transport, self._fleet, self._stream)
-        await self._farmers.register_fleet(self._traffic.pending_fraction)
-        self._fleet.start_reports()
+        await self._farmers.register_fleet()
         self._expiry_task = asyncio.create_task(self._expire_requests())
+        await self._warm_up_fleet()
+
+    async def _warm_up_fleet(self) -> None:
+        """Bring the fleet to the state of the dawn peak."""
+        await self._farmers.save_pending_edits(self._traffic.pending_fraction)
+        self._fleet.start_reports()
 
     async def announce_gateways(self) -> None:
         """Send one uplink per herd. A backend in service already knows which ranches share a gateway."""
@@ -110,7 +124,10 @@ class Generator:
         self._result = GeneratorResult(
             {operation: Samples(started_at) for operation in OPERATIONS}, Counter()
         )
-        self._epoch = time.time() + started_at - time.monotonic()
+        self._align_clock(started_at)
+
+    def _align_clock(self, started_at: float) -> None:
+        self._fleet.epoch = time.time() + started_at - time.monotonic()
 
     async def generate_load(self, load: LoadPlan, started_at: float) -> GeneratorResult:
         """Run the phases of `load`. All processes of a machine share the monotonic clock of `started_at`."""
@@ -152,20 +169,23 @@ class Generator:
             for _ in range(MAX_UPLINKS_PER_TICK):
                 if scheduled_at > due_time:
                     break
-                device = next(self._transmitters)
-                self._send_uplink(device, scheduled_at)
-                if device.queue:
-                    self._send_downlink(device, scheduled_at)
+                self._send_report(self._fleet.pop_transmitter(), scheduled_at)
                 if self._fleet.time_s >= self._next_api_call_s:
                     self._start_api_call(scheduled_at)
                 scheduled_at += self._stream.expovariate(uplink_rate)
 
     def _publish_time(self, device: Device) -> float:
         """Return the time of an event of `device`, after setting its ranch's clock on the nodes to it."""
-        now = self._epoch + self._fleet.time_s
+        now = self._fleet.epoch + self._fleet.time_s
         if self._node_clock:
             self._node_clock.set_time(device.herd.ranch.ranch_id, now, is_running=False)
         return now
+
+    def _send_report(self, device: Device, scheduled_at: float) -> None:
+        self._send_uplink(device, scheduled_at)
+        self._fleet.schedule_report(device)
+        if device.queue:
+            self._send_downlink(device, scheduled_at)
 
     def _send_uplink(self, device: Device, scheduled_at: float) -> None:
         device.uplink_scheduled_at, now = scheduled_at, self._publish_time(device)
@@ -193,6 +213,9 @@ class Generator:
             self._result.samples["enqueue"].record_success(device.uplink_scheduled_at, time.monotonic())
             self._send_downlink(device, time.monotonic())
         return structs.replace(response, delay_s=self._queue_delay_s)
+
+    def _request_multicast(self, request: MulticastRequest) -> QueueResponse:
+        return QueueResponse(404)
 
     def _record_webhook(self, status: int, scheduled_at: float) -> None:
         if status == HTTPStatus.NO_CONTENT:

@@ -48,7 +48,15 @@ class NetworkServer:
         receptions = [(gateway.eui, NOISE_FLOOR_DBM + round(snr_db), snr_db) for gateway, snr_db in pairs]
         groups = [receptions] if self._traffic.is_deduplicated else [[each] for each in receptions]
         frame = DataFrame(0, device.frame_counter, ApplicationPayload(PORT, payload))
-        bodies = self._encode_uplinks(herd.ranch.ranch_id, device.collar.dev_eui, now, frame, channel, groups)
+        bodies = self._encode_uplinks(
+            herd.ranch.ranch_id,
+            device.collar.dev_eui,
+            now,
+            frame,
+            channel,
+            groups,
+            has_gps_time=self._traffic.group_fraction > 0,
+        )
         return self._build_target(device, "up"), bodies
 
     def update_queue(self, device: Device, request: QueueRequest) -> QueueResponse:
@@ -75,6 +83,7 @@ class NetworkServer:
         airtime_s = compute_downlink_airtime_s(len(item.payload), channel.data_rate)
         gateway.budget.record_transmission(now, airtime_s, channel.frequency_hz)
         device.collar.receive_downlink(item.payload, now)
+        device.group_windows = ()
         subject = device.herd.ranch.ranch_id, device.collar.dev_eui, now
         if self._is_tts:
             body = tts_bodies.encode_downlink_sent(*subject, item.payload)

@@ -42,6 +42,7 @@ class Traffic:
     max_downlinks_per_minute: int = 6  # Per gateway; 0 means no limit.
     protocol_1_fraction: float = 0.0
     has_ranch_in_url: bool = True
+    group_fraction: float = 0.0  # Of the protocol 2 collars.
 
     @property
     def copy_count(self) -> int:
@@ -52,7 +53,7 @@ class Traffic:
         """The share of herds that await a fence at the start."""
         if self.mix == Mix.ENQUEUE_HEAVY:
             return 0.5
-        return 0.2 if self.max_downlinks_per_minute else 0.08
+        return 0.2 if self.max_downlinks_per_minute and not self.group_fraction else 0.08
 
 
 @dataclass(frozen=True)

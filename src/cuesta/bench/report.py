@@ -40,6 +40,8 @@ class BenchReport:
     failure_statuses: dict[int, int]
     queue_request_count: int
     confirmation_count: int
+    group_member_count: int  # The collars that have received a group frame, in the warm-up or later.
+    group_fragment_count: int  # One for each member that took a fragment from a group frame.
     max_generator_cpu_cores: float  # Near 1, the generator limited the run.
     violations: list[str]
     slow_path_count: int = 0  # All webhooks take the same path. Released reports have this field.
@@ -100,6 +102,8 @@ def build_report(
         queue_request_count=sum(result.queue_request_count for result in results),
         failure_statuses=dict(sum((result.failure_statuses for result in results), Counter[int]())),
         confirmation_count=sum(result.confirmation_count for result in results),
+        group_member_count=sum(result.group_member_count for result in results),
+        group_fragment_count=sum(result.group_fragment_count for result in results),
         max_generator_cpu_cores=max(result.max_cpu_cores for result in results),
         violations=violations,
     )

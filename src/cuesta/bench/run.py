@@ -14,12 +14,22 @@ from pathlib import Path
 from typing import Any
 
 from cuesta.bench.generator import Generator
+from cuesta.bench.group_generator import GroupGenerator
 from cuesta.bench.operator import Operator
-from cuesta.bench.plan import RANCHES_PER_CELL, LoadPlan, Target, Traffic, plan_ranches, split_ranches
+from cuesta.bench.plan import (
+    RANCHES_PER_CELL,
+    LoadPlan,
+    RanchPlan,
+    Target,
+    Traffic,
+    plan_ranches,
+    split_ranches,
+)
 from cuesta.bench.report import BenchReport, build_report
 from cuesta.bench.usage import Usage, measure_usage
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.cluster.network.ports import LOOPBACK_HOST
+from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
@@ -79,8 +89,10 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cuesta-bench-")))
         clock = SharedClock(directory / "clock")
         node_clock = clock if isinstance(setup, LocalSetup) else None
+        generator_type = GroupGenerator if options.traffic.group_fraction else Generator
         factories = [
-            partial(Generator, share, options.collar_count, options.traffic, node_clock) for share in shares
+            partial(generator_type, share, options.collar_count, options.traffic, node_clock)
+            for share in shares
         ]
         pool = await stack.enter_async_context(start_worker_pool(list(factories)))
         if isinstance(setup, RemoteSetup):
@@ -89,12 +101,16 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
         else:
             key = secrets.token_hex()
             urls = await pool.call_all(Generator.start_queue_api, key, (LOOPBACK_HOST, 0))
-            ranch_urls = {
-                each.ranch_id: url for url, share in zip(urls, shares, strict=True) for each in share
+            settings = {
+                "CUESTA_NETWORK_SERVER_KEY": key,
+                "CUESTA_NETWORK_SERVER_URLS": _encode_ranch_urls(shares, urls),
             }
+            if options.traffic.group_fraction and options.traffic.dialect == Dialect.CHIRPSTACK:
+                broker_urls = await pool.call_all(Generator.start_gateway_broker, key)
+                settings["CUESTA_GATEWAY_BROKER_URLS"] = _encode_ranch_urls(shares, broker_urls)
             os.sched_setaffinity(0, cpus[:core_count])
             cluster = await stack.enter_async_context(
-                _create_cluster(setup, options, directory, key, ranch_urls, clock)
+                _create_cluster(setup, options, directory, settings, clock)
             )
             os.sched_setaffinity(0, cpus[core_count:])
             _prioritize_ingress(cluster)
@@ -107,20 +123,24 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
         return await _measure_cluster(options, pool, target, cluster, show_progress)
 
 
+def _encode_ranch_urls(shares: list[list[RanchPlan]], urls: list[str]) -> str:
+    """`urls` has the URL of each share's generator."""
+    ranch_urls = {each.ranch_id: url for url, share in zip(urls, shares, strict=True) for each in share}
+    return json.dumps(ranch_urls, separators=(",", ":"))
+
+
 def _create_cluster(
     setup: LocalSetup,
     options: BenchOptions,
     directory: Path,
-    key: str,
-    ranch_urls: dict[str, str],
+    server_settings: dict[str, str],
     clock: SharedClock,
 ) -> LocalCluster:
     environment = {
         "CUESTA_NETWORK_SERVER": options.traffic.dialect.value,
         "CUESTA_MAX_DOWNLINKS_PER_MINUTE": str(options.traffic.max_downlinks_per_minute),
         "CUESTA_RX1_DELAY_S": "0",  # This radio has no RX2 for a node to select by enqueuing late.
-        "CUESTA_NETWORK_SERVER_KEY": key,
-        "CUESTA_NETWORK_SERVER_URLS": json.dumps(ranch_urls, separators=(",", ":")),
+        **server_settings,
     }
     config = ClusterConfig(
         directory,
@@ -150,11 +170,13 @@ async def _measure_cluster(
     duration_s = len(load.rates) * load.phase_duration_s
     local_setup = options.setup if isinstance(options.setup, LocalSetup) else None
     usages: list[dict[str, Usage]] = [measure_usage(cluster)]
-    show_progress(f"Registering {options.collar_count:,} collars", 0)
+    verb = "Registering and grouping" if options.traffic.group_fraction else "Registering"
+    show_progress(f"{verb} {options.collar_count:,} collars", 0)
     await pool.call_all(Generator.register_fleet, target)
     async with contextlib.aclosing(Operator(target, options.seed)) as operator, asyncio.TaskGroup() as tasks:
         await operator.create_release_ranch()
-        await pool.call_all(Generator.announce_gateways)
+        if not options.traffic.group_fraction:  # Otherwise the warm-up has announced them.
+            await pool.call_all(Generator.announce_gateways)
         await operator.wait_for_placement()
         started_at = time.monotonic() + START_DELAY_S
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))

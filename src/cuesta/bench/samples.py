@@ -6,7 +6,9 @@ from dataclasses import dataclass, field
 from typing import Literal, get_args
 
 # A `receipt` is an uplink with a new receipt or an escape.
-Operation = Literal["webhook", "uplink", "receipt", "enqueue", "edit", "read", "release"]
+Operation = Literal[
+    "webhook", "uplink", "receipt", "enqueue", "edit", "read", "release", "timer", "group_frame"
+]
 OPERATIONS: tuple[Operation, ...] = get_args(Operation)
 
 _BUCKETS_PER_DOUBLING = 32  # A percentile is rounded up by at most 2.2%.

@@ -1,5 +1,7 @@
 """The webhook bodies of the load generator's fleet, which has one session per collar and no radio model."""
 
+from datetime import UTC, datetime
+
 from msgspec import Raw
 
 from cuesta.lorawan.regions import Channel
@@ -26,10 +28,19 @@ def encode_uplink_bodies(
     frame: DataFrame,
     channel: Channel,
     groups: ReceptionGroups,
+    has_gps_time: bool = False,
 ) -> list[bytes]:
+    gps_time = datetime.fromtimestamp(time, UTC) if has_gps_time else None
     metadata = [
         [
-            RxMetadata({"gateway_id": gateway_id, "eui": _GATEWAY_EUI}, rssi_dbm, rssi_dbm, snr_db, _LOCATION)
+            RxMetadata(
+                {"gateway_id": gateway_id, "eui": _GATEWAY_EUI},
+                rssi_dbm,
+                rssi_dbm,
+                snr_db,
+                _LOCATION,
+                gps_time=gps_time,
+            )
             for gateway_id, rssi_dbm, snr_db in receptions
         ]
         for receptions in groups

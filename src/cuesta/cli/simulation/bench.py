@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import typer
 import uvloop
 
-from cuesta.bench.plan import RANCHES_PER_CELL, LoadPlan, Mix, Target, Traffic
+from cuesta.bench.plan import IDLE_INTERVAL_S, RANCHES_PER_CELL, LoadPlan, Mix, Target, Traffic
 from cuesta.bench.report import BenchReport, PhaseReport
 from cuesta.bench.run import BenchOptions, LocalSetup, RemoteSetup, run_bench
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
@@ -27,6 +27,8 @@ from cuesta.simulator.run.errors import SimulationError
 
 DEFAULT_UPLINK_RATE = 1100
 MAX_COLLAR_COUNT = 1_200_000  # The nodes get every ranch's queue URL in one variable, limited to 128 KiB.
+MAX_GROUP_COLLAR_COUNT = 400_000  # The URLs of the MQTT brokers are longer.
+COLLARS_PER_GROUP_GENERATOR = 15_000  # The warm-up needs more generators than the load.
 UPLINK_RATE_PER_GENERATOR = {Mix.DAWN: 1000, Mix.ENQUEUE_HEAVY: 400}
 SATURATED_GENERATOR_CORES = 0.9
 LISTED_VIOLATION_COUNT = 10
@@ -55,6 +57,12 @@ def bench(
     protocol_1_fraction: Annotated[
         float, typer.Option(min=0, max=1, help="The share of collars with the older firmware.")
     ] = Traffic.protocol_1_fraction,
+    group_fraction: Annotated[
+        float,
+        typer.Option(
+            min=0, max=1, help="The share of the other collars that have groups. Runs in real time."
+        ),
+    ] = Traffic.group_fraction,
     ranch_in_url: Annotated[
         bool, typer.Option(help="Otherwise the ingress must learn the ranch of each collar.")
     ] = True,
@@ -99,7 +107,12 @@ def bench(
     """
     if max_downlinks_per_minute is None:
         max_downlinks_per_minute = Traffic.max_downlinks_per_minute if mix == Mix.DAWN else 0
-    traffic = Traffic(mix, dialect, deduplicate, max_downlinks_per_minute, protocol_1_fraction, ranch_in_url)
+    traffic = Traffic(
+        mix, dialect, deduplicate, max_downlinks_per_minute, protocol_1_fraction, ranch_in_url, group_fraction
+    )
+    if group_fraction:
+        _validate_group_options(collars, has_rate=bool(rate), is_remote=bool(url or queue_url or webhook_url))
+        rate = [math.ceil(collars * traffic.copy_count / IDLE_INTERVAL_S)]
     load = LoadPlan(list(rate or [DEFAULT_UPLINK_RATE * traffic.copy_count]), duration)
     if not any(load.rates):
         raise CommandError("at least one --rate must be above 0")
@@ -116,9 +129,12 @@ def bench(
         setup = LocalSetup(nodes, database_nodes, cores, kill_node_at, is_encrypted=tls is not False)
         _validate_local_setup(setup, load)
         uplink_rate = max(load.rates) / traffic.copy_count
-        generator_count = min(
-            math.ceil(uplink_rate / UPLINK_RATE_PER_GENERATOR[mix]), _count_spare_cpus(setup)
+        needed_count = (
+            collars / COLLARS_PER_GROUP_GENERATOR
+            if group_fraction
+            else uplink_rate / UPLINK_RATE_PER_GENERATOR[mix]
         )
+        generator_count = min(math.ceil(needed_count), _count_spare_cpus(setup))
     report = _run_with_progress(
         BenchOptions(collars, seed, generator_count, load, traffic, setup, ranches_per_cell, large_ranch)
     )
@@ -131,6 +147,15 @@ def bench(
     if report.violations:
         details = "\n".join(report.violations[:LISTED_VIOLATION_COUNT])
         raise CommandError(f"{len(report.violations):,} collars have a wrong state:\n{details}", EXIT_FAILURE)
+
+
+def _validate_group_options(collar_count: int, *, has_rate: bool, is_remote: bool) -> None:
+    if has_rate:
+        raise CommandError("--group-fraction runs in real time: set the load with --collars, not --rate")
+    if is_remote:
+        raise CommandError("--group-fraction applies only to a local cluster, without --url")
+    if collar_count > MAX_GROUP_COLLAR_COUNT:
+        raise CommandError(f"--group-fraction allows at most {MAX_GROUP_COLLAR_COUNT:,} collars")
 
 
 def _validate_local_setup(setup: LocalSetup, load: LoadPlan) -> None:
@@ -185,6 +210,11 @@ def _print_report(report: BenchReport) -> None:
         _print_phase(phase)
     for status, count in sorted(report.failure_statuses.items()):
         stdout.print(f"{count:,} webhooks got {f'status {status}' if status else 'no response'}.")
+    if report.group_member_count:
+        stdout.print(
+            f"{report.group_member_count:,} collars are in groups, "
+            f"and took {report.group_fragment_count:,} fragments from group frames."
+        )
     correct_count = report.collar_count - len(report.violations)
     stdout.print(
         f"{report.confirmation_count:,} fences confirmed. "
@@ -207,6 +237,7 @@ def _print_phase(phase: PhaseReport) -> None:
                 each.p999_ms,
             ]
             for name, each in phase.operations.items()
+            if each.success_count or each.failure_count
         ],
     )
     if phase.backend_cpu_us_per_uplink:

@@ -23,7 +23,7 @@ from cuesta.reconciler.links.windows import Window
 MIN_GAIN_S = 10.0  # A frame must be expected to save this much waiting.
 MEMBERS_PER_RESERVED_ROUND = 3
 MAX_RESERVED_ROUND_COUNT = 4
-_DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
+DECISION_LEAD_S = MIN_LEAD_TIME_S + 1.0  # The extra second lets a busy node be late.
 _MAX_BURST_AGE_S = 20.0
 
 
@@ -52,7 +52,7 @@ class GroupSender:
 
     @property
     def decision_at(self) -> float:
-        return self._windows[0].start_ms / 1000 - _DECISION_LEAD_S
+        return self._windows[0].start_ms / 1000 - DECISION_LEAD_S
 
     def reserve_next_window(self, collar: CollarState, now: float) -> bool:
         """Return whether a gateway is reserved for the first window after the uplink of `collar`."""

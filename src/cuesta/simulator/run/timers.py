@@ -9,17 +9,20 @@ import asyncio
 import contextlib
 import socket
 import struct
-from collections.abc import AsyncIterator
-from typing import TYPE_CHECKING
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any, Protocol
 
 from cuesta.domain.clock import Timer
-
-if TYPE_CHECKING:  # A node imports this module, and needs none of the radio model.
-    from cuesta.simulator.run.clock import CellClock
 
 _TIME = struct.Struct("d")
 _SIGNAL = b"\0"
 _MAX_WORK_S = 1.0  # A paused node never closes its connection.
+
+
+class TimerClock(Protocol):
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None: ...
+
+    async def sleep_until(self, time_s: float) -> None: ...
 
 
 @contextlib.asynccontextmanager
@@ -48,7 +51,7 @@ async def start_remote_timer(address: str, expires_at: float, delay_s: float) ->
     return wait_for_expiry()
 
 
-async def serve_timers(address: str, clock: "CellClock", epoch: float) -> asyncio.Server:
+async def serve_timers(address: str, clock: TimerClock, epoch: float) -> asyncio.Server:
     async def run_timer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(TimeoutError, ConnectionError, EOFError):
             [expires_at] = _TIME.unpack(await asyncio.wait_for(reader.readexactly(_TIME.size), _MAX_WORK_S))

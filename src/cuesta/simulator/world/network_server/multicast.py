@@ -15,7 +15,7 @@ from cuesta.simulator.world.network_server.tts import TASK_DELAY_S
 from cuesta.simulator.world.radio_network import RadioNetwork
 from cuesta.simulator.world.randomness import draw_event
 
-_TTS_MIN_LEAD_TIME_S = 2.5
+TTS_MIN_LEAD_TIME_S = 2.5
 _TTS_SCHEDULING_LEAD_TIME_S = 5.2  # The frame is passed to the gateway this long before its time.
 _TTS_MIN_FRAME_INTERVAL_S = 1.0  # A frame that follows its session's previous one sooner is dropped.
 # Without GPS, the server needs this many round trips of downlinks within this period to estimate the time.
@@ -77,7 +77,7 @@ class TtsMulticastScheduler(MulticastScheduler):
         time_s = self._events.time_s + response.delay_s
         lead_time_s = request.transmit_at - self._context.get_server_time(time_s)
         session = self._sessions[request.nonce.address, request.channel]
-        if lead_time_s < _TTS_MIN_LEAD_TIME_S or request.nonce.frame_counter <= session.last_counter:
+        if lead_time_s < TTS_MIN_LEAD_TIME_S or request.nonce.frame_counter <= session.last_counter:
             return QueueResponse(400, response.delay_s)
         session.last_counter = request.nonce.frame_counter
         delay_s = max(TASK_DELAY_S, lead_time_s - _TTS_SCHEDULING_LEAD_TIME_S)
