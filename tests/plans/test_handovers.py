@@ -65,6 +65,17 @@ async def test_collars_without_the_handover_are_named(farmer, collars, day):
     assert (await farmer.get(f"/edits/{edit['id']}"))["warnings"] == edit["warnings"]
 
 
+async def test_collar_that_stores_an_unknown_move_is_named_as_having_no_handover(farmer, collars):
+    for dev_eui in collars:
+        await farmer.ranch.report_contact(
+            dev_eui,
+            capabilities=REFERENCE_CAPABILITIES.to_int(),
+            reported_stored_version=1000 if dev_eui == collars[0] else 0,
+        )
+    warnings = (await farmer.move("AB", day=1))["warnings"]
+    assert [each["dev_euis"] for each in warnings if each["code"] == "no_handover"] == [collars[:1]]
+
+
 async def test_requested_handover_is_refused_without_an_opening(farmer):
     await farmer.move("B", handover=True, refusal="fences_do_not_join")
     assert await farmer.get_herd_plan() == ["A"]

@@ -21,7 +21,12 @@ _VERSION_LIMIT = 32
 _SELECT_REPORTS = f"""
     SELECT dev_eui, longitude, latitude, active_version,
         CASE WHEN open_count > 0 THEN least(settled_version, active_version) ELSE active_version END,
-        open_count, CASE WHEN seen_at IS NOT NULL THEN coalesce(capabilities, 0) END,
+        open_count, CASE
+            -- Only a body without a handover is certain to replace a stored move that a restore has lost.
+            WHEN reported_stored_version > greatest(active_version, stored_version)
+                AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version)) THEN 0
+            WHEN seen_at IS NOT NULL THEN coalesce(capabilities, 0)
+        END,
         (lost_version = active_version OR reported_version > active_version OR (
             reported_version = active_version AND containment = {Containment.NOT_ENTERED}
                 AND position_at = seen_at
