@@ -9,6 +9,7 @@ the store; and the busiest node's main process.
 
 import argparse
 import os
+import sys
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import pairwise
@@ -21,6 +22,7 @@ from benchmarks.load import disturbances
 from cuesta.bench.plan import LoadPlan, Traffic
 from cuesta.bench.run import BenchOptions, LocalSetup, run_bench
 from cuesta.integrations.dialect import Dialect
+from cuesta.simulator.run import shared_clock
 
 
 @dataclass(frozen=True)
@@ -124,8 +126,11 @@ def main():
     parser.add_argument("--dialect", type=Dialect, default=Dialect.TTS)
     parser.add_argument("--nodes", type=int, help="Overrides the case's number of nodes.")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--library-clients", action="store_true", help="Run library_node.py.")
     parser.add_argument("cases", nargs="+", choices=CASES)
     arguments = parser.parse_args()
+    if arguments.library_clients:
+        shared_clock._NODE_COMMAND = sys.executable, "-P", str(Path(__file__).with_name("library_node.py"))
     use_checkout(arguments.checkout, arguments.env)
     for name in arguments.cases:
         case = replace(CASES[name], node_count=arguments.nodes or CASES[name].node_count)
