@@ -51,5 +51,8 @@ every version of a plan that is often reissued, so a move that was reissued unch
 | One proof for each ranch, and two for each node | 679 | 2.0 |
 | Also assignments and receipts as dataclasses with slots, and signing one edit at a time | 269 | 0.9 |
 
+In three alternating runs on an idle 32-core machine, the peak memory was 1,163 to 1,282 MiB for the release and 270 to 314 MiB afterwards.
+The other ranch's slowest page took 30 s and ended with 503, against 0.20 to 0.26 s. One long page took 3.9 to 4.3 s, and now takes 4.2 to 5.3 s.
+
 The CPU time of one such page was 0.5 s for reading, 1.0 s for the statement, 1.2 s for signing and 2.4 s for the template. It was left as it
 is, because the limit of 50,000 assignments bounds it.
