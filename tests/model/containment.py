@@ -7,6 +7,7 @@ from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import MismatchError, require_equal
 from cuesta.checker.model.state import UnspecifiedError
 from cuesta.protocol.report import MAX_FULL_REPORT_BYTES
+from cuesta.simulator.operations.translation import parse_warnings
 from cuesta.simulator.world.animal_monitor import get_containment
 from tests.model.animals import DESTINATIONS, ROAD_POINTS
 from tests.model.stored_moves import are_adjoining
@@ -26,14 +27,32 @@ async def walk_animals(world, step):
 
 
 async def visit_roads(world, _=None):
-    """Each contained animal tries to reach each recorded road, and returns."""
+    """Each contained animal tries to reach each recorded road, and returns. List the visits that succeed."""
+    visits = []
     for ranch in world.ranches:
         for name in ranch.model.collars:
             animal, device = world.animals[name], world.devices[name]
             start = device.position
             for road_name in ranch.judge.hazards if get_containment(device.firmware) == "contained" else ():
                 animal.walk_to(ROAD_POINTS[road_name], world.now_s)
+                if (
+                    device.position == ROAD_POINTS[road_name]
+                    and get_containment(device.firmware) == "contained"
+                ):
+                    visits.append((ranch, name, road_name))
                 animal.walk_to(start, world.now_s)
+    return visits
+
+
+async def check_hazard_marks(world):
+    """A herd stays marked for as long as one of its converged collars permits a road."""
+    for ranch, name, road_name in await visit_roads(world):
+        collar, device = ranch.collars[name], world.devices[name]
+        if collar["has_due_fence"] and _reports_fully(device) and not device.is_off_plan:
+            warnings = parse_warnings(ranch.herds[collar["herd_id"]], world.epoch)
+            if not any(road_name in warning.hazard_names for warning in warnings):
+                raise MismatchError("herd is not marked", f"{name} can walk onto {road_name}")
+            world.counts["roads reached"] += 1
 
 
 async def escape_fence(world, step):

@@ -25,6 +25,8 @@ async def check_ranch(world, ranch):
     ranch.translator.record_copied_ids(model, herds)
     require_equal("active collars", "the ranch", sorted(ranch.collars), sorted(model.collars))
     for name, collar in ranch.collars.items():
+        if collar["last_contact_at"]:
+            ranch.judge.record_contact(name)
         _check_lost_version(world, ranch, name, previous_collars.get(name))
         await _check_plan(world, ranch, name)
         _check_collar(world, model, name, collar)

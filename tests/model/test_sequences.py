@@ -9,6 +9,20 @@ from tests.model.steps import Converge, Operate
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
+    "plan for a protocol 1 collar that was never heard": [
+        *(FIRST_EDIT, MOVE, Converge(), steps.AdvanceTime(200_000)),
+    ],
+    "larger fence without a handover is scheduled during a handover": [
+        *(FIRST_EDIT, Converge(), steps.WalkAnimals(("c1",), "A")),
+        Operate(SaveEdit("small", "cows", shape="B-redrawn")),
+        Operate(SaveEdit("large", "cows", shape="B", activate_at_s=9000, handover=False)),
+        *(Converge(), steps.AdvanceTime(9000)),
+    ],
+    "release is missed before a scheduled move": [
+        *(FIRST_EDIT, Converge(), Operate(ReleaseRanch("release"))),
+        Operate(SaveEdit("move", "cows", shape="D", activate_at_s=900)),
+        *(steps.AdvanceTime(900), Converge()),
+    ],
     "review of an edit of a fully penned herd": [
         Operate(SaveEdit("pen", dev_euis=("c3", "c4"), shape="D")),
         Operate(SaveEdit("edit", "heifers", shape="A", activate_at_s=9000), mode="reviewed"),

@@ -6,12 +6,13 @@ import sys
 from msgspec import structs
 
 from cuesta.cli.simulation.node import run_node
+from cuesta.domain import handovers
 from cuesta.protocol.fence import Fence
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
-from cuesta.storage.collars import claims
-from cuesta.storage.plans import editing, saving
+from cuesta.storage.collars import claims, escapes
+from cuesta.storage.plans import editing, risks, saving
 from cuesta.storage.ranches.transactions import roll_back_if
 
 
@@ -75,6 +76,19 @@ def ignore_spent_airtime():
     AirtimeAccount.can_pay = lambda *_: True
 
 
+def omit_warnings():
+    risks.assess_change = risks.assess_features = lambda *_: []
+
+
+def omit_handovers():
+    """The assessment of risk still expects them, so no operation warns."""
+    handovers.has_walkable_opening = lambda *_: False
+
+
+def discard_escapes():
+    escapes.update_escapes = lambda *_: None
+
+
 DEFECTS = {
     "P1": acknowledge_edit_without_commit,
     "P2": deliver_fences_without_last_corner,
@@ -83,6 +97,9 @@ DEFECTS = {
     "P5": ignore_queue_limit,
     "P6": cancel_kept_moves,
     "P7": ignore_spent_airtime,
+    "P8-warnings": omit_warnings,
+    "P8-handovers": omit_handovers,
+    "P8-escapes": discard_escapes,
 }
 
 if __name__ == "__main__":

@@ -39,3 +39,23 @@ async def test_checker_reports_downlinks_beyond_the_duty_cycle(tmp_path):
     overrides, command = ["backend.node_count=1", "faults=[]"], [sys.executable, DEFECTIVE_NODE, "P7"]
     report = await run_scenario("shared_duty_cycle", tmp_path, overrides, backend_command=command)
     assert {violation["promise"] for violation in report.violations} == {"P7"}
+
+
+@pytest.mark.parametrize(
+    ("defect", "overrides", "expected_texts"),
+    [
+        (
+            "P8-warnings",
+            ["operations={count=60, mean_interval_s=600}"],
+            ["is unfenced, and no operation warned", "is contained on hazard"],
+        ),
+        ("P8-handovers", [], ["although its fence joined the new one"]),
+        ("P8-escapes", ["collar.gps_error_m=60"], ["has 0 animal_outside events"]),
+    ],
+)
+async def test_checker_reports_a_defect_of_containment(tmp_path, defect, overrides, expected_texts):
+    command = [sys.executable, DEFECTIVE_NODE, defect]
+    report = await run_scenario("one_move", tmp_path, overrides, backend_command=command)
+    messages = " ".join(each["message"] for each in report.violations if each["promise"] == "P8")
+    assert all(text in messages for text in expected_texts), messages
+    assert (report.unannounced_unfenced_animal_s > 0) == (defect in ("P8-warnings", "P8-handovers"))

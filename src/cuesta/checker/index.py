@@ -46,6 +46,7 @@ class CollarHistory:
     registered_at: float = 0.0
     registration_confirmed_at: float = inf
     retired_at: float = inf
+    first_report_at: float = inf  # When the backend first accepted one.
     fence_changes: list[events.Enforcement | events.StorageLoss] = field(default_factory=list)
     acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
     ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)  # By confirmed version.
@@ -59,6 +60,7 @@ class CollarHistory:
             latest = self.fence_changes[-1] if self.fence_changes else None
             self.animal_states.append((latest if isinstance(latest, events.Enforcement) else None, event))
         elif event.is_accepted:
+            self.first_report_at = min(self.first_report_at, event.time)
             self.reports.record_acceptance(event.run_number, event.containment)
         else:
             self.reports.record_attempt(event.run_number, event.containment)

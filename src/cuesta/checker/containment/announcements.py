@@ -22,6 +22,7 @@ class Transition:
     time_s: float
     held_version: int = 0  # What the collar enforced when the move was last seen in its plan.
     allows_handover: bool = True
+    is_firmware_known: bool = False  # To the operation that saved the move.
     # The fences from which an operation could foresee that the collar comes.
     planned_origins: set[Fence] = field(default_factory=set)
     held_origins: list[Geometry] = field(default_factory=list)
@@ -37,6 +38,7 @@ def list_plan(model: RanchModel, dev_eui: str) -> list[Move]:
 
 class Announcements:
     def __init__(self, shapes: Shapes) -> None:
+        self.is_firmware_known = False
         self._shapes = shapes
         self._transitions: dict[tuple[Fence, float], Transition] = {}
 
@@ -95,4 +97,5 @@ class Announcements:
         )
 
     def _get_transition(self, move: Move) -> Transition:
-        return self._transitions.setdefault((move.fence, move.time_s), Transition(move.fence, move.time_s))
+        transition = Transition(move.fence, move.time_s, is_firmware_known=self.is_firmware_known)
+        return self._transitions.setdefault((move.fence, move.time_s), transition)

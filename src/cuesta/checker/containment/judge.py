@@ -11,6 +11,8 @@ from cuesta.checker.model.answers import Geometry, RiskWarning
 from cuesta.checker.model.comparison import Shapes
 from cuesta.checker.model.state import RanchModel
 
+_MAX_OPEN_FENCE_COUNT = 8  # The protocol's limit.
+
 
 @dataclass
 class _Gap:
@@ -58,6 +60,10 @@ class ContainmentJudge:
                     list_plan(model, dev_eui), warning, model.now_s
                 )
 
+    def record_contact(self, dev_eui: str) -> None:
+        """Record that the backend has saved a report of the collar, and so knows its firmware."""
+        self._animals[dev_eui].announcements.is_firmware_known = True
+
     def record_hazard(self, name: str, geometry: Geometry) -> None:
         """Record that a farmer has saved a hazard or, if `geometry` is None, deleted it."""
         if geometry != self.hazards.pop(name, None):
@@ -100,23 +106,22 @@ class ContainmentJudge:
         )
 
     def _start_gap(self, animal: _Animal, previous: Observation, observation: Observation) -> list[Finding]:
-        """A collar that missed a move cannot comply. That is no finding here, but its herd must say so."""
+        """A collar that missed a move, or has too many fences open, cannot comply. Its herd must say so."""
         origin, destination = previous.geometry, observation.geometry
         transitions = animal.announcements.list_transitions(destination)
         codes = {code for transition in transitions for code in transition.codes}
         animal.gap = _Gap(origin, destination, is_announced=bool(codes & UNFENCED_CODES))
-        if animal.gap.is_announced:
+        if animal.gap.is_announced or len(previous.open_geometries) >= _MAX_OPEN_FENCE_COUNT:
             return []
-        if (
-            observation.supports_handover
-            and all(transition.allows_handover for transition in transitions)
-            and any(
-                land.has_wide_opening(geometry, destination)
-                for geometry in previous.held_geometries
-                if not land.compute_distance_m(observation.position, geometry)
-            )
+        if all(transition.allows_handover for transition in transitions) and any(
+            land.has_wide_opening(geometry, destination)
+            for geometry in previous.held_geometries
+            if not land.compute_distance_m(observation.position, geometry)
         ):
-            return [Finding("missing handover", "is unfenced, although its fence joined the new one")]
+            if observation.supports_handover:
+                return [Finding("missing handover", "is unfenced, although its fence joined the new one")]
+            if not any(transition.is_firmware_known for transition in transitions):
+                return []
         # This warning says that the collar may make a dropped move, from which it then has to return.
         animal.gap.is_announced = "may_still_switch" in codes
         if not animal.gap.is_announced and animal.announcements.is_foreseeable(origin, destination):
@@ -164,8 +169,13 @@ def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geo
     ]
     if observation.containment != "contained" or not permitting_fences:
         return []
-    # A farmer who has redrawn a fence relies on the new outline, so the old one's warning no longer counts.
+    # A redraw takes back a fence that the animal has not entered, so that fence's warning no longer counts.
+    entered_fence = observation.held_geometries[-1]
     return [
         observation.geometry,
-        *(geometry for geometry in permitting_fences if not land.is_redraw(geometry, observation.geometry)),
+        *(
+            geometry
+            for geometry in permitting_fences
+            if geometry is entered_fence or not land.is_redraw(geometry, observation.geometry)
+        ),
     ]

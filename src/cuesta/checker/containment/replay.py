@@ -13,6 +13,7 @@ from cuesta.checker.intent import apply_edit, collect_all_shapes, list_saved_edi
 from cuesta.checker.model.state import RefusalError, UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 
+_CONTACT_DELAY_S = 3.0  # A node saves contacts in batches, by the wall clock.
 _CLOCK_TOLERANCE_S = 2  # A node's reading of the ranch's clock can be ahead by this much.
 
 
@@ -70,6 +71,12 @@ def _list_steps(ranch: RanchHistory) -> list[_Step]:
 def _replay_steps(ranch: RanchHistory, judge: ContainmentJudge) -> Iterator[Violation]:
     model = register_collars({dev_eui: collar.herd_id for dev_eui, collar in ranch.collars.items()})
     reported: set[tuple[str, int, str]] = set()
+    unheard = sorted(ranch.collars.values(), key=lambda collar: collar.first_report_at, reverse=True)
+
+    def record_contacts(request_time: float) -> None:
+        while unheard and unheard[-1].first_report_at + _CONTACT_DELAY_S < request_time:
+            judge.record_contact(unheard.pop().dev_eui)
+
     for step in _list_steps(ranch):
         before = model
         match step:
@@ -82,6 +89,7 @@ def _replay_steps(ranch: RanchHistory, judge: ContainmentJudge) -> Iterator[Viol
                             "P8", finding.detail, [enforcement, state] if enforcement else [state]
                         )
             case _SavedEdit(request, response):
+                record_contacts(request.time)
                 model = apply_edit(model, request, response)
                 judge.record_operation(before.advance_time(model.now_s), model, response.warnings)
             case events.OperationResponse(refusal=None):
@@ -91,6 +99,7 @@ def _replay_steps(ranch: RanchHistory, judge: ContainmentJudge) -> Iterator[Viol
                 except (RefusalError, UnspecifiedError):
                     return  # The check of P6 reports this operation, and no later plan is known.
                 judge.record_operation(before, model, step.warnings)
+                record_contacts(step.time)  # The next operation is sent after this response.
             case events.HazardResponse():
                 judge.record_hazard(step.name, step.geometry)
                 judge.record_warnings(model.advance_time(step.simulated_s), step.warnings)
