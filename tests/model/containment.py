@@ -78,11 +78,17 @@ def _reports_fully(device):
     return device.is_in_coverage and device.max_report_bytes >= MAX_FULL_REPORT_BYTES
 
 
+def _is_handover_open(collar):
+    return collar["handover"] in ("open", "straggling")
+
+
 def check_shown_containment(device, collar):
     """`collar` is how the API shows a converged collar."""
     expected = "escaped" if device.is_reported_escaped else get_containment(device.firmware)
     if device.firmware.flash.active.version and _reports_fully(device):
         require_equal("shown containment", collar["dev_eui"], collar["containment"], expected)
+        is_open = bool(device.firmware.flash.open_fences)
+        require_equal("shown handover", collar["dev_eui"], _is_handover_open(collar), is_open)
 
 
 def check_herd_counts(world, ranch):
@@ -93,14 +99,26 @@ def check_herd_counts(world, ranch):
             ranch.collars[name]["has_due_fence"] and _reports_fully(world.devices[name]) for name in names
         ):
             continue
-        counts = Counter(ranch.collars[name]["containment"] for name in names)
-        require_equal(
-            "unfenced_count",
-            herd_id,
-            herd.get("unfenced_count", counts["not_entered"]),
-            counts["not_entered"],
-        )
-        require_equal("escaped_count", herd_id, herd["escaped_count"], counts["escaped"])
+        counts = Counter(_get_animal_state(world.devices[name]) for name in names)
+        for state in ("escaped", "unfenced", "previous", "inside"):
+            require_equal(f"{state}_count", herd_id, herd[f"{state}_count"], counts[state])
+
+
+def _get_animal_state(device):
+    if device.is_reported_escaped:
+        return "escaped"
+    held_state = "previous" if device.firmware.flash.open_fences else "inside"
+    return {"not_entered": "unfenced", "contained": held_state}.get(get_containment(device.firmware))
+
+
+async def check_unfenced_events(world, ranch):
+    """Where a converged collar could not comply and no operation warned, an event says so."""
+    for name, collar in ranch.collars.items():
+        if ranch.judge.has_unannounced_gap(name) and collar["is_unfenced"] and collar["has_due_fence"]:
+            events = await world.list_events(ranch)
+            if not any((event["type"], event["dev_eui"]) == ("animal_unfenced", name) for event in events):
+                raise MismatchError("unannounced walk without an event", name)
+            world.counts["unforeseeable walks"] += 1
 
 
 def check_needless_warnings(world, ranch, after, operation, warnings):
@@ -117,7 +135,7 @@ def check_needless_warnings(world, ranch, after, operation, warnings):
             and ranch.checked_change_count == len(before.changes)
             and (shown["status"], shown["containment"], shown["flags"]) == ("synced", "contained", [])
             and not (
-                device.faults or device.has_sent_partial_report or shown["handover"] or shown["is_penned"]
+                device.faults or device.has_sent_partial_report or _is_handover_open(shown) or shown["is_penned"]
             )
         )
         if not (

@@ -4,7 +4,12 @@ import asyncio
 from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
-from tests.model.containment import check_hazard_marks, check_herd_counts, check_shown_containment
+from tests.model.containment import (
+    check_hazard_marks,
+    check_herd_counts,
+    check_shown_containment,
+    check_unfenced_events,
+)
 from tests.model.invariants import CONTACT_WRITE_DELAY_S, VERSION_FIELDS, check_ranch, get_readiness
 from tests.model.stored_moves import check_stored_handovers, check_stored_moves
 from tests.model.world import SHAPES
@@ -64,4 +69,5 @@ async def converge(world):
     for ranch in world.ranches:
         await check_ranch(world, ranch)
         check_herd_counts(world, ranch)
+        await check_unfenced_events(world, ranch)
     await check_hazard_marks(world)

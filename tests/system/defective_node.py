@@ -11,7 +11,7 @@ from cuesta.protocol.fence import Fence
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.schema.edits import EditRequest
-from cuesta.storage.collars import claims, escapes
+from cuesta.storage.collars import animals, claims, escapes
 from cuesta.storage.plans import editing, risks, saving
 from cuesta.storage.ranches.transactions import roll_back_if
 
@@ -89,6 +89,10 @@ def discard_escapes():
     escapes.update_escapes = lambda *_: None
 
 
+def hide_unfenced_animals():
+    animals.get_animal_state = lambda *_, **__: "inside"
+
+
 DEFECTS = {
     "P1": acknowledge_edit_without_commit,
     "P2": deliver_fences_without_last_corner,
@@ -100,6 +104,7 @@ DEFECTS = {
     "P8-warnings": omit_warnings,
     "P8-handovers": omit_handovers,
     "P8-escapes": discard_escapes,
+    "P8-counts": hide_unfenced_animals,
 }
 
 if __name__ == "__main__":

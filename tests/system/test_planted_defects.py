@@ -5,6 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from cuesta.checker.model.operations import SaveEdit
+from cuesta.simulator.run import shared_clock
+from tests.model import steps
+from tests.model.runner import start_backend
 from tests.support.simulation import assert_success, run_scenario
 
 DEFECTIVE_NODE = str(Path(__file__).with_name("defective_node.py"))
@@ -42,20 +46,27 @@ async def test_checker_reports_downlinks_beyond_the_duty_cycle(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("defect", "overrides", "expected_texts"),
+    ("defect", "overrides", "expected_text"),
     [
-        (
-            "P8-warnings",
-            ["operations={count=60, mean_interval_s=600}"],
-            ["is unfenced, and no operation warned", "is contained on hazard"],
-        ),
-        ("P8-handovers", [], ["although its fence joined the new one"]),
-        ("P8-escapes", ["collar.gps_error_m=60"], ["has 0 animal_outside events"]),
+        ("P8-warnings", ["edits.urgent=true"], "is unfenced, and no operation warned"),
+        ("P8-handovers", [], "although its fence joined the new one"),
+        ("P8-escapes", ["collar.gps_error_m=60"], "has 0 animal_outside events"),
+        ("P8-counts", ["edits.urgent=true"], "unfenced_count of 0"),
     ],
 )
-async def test_checker_reports_a_defect_of_containment(tmp_path, defect, overrides, expected_texts):
+async def test_checker_reports_a_defect_of_containment(tmp_path, defect, overrides, expected_text):
     command = [sys.executable, DEFECTIVE_NODE, defect]
     report = await run_scenario("one_move", tmp_path, overrides, backend_command=command)
-    messages = " ".join(each["message"] for each in report.violations if each["promise"] == "P8")
-    assert all(text in messages for text in expected_texts), messages
+    messages = [violation["message"] for violation in report.violations if violation["promise"] == "P8"]
+    assert any(expected_text in message for message in messages), messages
     assert (report.unannounced_unfenced_animal_s > 0) == (defect in ("P8-warnings", "P8-handovers"))
+
+
+async def test_model_reports_an_animal_on_a_road_of_which_no_operation_warned(tmp_path, monkeypatch):
+    monkeypatch.setattr(shared_clock, "_NODE_COMMAND", [sys.executable, DEFECTIVE_NODE, "P8-warnings"])
+    edit = steps.Operate(SaveEdit("edit", "cows", shape="A"))
+    async with start_backend(tmp_path) as backend:
+        result = await backend.run_steps(
+            [edit, steps.Converge(), steps.SaveHazard("road-A"), steps.VisitRoads()]
+        )
+    assert result.error.subject == "contained on an unannounced hazard"

@@ -185,6 +185,8 @@ class AnimalListing(_RanchEvent, frozen=True):
     unfenced_count: int
     escaped_count: int
     escape_event_counts: dict[str, int]  # By DevEUI.
+    # A fault near the end of the run can lose the latest contacts, which no later report then replaces.
+    may_lack_contacts: bool = False
 
 
 class StorageLoss(_RanchEvent, frozen=True):

@@ -138,9 +138,14 @@ def _check_counts(ranch: RanchHistory, listing: events.AnimalListing) -> Iterato
     reported_counts = Counter(
         collar.reports.get_containment()
         for collar in ranch.collars.values()
-        if collar.retired_at > listing.time
+        if collar.retired_at > listing.time and not collar.is_excluded
     )
     for name, shown_count, reported_count in (
+        (
+            "unfenced_count",
+            listing.unfenced_count,
+            0 if listing.may_lack_contacts else reported_counts["not_entered"],
+        ),
         ("escaped_count", listing.escaped_count, reported_counts["escaped"]),
     ):
         if shown_count < reported_count:

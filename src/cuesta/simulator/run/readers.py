@@ -11,10 +11,14 @@ from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, ClientError, UnavailableError
 from cuesta.simulator.run.access import SINGLE_ATTEMPT, BackendAccess
 from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.layout import RanchLayout
 
 _RECENT_READ_PROBABILITY = 0.8  # A stale or premature status is most likely just around a change.
 _READ_BACK_SERVER = "load balancer"
+_CONTACT_TIMEOUT_S = 10.0
+_CONTACT_POLL_INTERVAL_S = 0.2
+_CONTACT_RECOVERY_S = 3600.0  # Of simulated time, in which every reachable collar is heard again.
 
 
 async def poll_status(
@@ -75,7 +79,21 @@ async def read_back_ranch(client: CuestaClient, recorder: Recorder, ranch: Ranch
         recorder.record_missing_collar(ranch.ranch_id, dev_eui, started_at, _READ_BACK_SERVER)
 
 
-async def read_back_animals(client: CuestaClient, recorder: Recorder, ranch_id: str, end_s: float) -> None:
+async def wait_for_contacts(client: CuestaClient, recorder: Recorder, ranches: list[RanchLayout]) -> None:
+    """Give the nodes time to save their last batch of contacts. The checker judges what remains missing."""
+    deadline = time.monotonic() + _CONTACT_TIMEOUT_S
+    for ranch in ranches:
+        expected_count = recorder.count_outside_animals(ranch)
+        while expected_count and time.monotonic() < deadline:
+            herds = [herd async for herd in client.select_ranch(ranch.ranch_id).list_herds()]
+            if sum(herd.unfenced_count + herd.escaped_count for herd in herds) >= expected_count:
+                break
+            await asyncio.sleep(_CONTACT_POLL_INTERVAL_S)
+
+
+async def read_back_animals(
+    client: CuestaClient, recorder: Recorder, scenario: Scenario, ranch_id: str, end_s: float
+) -> None:
     """Record the escape events of a ranch whose run ended at `end_s`, and the counts of its herds."""
     ranch_client = client.select_ranch(ranch_id)
     herds = [herd async for herd in ranch_client.list_herds()]
@@ -89,9 +107,13 @@ async def read_back_animals(client: CuestaClient, recorder: Recorder, ranch_id: 
             time.monotonic(),
             ranch_id,
             end_s,
-            unfenced_count=0,
+            unfenced_count=sum(herd.unfenced_count for herd in herds),
             escaped_count=sum(herd.escaped_count for herd in herds),
             escape_event_counts=dict(Counter(escaped_dev_euis)),
+            may_lack_contacts=any(
+                fault.at_s + (fault.duration_s or 0) + _CONTACT_RECOVERY_S > end_s
+                for fault in scenario.faults
+            ),
         )
     )
 

@@ -28,6 +28,7 @@ class Recorder(SegmentWriter):
         self.registered_dev_euis: set[str] = set()
         self.operated_ranch_ids: set[str] = set()
         self._reported_versions: set[tuple[str, int, int]] = set()
+        self._latest_reports: dict[str, ReportedState] = {}  # Of the newest accepted run, by DevEUI.
         self._reported_runs: set[tuple[str, int, bool]] = set()
 
     def record_ranch(self, ranch: RanchLayout, queue_limit: int) -> None:
@@ -65,6 +66,8 @@ class Recorder(SegmentWriter):
         )
 
     def record_animal(self, ranch_id: str, observed: AnimalObserved) -> None:
+        if observed.dev_eui not in self.registered_dev_euis:
+            return
         self.write_event(
             events.AnimalState(
                 time.monotonic(),
@@ -78,12 +81,21 @@ class Recorder(SegmentWriter):
             )
         )
 
+    def count_outside_animals(self, ranch: RanchLayout) -> int:
+        """Count the collars that have last reported an unfenced or an escaped animal."""
+        retired_dev_euis = {replacement.old_dev_eui for replacement in ranch.replacements}
+        dev_euis = {collar.dev_eui for collar in ranch.list_devices()} - retired_dev_euis
+        reports = filter(None, map(self._latest_reports.get, dev_euis))
+        return sum(report.containment in ("not_entered", "escaped") for report in reports)
+
     def _record_containment(
         self, ranch_id: str, dev_eui: str, report: ReportedState, is_accepted: bool
     ) -> None:
         key = dev_eui, report.run_number, is_accepted
         if report.containment and key not in self._reported_runs and dev_eui in self.registered_dev_euis:
             self._reported_runs.add(key)
+            if is_accepted and report.run_number >= self._latest_reports.get(dev_eui, report).run_number:
+                self._latest_reports[dev_eui] = report
             self.write_event(
                 events.ContainmentReport(
                     time.monotonic(), ranch_id, dev_eui, report.run_number, report.containment, is_accepted

@@ -21,7 +21,7 @@ from cuesta.simulator.run.farmer import register_ranch
 from cuesta.simulator.run.gateway_broker import serve_gateway_broker
 from cuesta.simulator.run.options import RealServer
 from cuesta.simulator.run.queue_api import serve_queue_api
-from cuesta.simulator.run.readers import poll_status, read_back_animals, read_back_ranch
+from cuesta.simulator.run.readers import poll_status, read_back_animals, read_back_ranch, wait_for_contacts
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.run.replay import Replayer
 from cuesta.simulator.run.shared_clock import SharedClock
@@ -175,10 +175,13 @@ class Worker:
                 self._recorder.write_event(replay)
             self._stop_readers.set()
             await asyncio.gather(*self._readers)
+            await wait_for_contacts(client, self._recorder, self._ranches)
             for runner in self._runners:
                 for ranch in runner.layout.ranches:
                     await read_back_ranch(client, self._recorder, ranch)
-                    await read_back_animals(client, self._recorder, ranch.ranch_id, runner.cell.time_s)
+                    await read_back_animals(
+                        client, self._recorder, self._plan.scenario, ranch.ranch_id, runner.cell.time_s
+                    )
         self._recorder.record_gateways(gateway for result in results for gateway in result.gateways)
         for runner in self._runners:
             runner.record_radio_logs()

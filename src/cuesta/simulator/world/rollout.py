@@ -140,7 +140,9 @@ class RolloutTracker:
 
     def record_ingestion(self, dev_eui: str, report: ReportedState) -> None:
         """Record that the backend accepted a webhook with `report`."""
-        collar, time_s = self._collars[dev_eui], self._events.time_s
+        collar, time_s = self._collars.get(dev_eui), self._events.time_s
+        if collar is None:  # The device is not registered.
+            return
         collar.delivered.raise_version(max(report.confirmed_version, report.stored_version), time_s)
         if collar.confirmed.raise_version(report.confirmed_version, time_s):
             self._update_pending(collar)
