@@ -135,7 +135,10 @@ def check_needless_warnings(world, ranch, after, operation, warnings):
             and ranch.checked_change_count == len(before.changes)
             and (shown["status"], shown["containment"], shown["flags"]) == ("synced", "contained", [])
             and not (
-                device.faults or device.has_sent_partial_report or _is_handover_open(shown) or shown["is_penned"]
+                device.faults
+                or device.has_sent_partial_report
+                or _is_handover_open(shown)
+                or shown["is_penned"]
             )
         )
         if not (

@@ -72,7 +72,9 @@ async def save_hazard(world, step):
     world.counts["operations"] += 1
     model, saved, center = ranch.model, reply.json, convert_to_degrees(ROAD_POINTS[step.name])
     ranch.judge.record_hazard(step.name, geometry)
-    ranch.judge.record_warnings(model, parse_warnings(saved, world.epoch))
+    warnings = parse_warnings(saved, world.epoch)
+    ranch.judge.record_warnings(model, warnings)
+    world.traces.record_operation(model, step.name, warnings)
     if step.is_deletion:
         return
     listed = {

@@ -21,6 +21,8 @@ class Radio:
         self._open_bursts = {}  # By collar: the burst after which it may still take a group fragment.
 
     def push_multicast(self, request):
+        if request.transmit_at < self._world.epoch + self._world.now_s:
+            return QueueResponse(400)  # The node's clock is behind.
         if any(request.application_id == ranch.id for ranch in self._world.ranches):
             self._multicast_requests.append(request)
         return QueueResponse(200)
@@ -63,6 +65,7 @@ class Radio:
         body = world.devices[name].encode_uplink(ranch.id, uplink.frame, world.epoch + timestamp_s)
         response = await world.harness.post(url, body)
         world.counts["uplinks"] += 1
+        world.traces.add_line(name, world.now_s, "uplink", str(tuple(uplink.report)))
         if response.status >= 300:
             raise MismatchError(f"webhook status {response.status}", f"{name}: {await response.text()}")
         await check_accepted_uplink(world, ranch, name, uplink)
@@ -81,6 +84,8 @@ class Radio:
         ):
             return False
         world.counts["group fragments" if group else "unicast downlinks"] += 1
+        stored_versions = [move.version for move in firmware.flash.stored_moves]
+        world.traces.add_line(name, world.now_s, "stored", str(stored_versions))
         world.animals[name].advance_time(world.epoch, world.now_s, world.now_s)
         return True
 

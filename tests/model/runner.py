@@ -32,10 +32,17 @@ class Result:
     steps: list
     error: MismatchError | None
     counts: Counter
+    trace: tuple = ()
 
     def format_failure(self):
         """Return text that `parse_steps` reads."""
-        return "\n".join([f"# {self.error}", *(msgspec.json.encode(step).decode() for step in self.steps)])
+        return "\n".join(
+            [
+                f"# {self.error}",
+                *(f"#   {line}" for line in self.trace),
+                *(msgspec.json.encode(step).decode() for step in self.steps),
+            ]
+        )
 
 
 def parse_steps(text):
@@ -95,6 +102,10 @@ class Sequence:
         if not world.backend_lag_s:
             world.advance_time(1)
         world.announced_names.clear()
+        is_for_all = isinstance(step, steps.SaveHazard | steps.RestoreBackup | steps.PruneHistory)
+        for name in world.devices:
+            if is_for_all or name == getattr(step, "dev_eui", None):
+                world.traces.add_line(name, world.now_s, "step", str(step))
         models = [ranch.model for ranch in world.ranches]
         with contextlib.suppress(UnspecifiedError):
             await self._dispatch_step(step)
@@ -144,7 +155,7 @@ class Backend:
                 result.steps.append(step)
                 await sequence.perform_step(step)
         except MismatchError as error:
-            result.error = error
+            result.error, result.trace = error, self.world.traces.list_lines(str(error))
         except StoreUnavailableError as error:
             result.error = MismatchError("maintenance failed", str(error))
         return result

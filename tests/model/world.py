@@ -22,6 +22,7 @@ from tests.model.animals import Animal
 from tests.model.devices import COLLAR_NAMES, Device
 from tests.model.radio import Radio
 from tests.model.timers import Timers
+from tests.model.traces import Traces
 from tests.support.fences import CENTER
 
 AUTHORS = ("Ana", "Ben")
@@ -64,6 +65,7 @@ class World:
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
         self.assignments = AssignmentLog()
         self.counts = Counter()
+        self.traces = Traces(SHAPES)
         self.radio, self.timers = Radio(self), Timers()
         self.backup_versions = {}  # Each collar's `desired_version` in the restored backup.
         self.warned_names = set()  # Those that a warning `restores_fences` has named since.
@@ -80,6 +82,7 @@ class World:
 
     def _check_animal(self, name, time_s):
         observation = self.devices[name].build_observation(time_s)
+        self.traces.record_observation(name, self.devices[name].position, observation)
         for ranch in self.ranches:
             for finding in ranch.judge.check_observation(ranch.model, name, observation):
                 raise MismatchError(finding.subject, finding.detail)
@@ -114,7 +117,9 @@ class World:
 
     def record_change(self, ranch, model, response):
         """Record that the operation which got `response` has made `model` the state of `ranch`."""
-        ranch.judge.record_operation(ranch.model, model, parse_warnings(response, self.epoch))
+        warnings = parse_warnings(response, self.epoch)
+        self.traces.record_operation(model, next(reversed(model.changes)), warnings)
+        ranch.judge.record_operation(ranch.model, model, warnings)
         self.set_model(ranch, model)
 
     async def reset_reports(self, ranch, names):

@@ -77,7 +77,7 @@ def ignore_spent_airtime():
 
 
 def omit_warnings():
-    risks.assess_change = risks.assess_features = lambda *_: []
+    risks.assess_change = lambda *_: []
 
 
 def omit_handovers():

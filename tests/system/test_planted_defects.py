@@ -66,7 +66,5 @@ async def test_model_reports_an_animal_on_a_road_of_which_no_operation_warned(tm
     monkeypatch.setattr(shared_clock, "_NODE_COMMAND", [sys.executable, DEFECTIVE_NODE, "P8-warnings"])
     edit = steps.Operate(SaveEdit("edit", "cows", shape="A"))
     async with start_backend(tmp_path) as backend:
-        result = await backend.run_steps(
-            [edit, steps.Converge(), steps.SaveHazard("road-A"), steps.VisitRoads()]
-        )
+        result = await backend.run_steps([steps.SaveHazard("road-A"), edit, steps.Converge()])
     assert result.error.subject == "contained on an unannounced hazard"
