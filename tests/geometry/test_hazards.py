@@ -4,6 +4,8 @@ import pytest
 
 from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.landmarks import parse_landmark_geometry
+from cuesta.geometry.polygons import list_containments
+from cuesta.protocol.fence import snap_point
 from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
 
 PADDOCK = make_rectangle(0, 0, 400, 300)
@@ -58,3 +60,11 @@ def test_only_hazards_between_start_and_destination_are_on_the_route(origin):
     ]
     assert list_names(index.find_on_walk([convert_offset(9, 9, origin)], destination)) == ["Between"]
     assert index.find_on_walk([convert_offset(9, 450, origin)], destination) == []
+
+
+@pytest.mark.parametrize("origin", ORIGINS)
+def test_animals_in_an_exclusion_zone_are_outside_the_fence(origin):
+    points = [
+        snap_point(*convert_offset(*offset_m, origin)) for offset_m in [(350, 50), (200, 150), (450, 50)]
+    ]
+    assert list_containments(make_fence(PADDOCK, POND, origin=origin), points) == [True, False, False]

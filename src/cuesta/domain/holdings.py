@@ -25,6 +25,10 @@ class Holding(NamedTuple):
     capabilities: Capabilities | None = None  # NO_CAPABILITIES for protocol 1; None if it was never heard.
     has_entered: bool = True  # False if `active` is not entered, lost, or replaced by an unknown version.
 
+    def __hash__(self) -> int:
+        """Holdings are grouped collar by collar, and hashing 32 scheduled fences would dominate that."""
+        return hash((self.active, self.open_fences, self.scheduled[:1]))
+
     @property
     def enforced(self) -> tuple[Fence, ...]:
         """The fences that hold the animal."""
@@ -66,7 +70,7 @@ def list_open_fences_after(
     open_fences = [each for each in holding.enforced if each != fence]
     if (
         not (is_requested and holding.supports_handover and origins)
-        or len(open_fences) > MAX_OPEN_FENCE_COUNT
+        or len(open_fences) + bool(holding.unconfirmed) > MAX_OPEN_FENCE_COUNT
     ):
         return ()
     latest = (*holding.unconfirmed, holding.active)[0]

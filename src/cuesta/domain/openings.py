@@ -5,7 +5,7 @@ from functools import lru_cache
 
 import shapely
 
-from cuesta.protocol.fence import Fence, Point, convert_to_degrees, subtract_points
+from cuesta.protocol.fence import Fence, Point, add_points, convert_to_degrees, subtract_points
 
 MIN_OPENING_WIDTH_M = 20.0  # With 5 m of GPS error, an animal in the middle has 2 sigma on each side.
 MAX_GAP_M = 2.0  # Collars bridge this much between two drawings of one boundary.
@@ -17,9 +17,11 @@ _MAX_GAP_UNITS = 20  # At least MAX_GAP_M, up to 84 degrees of latitude.
 
 def has_walkable_opening(previous: Fence, following: Fence) -> bool:
     """Return whether a wide passage leads from `previous` far enough into `following` for it to close."""
-    return (
-        _are_bounds_near(previous, following) and previous != following and _has_passage(previous, following)
-    )
+    if not _are_bounds_near(previous, following) or previous == following:
+        return False
+    # Such a centre meets the conditions of `_has_passage`, as in most redrawn fences.
+    center = _find_deep_center(following)
+    return (center is not None and previous.contains(center)) or _has_passage(previous, following)
 
 
 def is_redrawing(previous: Fence, following: Fence) -> bool:
@@ -51,17 +53,24 @@ def _compute_bounds(fence: Fence) -> tuple[int, int, int, int]:
 
 
 @lru_cache(4096)
+def _find_deep_center(fence: Fence) -> Point | None:
+    """Return the centroid of `fence` if it lies well over ENTRY_DEPTH_M inside."""
+    origin = fence.rings[0][0]
+    polygon = _project_fence(fence, origin)
+    center = polygon.centroid
+    # The margin covers the rounding to the grid.
+    if not (
+        polygon.contains(center) and polygon.boundary.distance(center) > ENTRY_DEPTH_M + _METRES_PER_UNIT
+    ):
+        return None
+    return add_points(origin, (round(center.x / _get_east_scale(origin)), round(center.y / _METRES_PER_UNIT)))
+
+
+@lru_cache(4096)
 def _has_passage(previous: Fence, following: Fence) -> bool:
     first, second = (_project_fence(fence, previous.rings[0][0]) for fence in (previous, following))
     if not first.dwithin(second, MAX_GAP_M):
         return False
-    center = second.centroid
-    if (
-        first.contains(center)
-        and second.contains(center)
-        and second.boundary.distance(center) > ENTRY_DEPTH_M
-    ):
-        return True  # This point meets the conditions below, as in most redrawn fences.
     entry_area = second - (first - second).buffer(ENTRY_DEPTH_M)
     passable_area = (first | second).buffer(MAX_GAP_M / 2).buffer(-(MAX_GAP_M + MIN_OPENING_WIDTH_M) / 2)
     return any(
@@ -71,8 +80,13 @@ def _has_passage(previous: Fence, following: Fence) -> bool:
 
 def _project_fence(fence: Fence, origin: Point) -> shapely.Polygon | shapely.MultiPolygon:
     """Return the fence in metres from `origin`."""
-    east_scale = _METRES_PER_UNIT * math.cos(math.radians(convert_to_degrees(origin)[1]))
+    east_scale = _get_east_scale(origin)
     offsets = ([subtract_points(corner, origin) for corner in ring] for ring in fence.rings)
     shell, *holes = ([(x * east_scale, y * _METRES_PER_UNIT) for x, y in ring] for ring in offsets)
     # Scaling can push a corner across an edge that it touches.
     return shapely.Polygon(shell, holes).buffer(0)
+
+
+def _get_east_scale(origin: Point) -> float:
+    """Return the metres per unit of longitude at `origin`."""
+    return _METRES_PER_UNIT * math.cos(math.radians(convert_to_degrees(origin)[1]))

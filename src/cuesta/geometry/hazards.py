@@ -93,11 +93,13 @@ class HazardIndex:
         metres = shapely.box(west - margin_m, south - margin_m, east + margin_m, north + margin_m)
         west, south, east, north = projection.unproject_geometry(metres).bounds
         turns = np.array([-360, 0, 360])  # Either shape can continue beyond the antimeridian.
-        _, indexes = self._tree.query(shapely.box(west + turns, south, east + turns, north))
-        return [
-            (self._names[index], projection.project_geometry(self._shapes[index]))
-            for index in map(int, np.unique(indexes))
-        ]
+        turn_indexes, indexes = self._tree.query(shapely.box(west + turns, south, east + turns, north))
+        candidates: dict[int, BaseGeometry] = {}
+        for turn_index in set(turn_indexes):
+            selected = indexes[turn_indexes == turn_index]
+            collection = projection.project_geometry(shapely.GeometryCollection(list(self._shapes[selected])))
+            candidates.update(zip(selected, shapely.get_parts(collection), strict=True))
+        return [(self._names[index], candidates[index]) for index in sorted(candidates)]
 
 
 def exclude_hazards(hits: Sequence[HazardHit], excluded: Sequence[HazardHit]) -> list[HazardHit]:
@@ -109,9 +111,14 @@ def _locate_hazards(
     reach: BaseGeometry, hazards: Sequence[tuple[str, BaseGeometry]], projection: LocalProjection
 ) -> list[HazardHit]:
     shapely.prepare(reach)
-    overlaps = ((name, reach.intersection(shape)) for name, shape in hazards if reach.intersects(shape))
+    shapes = np.array([shape for _, shape in hazards], dtype=object)
+    indexes = np.flatnonzero(shapely.intersects(reach, shapes))
+    overlaps = shapes[indexes]
+    is_cut = ~shapely.covers(reach, overlaps)  # An intersection costs far more than this test.
+    overlaps[is_cut] = shapely.intersection(reach, overlaps[is_cut])
+    points, point_indexes = shapely.get_coordinates(shapely.point_on_surface(overlaps), return_index=True)
+    degrees = shapely.get_coordinates(projection.unproject_geometry(shapely.MultiPoint(points)))
     return [
-        HazardHit(name, projection.unproject_point(overlap.representative_point()))
-        for name, overlap in overlaps
-        if not overlap.is_empty
+        HazardHit(hazards[index][0], (round(wrap_longitude(longitude), 6), round(latitude, 6)))
+        for index, (longitude, latitude) in zip(indexes[point_indexes], degrees.tolist(), strict=True)
     ]

@@ -23,9 +23,11 @@ from cuesta.geometry.projection import (
 )
 from cuesta.protocol.fence import (
     GRID_UNITS_PER_DEGREE,
+    HALF_TURN,
     MAX_CORNERS,
     MIN_RING_CORNERS,
     Fence,
+    Point,
     Ring,
     snap_point,
     subtract_points,
@@ -137,6 +139,16 @@ def build_fence_polygon(fence: Fence) -> Polygon:
     """Return a fence other than NO_FENCE as a polygon in degrees with continuous longitudes."""
     shell, *holes = (ring / GRID_UNITS_PER_DEGREE for ring in _unwrap_rings(fence.rings))
     return Polygon(shell, holes)
+
+
+def list_containments(fence: Fence, points: Sequence[Point]) -> list[bool]:
+    """Return whether each of `points` is in `fence`. For a herd, this is faster than `Fence.contains`."""
+    if not (fence.rings and points):
+        return [False] * len(points)
+    shell, *holes = _unwrap_rings(fence.rings)
+    longitudes, latitudes = np.array(points).T
+    longitudes = (longitudes - shell[0, 0] + HALF_TURN) % (2 * HALF_TURN) - HALF_TURN + shell[0, 0]
+    return list(map(bool, np.ravel(shapely.intersects_xy(Polygon(shell, holes), longitudes, latitudes))))
 
 
 @lru_cache(4096)

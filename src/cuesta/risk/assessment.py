@@ -46,7 +46,7 @@ def assess_features(
     return [
         finding
         for finding in assess_plans(plans, ranch_map, circumstances)
-        if finding.risk.hazard_name or dict(finding.risk.details).get("paddock_id") in paddock_ids
+        if finding.risk.hazards or dict(finding.risk.details).get("paddock_id") in paddock_ids
     ]
 
 

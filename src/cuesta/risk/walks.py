@@ -1,13 +1,13 @@
 """The risks of the way from one fence into the next."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 
 from cuesta.domain.holdings import Holding, list_open_fences_after, may_lose_handover
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.geometry.hazards import HazardHit, HazardIndex, exclude_hazards
-from cuesta.geometry.polygons import is_covered
+from cuesta.geometry.polygons import is_covered, list_containments
 from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.risk.inputs import Circumstances, MoveContent
 from cuesta.risk.warnings import Risk, Severity
@@ -22,8 +22,8 @@ _FENCES_DO_NOT_JOIN = Risk("unfenced_walk", "danger", (("reason", "fences_do_not
 _HANDOVER_OFF = Risk("unfenced_walk", "danger", (("reason", "handover_off"),))
 
 
-def list_hazard_risks(code: str, severity: Severity, hits: Iterable[HazardHit]) -> list[Risk]:
-    return [Risk(code, severity, hazard_name=name, locations=(location,)) for name, location in hits]
+def list_hazard_risks(code: str, severity: Severity, hits: Sequence[HazardHit]) -> list[Risk]:
+    return [Risk(code, severity, hazards=tuple(hits))] if hits else []
 
 
 class WalkAssessor:
@@ -69,16 +69,11 @@ class WalkAssessor:
 
     def assess_due_move(self, move: MoveContent, dev_euis: frozenset[str]) -> AffectedCollars:
         fence = move.fence
-        groups: defaultdict[tuple[Holding, tuple[Fence, ...], bool], list[str]] = defaultdict(list)
-        exclude_move = cache(lambda holding: _exclude_move(holding, fence))
-        for dev_eui in dev_euis & self._holdings.keys():
-            holding, position = exclude_move(self._holdings[dev_eui]), self._positions.get(dev_eui)
-            open_fences = list_open_fences_after(holding, fence, position, move.requests_handover)
-            groups[holding, open_fences, position is not None and fence.contains(position)].append(dev_eui)
-
         affected: defaultdict[Risk, set[str]] = defaultdict(set)
         inside: set[str] = set()
-        for (holding, open_fences, is_inside), members in groups.items():
+        for present_holding, is_inside, members in self._group_collars(dev_euis, fence):
+            holding, position = _exclude_move(present_holding, fence), self._positions.get(members[0])
+            open_fences = list_open_fences_after(holding, fence, position, move.requests_handover)
             for risk in self._find_holding_risks(holding, open_fences, move, is_inside):
                 affected[risk].update(members)
             if is_inside:
@@ -92,6 +87,29 @@ class WalkAssessor:
             risk._replace(severity="caution") if members <= inside else risk: frozenset(members)
             for risk, members in affected.items()
         }
+
+    def _group_collars(
+        self, dev_euis: frozenset[str], fence: Fence
+    ) -> Iterator[tuple[Holding, bool, list[str]]]:
+        """Group the collars that hold the same fences, and whose animals are in the same ones.
+
+        Each group has its holding, and whether its animals were last seen in `fence`.
+        """
+        by_holding: defaultdict[Holding, list[str]] = defaultdict(list)
+        for dev_eui in dev_euis & self._holdings.keys():
+            by_holding[self._holdings[dev_eui]].append(dev_eui)
+        for holding, members in by_holding.items():
+            if holding.enforced == (fence,) and not holding.unconfirmed:
+                continue  # The move is complete.
+            if unlocated := [dev_eui for dev_eui in members if dev_eui not in self._positions]:
+                yield holding, False, unlocated
+            located = [dev_eui for dev_eui in members if dev_eui in self._positions]
+            points = [self._positions[dev_eui] for dev_eui in located]
+            columns = [list_containments(each, points) for each in (fence, *holding.enforced)]
+            groups: defaultdict[tuple[bool, ...], list[str]] = defaultdict(list)
+            for dev_eui, containments in zip(located, zip(*columns, strict=True), strict=True):
+                groups[containments].append(dev_eui)
+            yield from ((holding, containments[0], group) for containments, group in groups.items())
 
     def _find_holding_risks(
         self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent, is_inside: bool

@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import chain
 from typing import Any, Literal, NamedTuple, get_args
 
 from msgspec import Struct, structs
 
+from cuesta.geometry.hazards import HazardHit
 from cuesta.geometry.projection import Position
 from cuesta.geometry.warnings import join_items
 
@@ -85,7 +87,7 @@ class Risk(NamedTuple):
     code: str
     severity: Severity
     details: tuple[tuple[str, Any], ...] = ()  # Risks with different details get separate warnings.
-    hazard_name: str | None = None
+    hazards: tuple[HazardHit, ...] = ()
     locations: tuple[Position, ...] = ()
 
 
@@ -154,8 +156,9 @@ def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
         {each.move for each in findings if each.move}, key=lambda move: (_get_time(move), move.key)
     )
     dev_euis = sorted(frozenset().union(*{each.dev_euis for each in findings if not each.is_whole_herd}))
-    locations = dict.fromkeys(location for each in findings for location in each.risk.locations)
-    names = list(dict.fromkeys(each.risk.hazard_name for each in findings if each.risk.hazard_name))
+    hazard_locations = dict(chain.from_iterable(each.risk.hazards for each in findings))
+    names = list(hazard_locations)
+    locations = dict.fromkeys(chain(hazard_locations.values(), *(each.risk.locations for each in findings)))
     parameters = dict(risk.details)
     if count := len(moves if risk.code in _MOVE_COUNT_CODES else dev_euis):
         parameters["count"] = count

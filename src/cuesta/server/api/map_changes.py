@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import cache
 from typing import NamedTuple
 
 import msgspec
@@ -66,11 +67,13 @@ def _convert_records(records: Iterable[FeatureRecord]) -> list[MapFeature]:
 
 
 async def _list_conflicts(ranch: RanchSnapshot, findings: Sequence[Finding]) -> list[HazardConflict]:
-    collars: defaultdict[tuple[float, str | None, str, str], set[str]] = defaultdict(set)
+    collars: defaultdict[tuple[float, str | None, str, str], set[frozenset[str]]] = defaultdict(set)
     for risk, herd_id, move, dev_euis, _ in findings:
-        if risk.hazard_name and move:
-            collars[move.activate_at or 0, herd_id, move.edit_id, risk.hazard_name] |= dev_euis
+        if move:
+            for hazard in risk.hazards:
+                collars[move.activate_at or 0, herd_id, move.edit_id, hazard.name].add(dev_euis)
     edits = await fetch_edits(ranch, {edit_id for _, _, edit_id, _ in collars})
+    count_collars = cache(lambda groups: len(frozenset().union(*groups)))
     return [
         HazardConflict.model_validate(
             {
@@ -78,9 +81,9 @@ async def _list_conflicts(ranch: RanchSnapshot, findings: Sequence[Finding]) -> 
                 "herd_id": herd_id,
                 "activate_at": activate_at or None,
                 "has_fence": True,
-                "collar_count": len(dev_euis),
+                "collar_count": count_collars(frozenset(groups)),
                 "hazard_name": hazard_name,
             }
         )
-        for (activate_at, herd_id, edit_id, hazard_name), dev_euis in sorted(collars.items())
+        for (activate_at, herd_id, edit_id, hazard_name), groups in sorted(collars.items())
     ]

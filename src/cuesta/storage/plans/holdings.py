@@ -19,18 +19,19 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 _VERSION_LIMIT = 32
 
 _SELECT_REPORTS = f"""
-    SELECT dev_eui, longitude, latitude, active_version,
-        CASE WHEN open_count > 0 THEN least(settled_version, active_version) ELSE active_version END,
+    SELECT dev_eui, longitude, latitude, c.cohort_id, desired_version, stored_version, active_version,
+        CASE WHEN open_count > 0 THEN least(settled_version, active_version) ELSE active_version END
+            AS oldest_version,
         open_count, CASE
             -- Only a body without a handover is certain to replace a stored move that a restore has lost.
             WHEN reported_stored_version > greatest(active_version, stored_version)
                 AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version)) THEN 0
             WHEN seen_at IS NOT NULL THEN coalesce(capabilities, 0)
-        END,
+        END AS capabilities,
         (lost_version = active_version OR reported_version > active_version OR (
             reported_version = active_version AND containment = {Containment.NOT_ENTERED}
                 AND position_at = seen_at
-        )) IS NOT TRUE
+        )) IS NOT TRUE AS has_entered
     FROM collars c LEFT JOIN contacts USING (dev_eui), LATERAL (
         SELECT CASE WHEN reported_version > confirmed_version
             AND EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version))
@@ -40,7 +41,18 @@ _SELECT_REPORTS = f"""
         SELECT CASE WHEN reported_version < active_version THEN (capabilities IS NOT NULL)::integer
             ELSE coalesce(handover, 0) END AS open_count
     ) AS open
-    WHERE c.ranch_id = $1 AND dev_eui = ANY ($2)
+    WHERE c.ranch_id = $1 AND dev_eui = ANY (string_to_array($2, ','))
+"""
+
+# Collars with equal reports, receipts and periods hold the same, so one of them stands for its group.
+_SELECT_GROUPS = f"""
+    SELECT string_agg(dev_eui, ','), array_agg(longitude), array_agg(latitude),
+        active_version, oldest_version, open_count, capabilities, has_entered
+    FROM ({_SELECT_REPORTS}) AS reports
+    GROUP BY 4, 5, 6, 7, 8, cohort_id, stored_version, CASE WHEN desired_version > oldest_version THEN (
+        SELECT array_agg(concat_ws(' ', cohort_id, greatest(first_version, oldest_version), last_version))
+        FROM periods WHERE dev_eui = reports.dev_eui AND last_version >= oldest_version
+    ) END
 """
 
 # A collar that has acknowledged a stored version holds nothing that had been withdrawn by then. Collars with
@@ -103,8 +115,10 @@ async def fetch_holdings(
     Call this before writing an operation's versions, which would otherwise count as unconfirmed.
     Unless `with_plan`, the scheduled fences omit the versions that are still in a collar's schedule.
     """
-    rows = await ranch.connection.fetch(_SELECT_REPORTS, ranch.ranch_id, dev_euis) if dev_euis else []
-    reports = {row[0]: _Report._make(row[3:]) for row in rows}
+    rows = (
+        await ranch.connection.fetch(_SELECT_GROUPS, ranch.ranch_id, ",".join(dev_euis)) if dev_euis else []
+    )
+    reports = {row[0].partition(",")[0]: _Report._make(row[3:]) for row in rows}
     since_versions = {dev_eui: report.oldest_version for dev_eui, report in reports.items()}
     possible = await fetch_possible_versions(
         ranch.connection, ranch.ranch_id, since_versions, ranch.plan_time, with_plan=with_plan
@@ -112,12 +126,14 @@ async def fetch_holdings(
     numbers = {each.version for versions in set(possible.values()) for each in versions}
     numbers.update(since_versions.values(), (report.active_version for report in reports.values()))
     fences = await fetch_version_fences(ranch, numbers)
-    build_holdings = cache(lambda report, versions: _list_alternatives(report, versions, fences))
     holdings = {}
-    for dev_eui, longitude, latitude, *_ in rows:
-        position = None if longitude is None else (longitude, latitude)
-        alternatives = build_holdings(reports[dev_eui], possible.get(dev_eui, frozenset()))
-        holdings[dev_eui] = CollarHolding(_select_alternative(alternatives, position), position)
+    for (first_dev_eui, report), (members, longitudes, latitudes, *_) in zip(
+        reports.items(), rows, strict=True
+    ):
+        alternatives = _list_alternatives(report, possible.get(first_dev_eui, ()), fences)
+        for dev_eui, longitude, latitude in zip(members.split(","), longitudes, latitudes, strict=True):
+            position = None if longitude is None else (longitude, latitude)
+            holdings[dev_eui] = CollarHolding(_select_alternative(alternatives, position), position)
     return holdings
 
 
