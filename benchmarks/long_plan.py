@@ -112,7 +112,7 @@ async def measure_other_operations(ranch):
         "release": ranch.release_ranch,
         "undo the release": ranch.undo_release,
         "prove an animal": lambda: ranch.export_proof(ProofSubject(animal_id="es7")),
-        "prove the herd": lambda: ranch.export_proof(ProofSubject(herd_id=HERD_ID)),
+        "prove an edit": lambda: ranch.export_proof(ProofSubject(edit_id=plan.current_edit.id)),
     }
     for name, operate in operations.items():
         with measure_time(name):

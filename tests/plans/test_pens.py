@@ -90,7 +90,10 @@ async def test_an_undo_does_not_give_a_replacement_the_pen_of_its_former_animal(
     assert await farmer.deliver() == ["A", "A"]
 
 
-async def test_pens_do_not_copy_a_long_plan(farmer, collars):
+@pytest.mark.parametrize(("budget", "horizon"), [(2048, 32), (1, 4)])
+async def test_pens_do_not_copy_a_long_plan(farmer, collars, monkeypatch, budget, horizon):
+    monkeypatch.setattr("cuesta.domain.schedules._OWN_VERSION_BUDGET", budget, raising=False)
+
     async def count_rows(table):
         return len(
             await farmer.ranch.database.fetch(f"SELECT FROM {table} WHERE ranch_id = $1", farmer.ranch.id)
@@ -109,11 +112,11 @@ async def test_pens_do_not_copy_a_long_plan(farmer, collars):
     row_count = await count_rows("versions")
     for day, dev_eui in zip((0.3, 0.6), penned, strict=True):
         await farmer.move("Pen", [dev_eui], until=farmer.get_time(day).isoformat())
-    assert await count_rows("versions") <= row_count + 2 * 33
+    assert await count_rows("versions") <= row_count + 2 * (horizon + 1)
     last_move = (await farmer.get("/herds/heifers/plan"))["moves"][-1]
     assert (last_move["progress"]["pending"], last_move["versions"]) == (5, [last_move["version"]])
 
-    for day in range(1, 35):
+    for day in range(1, horizon + 3):
         farmer.set_day(day)
         assert await farmer.deliver(round_count=1) == [get_paddock(day)] * 5
         await farmer.ranch.check_rollouts()

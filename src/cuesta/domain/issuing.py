@@ -5,7 +5,7 @@ else can withdraw one. So a collar keeps the versions of the steps before the fi
 new ones from there on. The version that is due is always the highest one whose time has come.
 
 A collar that was penned or joined its herd late cannot share the herd's lower versions. It gets its own only
-for the next `MOVE_HORIZON` moves, and one more whenever a move becomes due. All such collars of a herd share
+for the next moves of the plan, and one more whenever a move becomes due. All such collars of a herd share
 those further versions, so they end up in one cohort (journal/pens-and-long-plans.md).
 """
 
@@ -15,7 +15,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple
 
-from cuesta.domain.schedules import MOVE_HORIZON, OVERTAKEN_MOVE_KEY, Schedule
+from cuesta.domain.schedules import OVERTAKEN_MOVE_KEY, Schedule, compute_horizon
 from cuesta.domain.state import Cohort, EditDraft, Herd, NewEdit, PlanState
 from cuesta.domain.timelines import Step, Timeline, count_own_steps, list_live_keys
 
@@ -234,12 +234,14 @@ def _limit_to_horizon(parts: Sequence[_Part]) -> None:
     for part in parts:
         if not part.cohort.individual_moves:
             follower_counts[part.merge_key] += len(part.cohort.dev_euis)
+    part_counts = Counter(part.cohort.herd_key for part in parts)
     main_keys = {key[0]: key for key, _ in reversed(follower_counts.most_common())}
     for part in parts:
-        if len(part.steps) > MOVE_HORIZON + 1 and part.merge_key != main_keys.get(part.cohort.herd_key):
+        step_count = 1 + compute_horizon(part_counts[part.cohort.herd_key])
+        if len(part.steps) > step_count and part.merge_key != main_keys.get(part.cohort.herd_key):
             # A further version is needed to replace those that the part has not kept.
             needed_count = len(part.versions) + (len(part.versions) < len(part.cohort.schedule.versions))
-            part.steps = part.steps[: max(MOVE_HORIZON + 1, needed_count, count_own_steps(part.steps))]
+            part.steps = part.steps[: max(step_count, needed_count, count_own_steps(part.steps))]
 
 
 def _merge_parts(

@@ -6,8 +6,11 @@ from typing import NamedTuple
 # How far a version may be above the ceiling to which a restore advances: a year of daily moves for 50 herds.
 VERSION_BURST = 20_000
 
-# A schedule has at least this many pending moves, unless the plan has fewer. A collar stores at most 31.
-MOVE_HORIZON = 32
+MOVE_HORIZON = 32  # More pending moves than a collar stores.
+MIN_MOVE_HORIZON = 4
+# The cohorts of a herd that cannot share its versions have about this many in all, which bounds the work of
+# an operation. Up to 64 cohorts have the full horizon.
+_OWN_VERSION_BUDGET = 2048
 
 _UNKNOWN_MOVE_KEY = -1
 OVERTAKEN_MOVE_KEY = -2  # The collar holds a higher version of another database, so it can share no version.
@@ -32,6 +35,11 @@ class Schedule(NamedTuple):
         """Return the schedule whose first step is the one that is due at `now`."""
         index = sum(is_due(starts_at, now) for starts_at in self.start_times[1:])
         return Schedule(self.versions[index:], self.start_times[index:], self.move_keys[index:])
+
+
+def compute_horizon(cohort_count: int) -> int:
+    """Return the number of pending moves for which each of a herd's cohorts gets versions of its own."""
+    return min(max(_OWN_VERSION_BUDGET // cohort_count, MIN_MOVE_HORIZON), MOVE_HORIZON)
 
 
 def invalidate_versions(schedule: Schedule, floor: int) -> Schedule:

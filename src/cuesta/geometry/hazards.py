@@ -10,7 +10,7 @@ from shapely import Polygon
 from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.polygons import build_fence_polygon
-from cuesta.geometry.projection import LocalProjection, Position, unwrap_longitudes
+from cuesta.geometry.projection import LocalProjection, Position, unwrap_longitudes, wrap_longitude
 from cuesta.protocol.fence import Fence
 
 HAZARD_MARGIN_M = 5  # About a collar's position error.

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from cuesta.domain.schedules import MOVE_HORIZON, Schedule
+from cuesta.domain.schedules import MIN_MOVE_HORIZON, Schedule
 from cuesta.storage.connection.database import Connection
 
 OVERDUE_AFTER_S = 3600  # Farmers plan on an hour for a rollout.
@@ -25,19 +25,27 @@ _SET_NEXT_DUE_TIME = """
 async def activate_due_moves(
     connection: Connection, ranch_id: str, plan_time: float, revision: int
 ) -> set[str]:
-    """Return the keys of the herds in which a schedule has become shorter than the horizon.
+    """Return the keys of the herds in which a schedule can need versions for further moves.
 
     Call this with the ranch's lock, before locking any collar.
     """
-    query = "SELECT cohort_id, herd_key, versions, start_times, move_keys FROM cohorts WHERE ranch_id = $1"
+    query = """
+        WITH plans AS MATERIALIZED (
+            SELECT herd_key, coalesce((moves -> -1 ->> 'starts_at')::float8, 0) AS last_move_at
+            FROM herds WHERE ranch_id = $1
+        )
+        SELECT cohort_id, herd_key, versions, start_times, move_keys, last_move_at
+        FROM cohorts JOIN plans USING (herd_key) WHERE ranch_id = $1
+    """
     updates, due_versions, herd_keys = [], [], set()
-    for cohort_id, herd_key, versions, start_times, move_keys in await connection.fetch(query, ranch_id):
+    rows = await connection.fetch(query, ranch_id)
+    for cohort_id, herd_key, versions, start_times, move_keys, last_move_at in rows:
         schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
         if schedule.versions[0] != versions[0]:
             updates.append((cohort_id, herd_key, revision, *schedule))
             due_versions += [version for version in versions[1:] if version <= schedule.versions[0]]
-        if len(schedule.versions) <= MOVE_HORIZON < len(versions):
-            herd_keys.add(herd_key)
+            if len(versions) > MIN_MOVE_HORIZON and start_times[-1] < last_move_at:
+                herd_keys.add(herd_key)
     if updates:
         # All of them, because the transaction may go on to lock others, which must not be out of order.
         await connection.execute(
