@@ -41,6 +41,10 @@ class FaultInjector:
         self._offline_gateway_ids: set[str] = set()
         self._network_server_fault_count = 0
 
+    @property
+    def has_cluster_faults(self) -> bool:
+        return bool(self._cluster_faults)
+
     async def inject_fault(self, fault: Fault) -> _Recovery:
         """Apply `fault` to one target, and return the function that reverts it."""
         if fault.target == "network_server":

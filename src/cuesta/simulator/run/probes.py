@@ -61,13 +61,20 @@ class Probes:
         self.temporary_fault_count = 0  # Faults whose targets are still to return.
         self._scenario = scenario
         self._ranches: list[_ProbeRanch] = []
+        self._candidate_numbers = iter(range(_MAX_CANDIDATE_COUNT))
         self._ticks = itertools.count()
         self._unanswered_uplinks: dict[str, tuple[SuccessLog, float]] = {}  # By DevEUI, with the start time.
 
     async def create_ranches(self, client: CuestaClient) -> None:
-        """Create ranches until every node owns one."""
-        owners = set()
-        for number in range(_MAX_CANDIDATE_COUNT):
+        """Create ranches until every node owns one. The backend can move them, so call it before each fault."""
+        owners = {
+            owner
+            for each in self._ranches
+            if (owner := (await client.select_ranch(each.ranch_id).get_ranch()).owner)
+        }
+        for number in self._candidate_numbers:
+            if len(owners) == self._scenario.backend.node_count:
+                return
             ranch_id = f"probe-{number}"
             ranch = client.select_ranch(ranch_id)
             await ranch.put_ranch(RanchRequest(name=ranch_id, queue_limit=2 * _PENDING_COLLAR_COUNT))
@@ -83,8 +90,6 @@ class Probes:
             )
             await ranch.save_edit(EditRequest(herd_id="delivery", geometry=_FENCE))
             self._ranches.append(_ProbeRanch(ranch_id, pending))
-            if len(owners) == self._scenario.backend.node_count:
-                return
         raise SimulationError(f"only nodes {sorted(owners)} own any of {_MAX_CANDIDATE_COUNT} probe ranches")
 
     def update_queue(self, request: QueueRequest) -> QueueResponse:

@@ -69,6 +69,9 @@ class Timeline:
 
     async def _run_overlapping_steps(self, pending: deque[_Step]) -> None:
         """Remove and run the first pending step, and each one that is due before all have recovered."""
+        if not self.injector.has_cluster_faults:
+            async with self.access.create_client() as client:
+                await self.probes.create_ranches(client)
         runs = []
         async with asyncio.TaskGroup() as tasks:
             probing = tasks.create_task(self.probes.send_probes(self.access))
