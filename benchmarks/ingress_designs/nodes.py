@@ -1,5 +1,6 @@
 """A node for each design, with the real transport and parser, and a busy loop for a reconciler."""
 
+import asyncio
 import os
 import sys
 import time
@@ -42,11 +43,12 @@ def adjust_pace(loop):
 class ProxiedNode:
     """An application for Granian. The proxy cannot read a report, so the node classifies and sheds."""
 
-    def __rsgi_init__(self, loop):
-        self._loop = loop
-        adjust_pace(loop)
+    _loop = None
 
     async def __rsgi__(self, scope, protocol):
+        if self._loop is None:
+            self._loop = asyncio.get_running_loop()
+            adjust_pace(self._loop)
         event = parse_webhook(await protocol.read(), b"", b"")
         priority, _ = classifier.classify_event(event)
         response = self._loop.create_future()

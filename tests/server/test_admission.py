@@ -62,8 +62,13 @@ def test_the_timeout_is_short_only_while_webhooks_are_shed():
 
 async def test_other_tasks_go_ahead_of_queued_webhooks():
     handled = []
-    admission = Admission(handled.extend, OutcomeCounts(), 0.0)
-    webhooks = add_webhooks(admission, 2000)
+
+    def handle_slowly(batch):
+        time.sleep(overload.MAX_BATCH_TIME_S)
+        handled.extend(batch)
+
+    admission = Admission(handle_slowly, OutcomeCounts(), 0.0)
+    webhooks = add_webhooks(admission, 200)
     for _ in range(5):  # The database round trips of an edit.
         await asyncio.sleep(0)
     assert 0 < len(handled) <= 5 * overload.MAX_BATCH_SIZE

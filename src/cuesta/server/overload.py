@@ -23,11 +23,11 @@ WEBHOOK_BUDGET_S = 5.0
 HEARTBEAT_INTERVAL_S = 0.1 * WEBHOOK_BUDGET_S
 SILENCE_TIMEOUT_S = 0.4 * WEBHOOK_BUDGET_S
 CATCH_UP_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
-COMMIT_TIMEOUT_S = 0.3 * WEBHOOK_BUDGET_S
-RESPONSE_TIMEOUT_S = SILENCE_TIMEOUT_S + CATCH_UP_TIMEOUT_S + COMMIT_TIMEOUT_S
+WRITE_ALLOWANCE_S = 0.3 * WEBHOOK_BUDGET_S  # For an enqueue. A commit also gets the time that is left.
+RESPONSE_TIMEOUT_S = SILENCE_TIMEOUT_S + CATCH_UP_TIMEOUT_S + WRITE_ALLOWANCE_S
 LOOKUP_TIMEOUT_S = CATCH_UP_TIMEOUT_S / 2  # For the database, and again for the peers.
 # A receipt or an escape stays in a queue for as long as it could still be committed in time.
-DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - COMMIT_TIMEOUT_S
+DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
 # Other webhooks wait out a burst. Once that was not enough, a long queue would only make every fragment late,
 # so the short timeout applies until nothing has been shed for a heartbeat interval.
 QUEUE_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
@@ -39,7 +39,9 @@ MAX_QUEUE_LENGTH = 8192  # Of each queue. A further webhook displaces one of a l
 # The webhooks that one connection may have waiting in a node. The node varies it between these limits, so
 # that its queue holds at most a tick's work and the excess waits in the ingress.
 MIN_CREDIT, MAX_CREDIT = 16, 512
-MAX_BATCH_SIZE = 32  # Per iteration of a node's event loop, which delays all its other work by about 3 ms.
+# A node handles batches for this long per iteration of its event loop, which delays each database round trip.
+MAX_BATCH_TIME_S = 0.002
+MAX_BATCH_SIZE = 8
 # Only a flood or a replay has this many in progress. The limit keeps one ranch from filling the commit queue.
 MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.

@@ -1,7 +1,7 @@
 """Paces the webhooks of one node: how many its senders may send, how often, and when they are handled.
 
-One batch is handled per iteration of the event loop, so heartbeats, commits and API requests never wait
-behind the queue.
+Webhooks get a few milliseconds per iteration of the event loop, so heartbeats, commits and API requests never
+wait behind the queue.
 """
 
 import asyncio
@@ -44,7 +44,7 @@ class Admission:
         self.queue.add_webhook(webhook)
         if not self._is_batch_scheduled:
             self._is_batch_scheduled = True
-            asyncio.get_running_loop().call_soon(self._run_batch)
+            asyncio.get_running_loop().call_soon(self._run_batches)
 
     def adjust_pace(self) -> None:
         """Call once per tick."""
@@ -61,16 +61,19 @@ class Admission:
             self.batch_interval_s = min(interval_s, self._max_batch_interval_s)
             self._window_count, self._window_started_at = 0, now
 
-    def _run_batch(self) -> None:
-        batch = self.queue.take_webhooks(overload.MAX_BATCH_SIZE)
-        self._handled_count += len(batch)
+    def _run_batches(self) -> None:
+        deadline = time.monotonic() + overload.MAX_BATCH_TIME_S
+        while batch := self.queue.take_webhooks(overload.MAX_BATCH_SIZE):
+            self._handled_count += len(batch)
+            for webhook in batch:
+                webhook.return_credit()
+            self._handle_batch(batch)
+            if time.monotonic() > deadline:
+                break
         self._min_queue_length = min(self._min_queue_length, self.queue.length)
         self._is_batch_scheduled = self.queue.length > 0
         if self._is_batch_scheduled:
-            asyncio.get_running_loop().call_soon(self._run_batch)
-        for webhook in batch:
-            webhook.return_credit()
-        self._handle_batch(batch)
+            asyncio.get_running_loop().call_soon(self._run_batches)
 
     def _shed_webhook(self, webhook: Webhook) -> None:
         webhook.return_credit()

@@ -6,8 +6,15 @@ from http import HTTPStatus
 from typing import Any, Literal
 
 from cuesta.server.http.asgi import HttpError
-from cuesta.server.overload import COMMIT_TIMEOUT_S, TICK_INTERVAL_S
+from cuesta.server.overload import (
+    HEARTBEAT_INTERVAL_S,
+    RESPONSE_TIMEOUT_S,
+    TICK_INTERVAL_S,
+    WRITE_ALLOWANCE_S,
+)
 from cuesta.server.ranches.registry import LoadedRanch
+
+_COMMIT_TIMEOUT_S = RESPONSE_TIMEOUT_S - HEARTBEAT_INTERVAL_S  # The node then still names the cause.
 
 Outcome = Literal["handled", "forwarded", "unknown_collar"]
 
@@ -20,13 +27,13 @@ def build_store_error(consequence: str) -> HttpError:
 class PendingOutcome:
     """Succeeds only if all `commits` do. A queue update continues after the timeout, and cannot fail it."""
 
-    __slots__ = ("_awaits_update", "_commits", "_ranch", "deadline", "future")
+    __slots__ = ("_awaits_update", "_commits", "_ranch", "future", "started_at")
 
     def __init__(
         self, ranch: LoadedRanch, commits: list[asyncio.Future[Any]], awaits_update: bool, started_at: float
     ) -> None:
         self.future: asyncio.Future[Outcome] = asyncio.Future()
-        self.deadline = started_at + COMMIT_TIMEOUT_S
+        self.started_at = started_at
         self._ranch, self._commits = ranch, commits
         self._awaits_update = awaits_update
         ranch.waiting_webhook_count += 1
@@ -63,7 +70,9 @@ class Deadlines:
     def _expire_outcomes(self) -> None:
         outcomes, self._outcomes, now = self._outcomes, [], time.monotonic()
         for outcome in outcomes:
-            if outcome.deadline <= now:
+            if now >= outcome.started_at + WRITE_ALLOWANCE_S:
+                outcome.stop_awaiting_update()
+            if now >= outcome.started_at + _COMMIT_TIMEOUT_S:
                 outcome.resolve()
             elif not outcome.future.done():
                 self.add_outcome(outcome)

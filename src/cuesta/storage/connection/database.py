@@ -206,7 +206,10 @@ async def _begin(
     lock: AbstractAsyncContextManager[None] | None,
     settings: Sequence[str] = (),
 ) -> AsyncIterator[Connection]:
-    """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier."""
+    """Begin a transaction that the caller commits. A `RequestError` propagates only after a barrier.
+
+    A lock timeout keeps its connection. Such timeouts multiply under load, when a new one costs most.
+    """
     deadline = compute_queue_deadline(timeout_s)
     async with lock or nullcontext(), primary.acquire(deadline) as connection:
         statements = [f"BEGIN ISOLATION LEVEL {isolation}", *settings]
@@ -218,10 +221,11 @@ async def _begin(
         await connection.execute("; ".join(statements))
         try:
             yield connection
-        except RequestError as error:
+        except (RequestError, asyncpg.LockNotAvailableError) as error:
             refusal = error
             await connection.execute("ROLLBACK")
         else:
             return
-    await primary.wait_for_replication()
+    if isinstance(refusal, RequestError):
+        await primary.wait_for_replication()
     raise refusal
