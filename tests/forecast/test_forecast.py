@@ -40,6 +40,24 @@ def test_forecast_matches_the_next_dawn_and_its_remedies_help(monkeypatch):
     assert predict_cell(forecast, [rotating])[0].p99_s < 0.7 * predicted.p99_s
 
 
+def test_forecast_uses_groups_only_where_the_real_collars_hear_them(monkeypatch):
+    monkeypatch.setattr("cuesta.forecast.prediction._MAX_RUN_COUNT", 1)
+    scenario = load_small_scenario(
+        "fleet.collar_count=60", "edits.start_s=3600", "edits.herd_fraction=1", "collar.group_fraction=1"
+    )
+    (layout,) = build_layout(scenario)
+    ranches, result = observe_and_deliver(scenario, layout, plan_edits(scenario))
+    forecast = build_input(scenario, [layout], [ranches], deadline_s=7200)
+    actual_s = build_report(scenario, [result], wall_time_s=0, settings={}).latency_s.p99
+    # The last collar of so small a herd differs between runs by up to one report interval.
+    assert predict_cell(forecast, ranches)[0].p99_s == pytest.approx(actual_s, abs=330)
+
+    (herd,) = ranches[0].herds
+    observations = [replace(each, has_heard_group=False) for each in herd.observations]
+    ungrouped = replace(ranches[0], herds=[replace(herd, observations=observations)])
+    assert predict_cell(forecast, [ungrouped])[0].p99_s > 2 * actual_s
+
+
 def test_collisions_that_the_simulation_explains_are_not_counted_as_link_loss():
     collisions = LinkCounts(heard_count=700, lost_count=300, burst_count=210)
     assert estimate_loss(RadioSettings(), collisions, collisions).frame_loss_probability == 0

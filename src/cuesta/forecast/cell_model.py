@@ -7,13 +7,14 @@ and do not depend on position.
 from collections.abc import Sequence
 from dataclasses import replace as replace_fields
 from itertools import count
-from statistics import median_low
+from statistics import fmean, median_low
 
 from msgspec.structs import replace
 from shapely import Polygon
 
 from cuesta.forecast import link_model
 from cuesta.forecast.inputs import ForecastInput, ObservedGateway, ObservedHerd, ObservedRanch
+from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Fence, Point, convert_to_degrees
 from cuesta.protocol.flash import Flash
@@ -30,6 +31,8 @@ from cuesta.simulator.world.randomness import create_stream
 MAX_LATENCY_S = 12 * 3600.0
 
 _WARM_UP_S = 330.0  # The reconciler first hears every collar.
+_FORMATION_S = 700.0  # The reconciler has formed its groups by then.
+_GROUP_WARM_UP_S = 2000.0  # Their members have also reported that they hear group frames.
 _CALIBRATION_S = 1000.0
 _OUT_OF_RANGE_DB = 200.0
 _KEY = bytes(16)
@@ -47,6 +50,8 @@ class CellModel:
             if herd.observations
         }
         observations = [observation for herd in self.herds.values() for observation in herd.observations]
+        self._has_groups = any(each.has_heard_group for each in observations)
+        self._warm_up_s = _GROUP_WARM_UP_S if self._has_groups else _WARM_UP_S
         gateway_ids = sorted({gateway_id for each in observations for gateway_id in each.signals_dbm})
         self._gateways = {each: forecast.gateways.get(each, ObservedGateway()) for each in gateway_ids}
         learned_limits = [each.learned_downlink_limit for each in self._gateways.values()]
@@ -82,7 +87,9 @@ class CellModel:
         for (ranch_id, herd_id), herd in self.herds.items():
             if move := herd.move:
                 start_s = start_times_s.pop() if move.start_s is None else move.start_s
-                moves.append((_WARM_UP_S + start_s, ranch_id, herd_id, move.fence or _draw_fence(herd, seed)))
+                moves.append(
+                    (self._warm_up_s + start_s, ranch_id, herd_id, move.fence or _draw_fence(herd, seed))
+                )
         end_s = max(move[0] for move in moves) + MAX_LATENCY_S
         edits = {
             PlannedEdit(
@@ -129,7 +136,7 @@ class CellModel:
         # A cell runs only while it has an edit to deliver, so it gets one that is never saved.
         edit = PlannedEdit(0, 0, *next(iter(self.herds)), MAX_LATENCY_S, (), False, None, False)
         run = self._create_run(replace(self._radio, frame_loss_probability=0), 0, [edit], None)
-        run.advance(_CALIBRATION_S)
+        run.advance(run.cell.time_s + _CALIBRATION_S)
         return sum_counts(reconciler.link_survey.counts for reconciler in run.reconcilers.values())
 
     def _create_run(
@@ -148,7 +155,12 @@ class CellModel:
             radio=replace(radio, path_loss_1km_db=0, path_loss_exponent=0),
             network_server=server,
         )
-        return CellRun(scenario, self._build_layout(scenario, new_gateway), edits, settings)
+        layout = self._build_layout(scenario, new_gateway)
+        run = CellRun(scenario, layout, edits, settings)
+        if self._has_groups:
+            run.advance(_FORMATION_S)
+            _install_memberships(run, layout)
+        return run
 
     def _build_layout(self, scenario: Scenario, new_gateway: Point | None) -> CellLayout:
         serials = count()
@@ -161,7 +173,7 @@ class CellModel:
             if new_gateway:
                 losses_db.append(self.predict_loss_db(herd, new_gateway))
             collars = []
-            for capabilities in herd.capabilities:
+            for capabilities in _list_effective_capabilities(herd):
                 firmware = Collar(f"{next(serials):016X}", _KEY, capabilities)
                 firmware.flash = Flash(library=herd.held_fences[: firmware.capabilities.library_size])
                 # A stream of its own keeps a collar's other links the same beside a new gateway.
@@ -186,6 +198,29 @@ class CellModel:
             for index in range(len(self._gateways) + bool(new_gateway))
         )
         return CellLayout(0, Projection.from_degrees(*_ORIGIN), list(ranches.values()))
+
+
+def _list_effective_capabilities(herd: ObservedHerd) -> list[Capabilities | None]:
+    """Leave the groups capability to only as many collars as hear group frames in the real herd."""
+    member_count = round(len(herd.capabilities) * fmean(each.has_heard_group for each in herd.observations))
+    capable_indices = [index for index, each in enumerate(herd.capabilities) if each and each.groups]
+    excess_indices = set(capable_indices[member_count:])
+    return [
+        replace(each, groups=False) if each and index in excess_indices else each
+        for index, each in enumerate(herd.capabilities)
+    ]
+
+
+def _install_memberships(run: CellRun, layout: CellLayout) -> None:
+    """The real collars are members already, so their copies do not wait for set-ups over the radio."""
+    for ranch in layout.ranches:
+        members = run.reconcilers[ranch.ranch_id].groups.roster.members
+        for herd in ranch.herds:
+            for collar in herd.collars:
+                if collar.firmware and (member := members.get(collar.dev_eui)):
+                    collar.firmware.flash = replace_fields(
+                        collar.firmware.flash, membership=member.membership
+                    )
 
 
 def _count_channels(ranches: Sequence[ObservedRanch]) -> int:

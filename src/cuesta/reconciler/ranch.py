@@ -73,7 +73,9 @@ class RanchReconciler:
         self._server_events = ServerEvents(settings, gateways, self.downlinks)
         self._dispatcher = Dispatcher(settings, gateways, self.downlinks)
         self.groups = GroupCoordinator(settings, self._collars, self._dispatcher.backlog, self.group_frames)
-        self.estimator = CompletionEstimator(settings, self._dispatcher, self.link_survey, self._collars)
+        self.estimator = CompletionEstimator(
+            settings, self._dispatcher, self.groups, self.link_survey, self._collars
+        )
         self.other_downlinks = (
             OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
         )

@@ -5,6 +5,7 @@ from math import inf
 
 from cuesta.reconciler.estimates.model import CellSummary, Estimate, QueuedVersion, estimate_versions
 from cuesta.reconciler.estimates.workload import summarize_deliveries
+from cuesta.reconciler.groups.coordinator import GroupCoordinator
 from cuesta.reconciler.links.survey import LinkSurvey, sum_counts
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
@@ -18,13 +19,19 @@ _UNRESPONSIVE_NOTICE_S = 12 * 3600.0  # How long before its time a move that suc
 
 class CompletionEstimator:
     def __init__(
-        self, settings: DeliverySettings, dispatcher: Dispatcher, survey: LinkSurvey, collars: Sized
+        self,
+        settings: DeliverySettings,
+        dispatcher: Dispatcher,
+        groups: GroupCoordinator,
+        survey: LinkSurvey,
+        collars: Sized,
     ) -> None:
         self._settings = settings
         self._dispatcher = dispatcher
+        self._groups = groups
         self._survey = survey
         self._collars = collars
-        self._versions: dict[int, QueuedVersion | None] = {}
+        self._versions: dict[int, list[QueuedVersion]] = {}
         self._estimates: dict[int, Estimate] = {}
         self._computed_at = -inf
         dispatcher.gateways.table.estimators[id(dispatcher.gateways)] = self
@@ -40,14 +47,14 @@ class CompletionEstimator:
     def estimate_proposal(self, sample: Sequence[Delivery], collar_count: int, now: float) -> Estimate | None:
         """Estimate an edit that is not saved. It replaces the deliveries in progress to its collars."""
         proposal = self._describe_deliveries(sample, collar_count, collar_count, now)
-        if proposal is None or not collar_count:
+        if not proposal:
             return None
         replaced = [self._dispatcher.backlog.by_collar.get(each.collar.record.dev_eui) for each in sample]
         replaced_versions = [delivery.assignment.version for delivery in replaced if delivery]
         versions = {
-            version: queued
-            for version, queued in self._describe_versions(now).items()
-            if queued.workload.collar_count / 2
+            version: parts
+            for version, parts in self._describe_versions(now).items()
+            if sum(part.workload.collar_count for part in parts) / 2
             > collar_count * replaced_versions.count(version) / len(sample)
         }
         return self._serve_versions(versions | {0: proposal}, now)[0]
@@ -64,18 +71,21 @@ class CompletionEstimator:
                     versions.append(version)
         return versions
 
-    def _serve_versions(self, versions: dict[int, QueuedVersion], now: float) -> dict[int, Estimate]:
+    def _serve_versions(self, versions: dict[int, list[QueuedVersion]], now: float) -> dict[int, Estimate]:
         gateways = self._dispatcher.gateways
         neighbours = [
             other
             for other in gateways.table.estimators.values()
             if other is not self and not gateways.keys().isdisjoint(other._dispatcher.gateways)
         ]
-        entries: list[tuple[int | None, QueuedVersion]] = list(versions.items())
-        entries += [
-            (None, queued) for other in neighbours for queued in other._describe_versions(now).values()
+        entries: list[tuple[int | None, QueuedVersion]] = [
+            (version, part) for version, parts in versions.items() for part in parts
         ]
-        entries.sort(key=lambda entry: (not entry[1].is_urgent, entry[1].queued_at))
+        for other in neighbours:
+            entries += [(None, part) for parts in other._describe_versions(now).values() for part in parts]
+        entries.sort(
+            key=lambda entry: (not entry[1].burst_delays_s, not entry[1].is_urgent, entry[1].queued_at)
+        )
         ranches = [self, *neighbours]
         links = (link for each in ranches for link in each._dispatcher.gateways.values())
         cell = CellSummary(
@@ -85,11 +95,13 @@ class CompletionEstimator:
             sum_counts(each._survey.counts for each in ranches),
         )
         estimates = estimate_versions(self._settings, cell, [queued for _, queued in entries])
-        return {
-            entry[0]: each for entry, each in zip(entries, estimates, strict=True) if entry[0] is not None
-        }
+        results: dict[int, Estimate] = {}
+        for (version, _), estimate in zip(entries, estimates, strict=True):
+            if version is not None:  # A version is complete when its slower part is.
+                results[version] = Estimate._make(map(max, estimate, results.get(version, estimate)))
+        return results
 
-    def _describe_versions(self, now: float) -> dict[int, QueuedVersion]:
+    def _describe_versions(self, now: float) -> dict[int, list[QueuedVersion]]:
         backlog = self._dispatcher.backlog
         if abs(now - self._computed_at) > _CACHE_LIFETIME_S:
             self._versions, self._estimates, self._computed_at = {}, {}, now
@@ -108,15 +120,33 @@ class CompletionEstimator:
 
     def _describe_deliveries(
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float
-    ) -> QueuedVersion | None:
-        responsive = [delivery for delivery in sample if _is_responsive(delivery, now)]
-        if not (responsive and pending_count):
-            return None
-        collar_count = pending_count * len(responsive) / len(sample)
-        workload = summarize_deliveries(self._settings, self._dispatcher, responsive, collar_count)
-        assignment, queued_at = sample[0].assignment, max(delivery.queued_at for delivery in sample)
-        age_s = max(now - assignment.assigned_at, 0)
-        return QueuedVersion(assignment.urgent, queued_at, workload, total_count, age_s)
+    ) -> list[QueuedVersion]:
+        """Describe the responsive collars that unicast serves, and those that group frames serve."""
+        unicast_sample, group_sample, burst_delays_s, addresses = [], [], [], set()
+        for delivery in sample:
+            if not (pending_count and _is_responsive(delivery, now)):
+                continue
+            if next_burst := self._groups.find_next_burst(delivery, now):
+                group, uplink_at = next_burst
+                group_sample.append(delivery)
+                burst_delays_s.append(uplink_at - now)
+                addresses.add(group.address)
+            else:
+                unicast_sample.append(delivery)
+
+        def describe_part(deliveries: list[Delivery]) -> QueuedVersion:
+            collar_count = pending_count * len(deliveries) / len(sample)
+            workload = summarize_deliveries(self._settings, self._dispatcher, deliveries, collar_count)
+            assignment, queued_at = sample[0].assignment, max(delivery.queued_at for delivery in sample)
+            age_s = max(now - assignment.assigned_at, 0)
+            return QueuedVersion(assignment.urgent, queued_at, workload, total_count, age_s)
+
+        parts = [describe_part(unicast_sample)] if unicast_sample else []
+        if group_sample:
+            part = describe_part(group_sample)
+            workload = part.workload._replace(collars_per_frame=part.workload.collar_count / len(addresses))
+            parts.append(part._replace(workload=workload, burst_delays_s=tuple(burst_delays_s)))
+        return parts
 
 
 def _is_responsive(delivery: Delivery, now: float) -> bool:

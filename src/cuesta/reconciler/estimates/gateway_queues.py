@@ -47,7 +47,7 @@ class GatewayQueues:
 
     def add_workload(self, workload: Workload) -> Service:
         """Queue a version behind the earlier ones."""
-        fragment_count = workload.collar_count * workload.fragments_per_collar
+        fragment_count = workload.collar_count * workload.fragments_per_collar / workload.collars_per_frame
         if not workload.reaches:
             return self._add_unheard_workload(fragment_count)
         utilizations, rates = {}, {}

@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 from cuesta.reconciler.estimates.gateway_queues import GatewayQueues
 from cuesta.reconciler.estimates.workload import Workload
+from cuesta.reconciler.groups.completion import compute_completion_s
 from cuesta.reconciler.links.survey import LinkCounts
-from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S
+from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, TRANSFER_INTERVAL_S
 from cuesta.reconciler.settings import DeliverySettings
 
 TYPICAL_LOSS = 0.09
@@ -30,6 +31,10 @@ POLL_S = 7.5  # For each fragment, beyond its time in the queue.
 P90_QUEUE_WEIGHT = 0.93
 LAST_QUEUE_WEIGHT = 1.2
 LAST_TAIL_WEIGHT = 0.95
+GROUP_LOSS_WEIGHT = 0.3
+GROUP_CONGESTION_WEIGHT = 0.7
+GROUP_FREE_QUEUE_S = 450.0  # Group frames that their gateways can send within this time do not wait.
+GROUP_QUEUE_WEIGHT = 1.0
 RANGE_START = 0.61
 RANGE_RATIO = 2.99
 _MAX_PERSISTENCE = 0.9
@@ -47,11 +52,14 @@ class Estimate(NamedTuple):
 
 
 class QueuedVersion(NamedTuple):
+    """The collars of a version that get it by unicast, or those that get it by group frames."""
+
     is_urgent: bool
     queued_at: float
     workload: Workload
     total_count: int  # Its collars, with those that have it already.
     age_s: float
+    burst_delays_s: tuple[float, ...] = ()  # With group frames, the time until each sampled member's burst.
 
 
 class CellSummary(NamedTuple):
@@ -78,11 +86,16 @@ def estimate_versions(
     delivery_ratio = 1 - max(link_loss - congestion / (1 + congestion), 0)
     queues = GatewayQueues(settings, cell.gateway_count, congestion, delivery_ratio)
     services = [queues.add_workload(each.workload) for each in versions]
-    expected_collar_count = collars_per_gateway * _predict_edited_fraction(cell, versions)
+    expected_collar_count = collars_per_gateway * _predict_edited_fraction(
+        cell, [each for each in versions if not each.burst_delays_s]
+    )
     overtaking_share = 1 - exp(-OVERTAKING_FACTOR * congestion)
     estimates = []
     for version, service in zip(versions, services, strict=True):
         workload = version.workload
+        if version.burst_delays_s:
+            estimates.append(_estimate_group_delivery(version, service.end_s, 1 - delivery_ratio, congestion))
+            continue
         later_s = queues.get_busy_s(service.shares) - service.busy_s
         later_s += expected_collar_count * workload.fragments_per_collar / service.fragment_rate
         if version.is_urgent:  # Slots are kept free for it, which helps unless its uplinks are lost.
@@ -126,13 +139,40 @@ def _combine_waits(
 
     workload = version.workload
     polling_s = POLL_S * workload.fragments_per_collar / (1 - failure) ** RETRY_EXPONENT
-    late_fraction = min(version.total_count / 10 / workload.collar_count, 1)
+    late_fraction = _get_p90_late_fraction(version)
     p90_s = hypot(
         (P90_QUEUE_WEIGHT * queue_s + overtaking_s) * (1 - late_fraction) / 0.9,
         IDLE_INTERVAL_S * count_intervals(late_fraction) + polling_s * (late_fraction < 1),
     )
-    last_interval_count = count_intervals(1 - 0.5 ** (1 / workload.collar_count))
+    last_interval_count = count_intervals(_get_last_late_fraction(version))
     tail_s = LAST_TAIL_WEIGHT * IDLE_INTERVAL_S * last_interval_count
     last_s = max(hypot(LAST_QUEUE_WEIGHT * (queue_s + overtaking_s), tail_s + polling_s), p90_s)
+    return _build_estimate(p90_s, last_s)
+
+
+def _estimate_group_delivery(
+    version: QueuedVersion, queue_s: float, loss: float, congestion: float
+) -> Estimate:
+    """A member loses a cycle if it misses both first windows, or if its receipts collide."""
+    workload = version.workload
+    transfer_s = TRANSFER_INTERVAL_S * workload.fragments_per_collar / (1 - loss) ** RETRY_EXPONENT
+    times_s = [delay_s + transfer_s for delay_s in version.burst_delays_s]
+    cycle_failure = GROUP_LOSS_WEIGHT * loss + GROUP_CONGESTION_WEIGHT * congestion
+    backlog_s = GROUP_QUEUE_WEIGHT * max(queue_s - GROUP_FREE_QUEUE_S, 0)
+    p90_s = compute_completion_s(times_s, cycle_failure, _get_p90_late_fraction(version))
+    last_s = compute_completion_s(times_s, cycle_failure, _get_last_late_fraction(version))
+    return _build_estimate(p90_s + backlog_s, max(p90_s, last_s) + backlog_s)
+
+
+def _get_p90_late_fraction(version: QueuedVersion) -> float:
+    return min(version.total_count / 10 / version.workload.collar_count, 1)
+
+
+def _get_last_late_fraction(version: QueuedVersion) -> float:
+    """Return the share of collars that is expected to be late at the median time of the last one."""
+    return 1 - exp(log(0.5) / version.workload.collar_count)
+
+
+def _build_estimate(p90_s: float, last_s: float) -> Estimate:
     last_min_s = RANGE_START * last_s
     return Estimate(p90_s, last_s, last_min_s, last_min_s * RANGE_RATIO)

@@ -34,6 +34,7 @@ class Workload(NamedTuple):
     success_probability: float  # That a downlink of the best gateway is strong enough.
     uplink_airtime_s: float
     reaches: dict[str, GatewayReach]  # By gateway id. Empty if no collar has been heard.
+    collars_per_frame: float = 1.0
 
 
 def summarize_deliveries(

@@ -10,9 +10,12 @@ from math import inf
 from random import Random
 
 from cuesta.lorawan.regions import REGIONS
+from cuesta.protocol.bursts import ROUNDS_PER_CYCLE
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
+from cuesta.protocol.group import Group
 from cuesta.protocol.group_fragment import get_max_unicast_bytes
 from cuesta.protocol.group_records import RanchGroups, Regrouping
+from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
@@ -107,6 +110,16 @@ class GroupCoordinator:
             delivery, len(delivery.list_missing_fragments(delivery.plan.transfer))
         )
         return not transfer.needs_unicast and sender.reserve_next_window(delivery.collar, now)
+
+    def find_next_burst(self, delivery: Delivery, now: float) -> tuple[Group, float] | None:
+        """Return the group that will serve `delivery`, and the time of the member's next uplink."""
+        collar = delivery.collar
+        member = self.roster.find_joined_member(collar)
+        if not (member and member.has_heard_group(collar) and delivery.carries_moves and self.can_send(now)):
+            return None
+        round_step = 1 if collar.progress.state is TransferState.RECEIVING else ROUNDS_PER_CYCLE
+        burst = member.membership.plan_burst(round(1000 * now), round_step)
+        return member.membership.group, burst.uplink_at_ms / 1000
 
     def fill_windows(self, sender_index: int, now: float) -> None:
         """Decide the frames that are due. `sender_index` selects this node's frame counters."""

@@ -35,6 +35,7 @@ class CollarObservation(Struct, frozen=True, array_like=True, gc=False):
     frequency_hz: int
     spreading_factor: int
     signals_dbm: dict[str, float]  # Of its latest uplink, by gateway id.
+    has_heard_group: bool = False
 
 
 class RanchSurvey(Struct, frozen=True):
@@ -90,6 +91,7 @@ class LinkSurvey:
                     for reception in collar.receptions
                     if reception.rank
                 },
+                bool(collar.status and collar.status.has_heard_group),
             )
             for collar in islice(collars, 0, None, 1 + len(collars) // _MAX_OBSERVED_COLLARS)
             if collar.receptions and collar.uplink_at > now - _MAX_OBSERVATION_AGE_S
