@@ -79,7 +79,35 @@ PROTOCOL_1 = {"collar.protocol_1_fraction": 1}
 POOR_CLOCKS = {"collar.clock_error_s": 0.1, "collar.invalid_clock_fraction": 0.1}
 # From an hour before the plan's first move until an hour after its last.
 WEEK_OUTAGE = {"faults": '[{at_s=244800, duration_s=72000, action="kill", target="gateway", count=12}]'}
+WARM_UP = {"warmup_s": 7200}
+GROUPS = WARM_UP | {"collar.group_fraction": 1}
+RELEASE = {"edits.0.shape": "release", "edits.0.herd_fraction": 1, "edits.0.spread_s": 0}
+# Each of these runs with groups, and with unicast after the same warm-up.
+GROUP_COMPARISONS = {
+    **{name: (name, {}) for name in ("dawn", "storm", "field")},
+    **{f"{name}-chirpstack": (name, VARIATIONS["chirpstack-eu868"]) for name in ("dawn", "storm", "field")},
+    "us915": ("dawn", VARIATIONS["us915"]),
+    "release": ("dawn", RELEASE),
+    "no-warm-up": ("dawn", {"warmup_s": 0}),
+    "poor-clocks": ("dawn", POOR_CLOCKS),
+}
 SUITES = {
+    "groups": [
+        *(
+            Case(f"groups-{name}", scenario, GROUPS | overrides, ("default",))
+            for name, (scenario, overrides) in GROUP_COMPARISONS.items()
+        ),
+        Case("groups-half", "dawn", GROUPS | {"collar.group_fraction": 0.5}, ("default",)),
+        Case("groups-no-gps", "dawn", GROUPS | {"network_server.gateway_gps_fraction": 0}, ("default",)),
+    ],
+    "unicast": [
+        Case(f"unicast-{name}", scenario, WARM_UP | overrides, ("default",))
+        for name, (scenario, overrides) in GROUP_COMPARISONS.items()
+    ],
+    "generated-groups": [
+        Case("generated-groups", "dawn", GROUPS, ("default",)),
+        Case("generated-unicast", "dawn", WARM_UP, ("default",)),
+    ],
     "dawn": [Case("dawn", "dawn", {})],
     "field": [Case("field", "field", {})],
     "rotation": [Case("rotation", "rotation", {})],
@@ -201,8 +229,8 @@ def main():
 
     def execute_case(case, seed, policy_name):
         directory = options.output / f"{case.name}-{policy_name}-{seed}"
-        if case.name == "generated":
-            case = case._replace(overrides=generate_overrides(seed))
+        if case.name.startswith("generated"):
+            case = case._replace(overrides=generate_overrides(seed) | case.overrides)
         if options.in_process:
             simulate_in_process(pool, case, seed, POLICIES[policy_name], directory)
         else:

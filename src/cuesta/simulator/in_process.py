@@ -165,7 +165,7 @@ class CellRun:
             else:
                 is_accepted = self.cell.send_multicast_frame(write.request)
                 signal = Signal.WRITE_ACCEPTED if is_accepted else Signal.WRITE_REFUSED
-            tracker.record_write(write, signal, now)
+            tracker.record_write(write, signal, now, "refused" if signal is Signal.WRITE_REFUSED else None)
             if not write.downlink_id:
                 return
 

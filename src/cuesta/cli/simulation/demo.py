@@ -29,7 +29,7 @@ def run_demo(
     ] = 30,
 ) -> None:
     """Run a reduced dawn rush, with a redraw and a killed node, against a new local cluster."""
-    scenario = load_scenario("demo")
+    scenario = load_scenario("demo", ["warmup_s=0"] if interactive else [])
     with translate_simulator_errors():
         if interactive:
             with contextlib.suppress(KeyboardInterrupt):

@@ -17,6 +17,7 @@ from cuesta.reconciler.links.uplink_loss import RecentMean
 from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplinks
 from cuesta.reconciler.settings import DeliverySettings
 
+_IDLE_SHARE = 2 / 3
 _LONG_BACKLOG_S = 1800.0
 
 
@@ -37,6 +38,9 @@ class Gateway:
     def __init__(self, gateway_id: str, settings: DeliverySettings, is_leased: bool) -> None:
         self.gateway_id = gateway_id
         self.last_seen_at = 0.0
+        self.fragment_needed_at = (
+            0.0  # The latest uplink that it could have answered with a unicast fragment.
+        )
         self.location: Location | None = None
         self.frame_gap = RecentMean()
         self.pending_fragment_count = 0  # Of all ranches.
@@ -67,6 +71,15 @@ class Gateway:
     def is_short_of_airtime(self) -> bool:
         """Whether the waiting fragments need much of an hour's allowance."""
         return self.pending_fragment_count * self.duty_cycle_interval_s.value > _LONG_BACKLOG_S
+
+    def is_idle(self, sub_band: SubBand, time: float) -> bool:
+        """Return whether a downlink that is no fragment would leave enough capacity for a sudden edit."""
+        account = self.get_account(sub_band)
+        return (
+            time - self.fragment_needed_at > MINUTE_S
+            and self.schedule.count_busiest_minute(time) < _IDLE_SHARE * self.downlink_limit
+            and account.get_used_s(time) < _IDLE_SHARE * account.allowance_s
+        )
 
     def get_next_slot_time(self, time: float) -> float:
         """Return when the limit per minute admits one more frame than at `time`; inf if it never does."""

@@ -19,12 +19,13 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
+from cuesta.reconciler.groups.coverage import select_group_window
 from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.groups.enrollment import Enrollment
 from cuesta.reconciler.groups.formation import Formation
 from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Roster
 from cuesta.reconciler.groups.sender import GroupSender
-from cuesta.reconciler.links.windows import find_window
+from cuesta.reconciler.groups.trials import Trials
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
@@ -44,19 +45,16 @@ class GroupCoordinator:
         backlog: Backlog,
         frames: GroupFrames,
     ) -> None:
-        region = REGIONS[settings.region]
-        window = find_window(settings, region.get_rx2_channel(settings.rx2_spreading_factor))
-        if window is None:
-            raise ValueError(f"{region.name} has no rx2_spreading_factor {settings.rx2_spreading_factor}")
-        self.roster = Roster(region, collars)
-        self.window = window
+        self.roster = Roster(REGIONS[settings.region], collars)
+        self._window = select_group_window(settings)
         self.is_supported = True  # The caller clears it if the configuration rules out group frames.
         self.wakeup_at = inf
         self._is_configured = settings.group_delivery
         self._backlog = backlog
         self._frames = frames
-        self._formation = Formation(settings, self.roster, window)
+        self._formation = Formation(settings, self.roster, self._window)
         self._enrollment = Enrollment()
+        self._trials = Trials()
         self._senders: dict[GroupState, GroupSender] = {}
         self._submitted_frames: deque[tuple[GroupState, Downlink]] = deque()
         self._changed_dev_euis: set[str] = set()
@@ -89,7 +87,7 @@ class GroupCoordinator:
             self._request_maintenance(now)
         collar.max_fragment_bytes = MAX_DOWNLINK_BYTES
         if member := self.roster.find_joined_member(collar):
-            member.evaluate_tests(collar, now)
+            self._trials.apply_report(member, collar, now)
             if member.has_heard_group(collar):
                 collar.max_fragment_bytes = get_max_unicast_bytes(member.membership.group)
             else:
@@ -109,7 +107,9 @@ class GroupCoordinator:
         self._backlog.update_gateway_totals(
             delivery, len(delivery.list_missing_fragments(delivery.plan.transfer))
         )
-        return not transfer.needs_unicast and sender.reserve_next_window(delivery.collar, now)
+        if transfer.needs_unicast or self._refused_frame_count >= _MAX_REFUSED_FRAME_COUNT:
+            return False
+        return sender.reserve_next_window(delivery.collar, now)
 
     def find_next_burst(self, delivery: Delivery, now: float) -> tuple[Group, float] | None:
         """Return the group that will serve `delivery`, and the time of the member's next uplink."""
@@ -160,11 +160,10 @@ class GroupCoordinator:
             self._senders.popitem()[1].release_reservations()
 
     def can_send(self, now: float) -> bool:
-        return self._is_enabled and now >= self._refused_until
+        return self._is_enabled(now) and now >= self._refused_until
 
-    @property
-    def _is_enabled(self) -> bool:
-        return self._is_configured and self.is_supported
+    def _is_enabled(self, now: float) -> bool:
+        return self._is_configured and self.is_supported and now >= self._trials.suspended_until
 
     def _request_maintenance(self, due_at: float) -> None:
         self._maintenance_at = min(self._maintenance_at, due_at)
@@ -191,20 +190,20 @@ class GroupCoordinator:
     def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
         if state not in self._senders and self.can_send(now):
             demand = GroupDemand(state, self._backlog.by_collar)
-            self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self.window, now)
+            self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self._window, now)
             self.wakeup_at = min(self.wakeup_at, self._senders[state].decision_at)
         return self._senders.get(state)
 
     def _select_setup(self, collar: CollarState, now: float) -> bytes | None:
         member = self.roster.members.get(collar.record.dev_eui)
-        if self._is_enabled and member and now >= member.suspended_until:
+        if self._is_enabled(now) and member and now >= member.suspended_until:
             state = self.roster.get_state(member)
             if state.has_session or member.has_joined(collar):
                 return self._enrollment.build_setup(collar, member.membership, now)
             state.needs_session = True
             self._request_maintenance(self._refused_until)
             return None
-        if self._is_enabled and not member and self._formation.can_join(collar):
+        if self._is_enabled(now) and not member and self._formation.can_join(collar):
             self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
             return None  # One set-up will both end an earlier membership and start the new one.
         return self._enrollment.build_setup(collar, None, now)

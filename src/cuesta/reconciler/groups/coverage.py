@@ -1,11 +1,14 @@
 """Predicts which collars a gateway's group frame reaches, including collars that it did not hear."""
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 from cuesta.lorawan.events import PathRank, Reception
+from cuesta.lorawan.regions import REGIONS
 from cuesta.lorawan.sensitivity import GATEWAY_SENSITIVITY_DBM
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.links.windows import Window
+from cuesta.reconciler.links.windows import Window, find_window
+from cuesta.reconciler.settings import DeliverySettings
 
 MIN_COVERED_SUCCESS = 0.5  # A gateway covers a collar if its frames arrive with at least this probability.
 
@@ -15,6 +18,16 @@ _UNHEARD_RECEPTIONS = {
     spreading_factor: Reception("", rssi_dbm=sensitivity_dbm - _UNHEARD_DEFICIT_DB, snr_db=10.0)
     for spreading_factor, sensitivity_dbm in GATEWAY_SENSITIVITY_DBM.items()
 }
+
+
+@lru_cache(maxsize=16)
+def select_group_window(settings: DeliverySettings) -> Window:
+    """Return the RX2 frequency at the fastest data rate that reaches every collar that a gateway can hear."""
+    region = REGIONS[settings.region]
+    weakest_uplink_dbm = GATEWAY_SENSITIVITY_DBM[region.max_uplink_spreading_factor]
+    channels = map(region.get_rx2_channel, sorted(GATEWAY_SENSITIVITY_DBM))
+    windows = [window for channel in channels if (window := find_window(settings, channel))]
+    return next((window for window in windows if window.threshold_dbm <= weakest_uplink_dbm), windows[-1])
 
 
 def list_gateway_ids(collars: Iterable[CollarState]) -> list[str]:

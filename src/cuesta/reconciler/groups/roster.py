@@ -12,19 +12,18 @@ from cuesta.protocol.bursts import CYCLE_MS
 from cuesta.protocol.group import Group, Membership
 from cuesta.protocol.group_records import GroupRecord, RanchGroups
 from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.member_transfer import MemberTransfer
 
 CYCLE_S = CYCLE_MS / 1000
-
-# Unicast is slower for collars that report in bursts, so one that hears no group frame leaves for a day.
-_MAX_TEST_COUNT = 3
-_SUSPENSION_S = 86_400.0
 
 
 class Member(Struct, gc=False):
     dev_eui: str
     membership: Membership
     predecessor: "Member | None" = None  # An older group serves the collar until it has joined this one.
-    test_count: int = 0  # The bursts with a frame for which it has listened, without having heard any.
+    transfer: MemberTransfer | None = None
+    is_tested: bool = False  # It had heard no frame by its latest report, and one has followed that report.
+    failed_test_count: int = 0
     suspended_until: float = 0.0
 
     def has_joined(self, collar: CollarState) -> bool:
@@ -34,13 +33,6 @@ class Member(Struct, gc=False):
 
     def has_heard_group(self, collar: CollarState) -> bool:
         return bool(collar.status and collar.status.has_heard_group and self.has_joined(collar))
-
-    def evaluate_tests(self, collar: CollarState, now: float) -> None:
-        if self.has_heard_group(collar):
-            self.test_count = 0
-        elif self.test_count >= _MAX_TEST_COUNT:
-            self.test_count = 0
-            self.suspended_until = now + _SUSPENSION_S
 
 
 @dataclass(eq=False, slots=True)

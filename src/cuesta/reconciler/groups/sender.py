@@ -137,8 +137,10 @@ class GroupSender:
     def _reserve_frame(
         self, gateway_ids: Sequence[str], window: GroupWindow, payload_bytes: int, now: float
     ) -> Downlink | None:
-        """Reserve the first of `gateway_ids` that has capacity."""
+        """Reserve the first of `gateway_ids` that has capacity, and whose frame would not collide."""
         for gateway_id in gateway_ids:
+            if self._frames.has_interference(gateway_id, self._window, window.start_ms / 1000, payload_bytes):
+                continue
             if downlink := self._frames.reserve_frame(
                 self._queue_key, [gateway_id], self._window, window.start_ms / 1000, payload_bytes, now
             ):
@@ -161,7 +163,7 @@ class GroupSender:
         )
         self._frames.submit_frame(downlink, frame)
         for member, _ in self._untested:
-            member.test_count += 1
+            member.is_tested = True
         self._untested = []
         return downlink
 

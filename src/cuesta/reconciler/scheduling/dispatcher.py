@@ -31,7 +31,6 @@ _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
 # MAC commands take up to this much of a frame, and the server then defers an item that no longer fits.
 _MAX_MAC_COMMAND_BYTES = 15
 _RATE_SAMPLE_LIMIT = 30
-_SPARE_SLOT_COUNT = 2  # Idle payloads leave these to an edit that is saved within the minute.
 
 
 class Dispatcher:
@@ -112,9 +111,7 @@ class Dispatcher:
             answer.candidates, answer.windows, len(payload), collar.uplink_at, may_delay=False
         )
         is_idle = all(
-            route.free_slot_count > min(_SPARE_SLOT_COUNT, route.gateway.downlink_limit - 1)
-            and not route.gateway.pending_fragment_count
-            for route in answer.routes
+            route.gateway.is_idle(answer.windows[-1].sub_band, route.start) for route in answer.routes
         )
         return self.answers.add_downlink(answer, payload) if answer.routes and is_idle else None
 
@@ -154,6 +151,9 @@ class Dispatcher:
             return WaitingReason.DOWNLINK_QUEUED
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
         if answer.windows and answer.receptions:
+            if delivery.condition is None:
+                for reception in answer.candidates:
+                    self.gateways.table[reception.gateway_id].fragment_needed_at = delivery.collar.uplink_at
             is_prompt = answer.arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
             may_delay = is_prompt and not queue.may_hold_fragment(fragment)
             opportunity = self._build_opportunity(delivery, answer, may_delay)

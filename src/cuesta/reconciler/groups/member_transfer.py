@@ -1,0 +1,28 @@
+"""What group frames have achieved for one member's delivery."""
+
+from msgspec import Struct
+
+from cuesta.protocol.report import TransferSection
+from cuesta.reconciler.transfers.delivery import Delivery
+
+# Unicast takes over after this many reports without progress, so no fault of a group can stop a delivery.
+_MAX_MISS_COUNT = 2
+
+
+class MemberTransfer(Struct, gc=False):
+    delivery: Delivery
+    progress: TransferSection | None = None  # That of the member's latest report during this delivery.
+    sent_bitmap: int = 0  # The fragments that have named the member since that report.
+    last_named_round: int = 0
+    last_gateway_id: str = ""
+    miss_count: int = 0  # The consecutive reports that showed no progress, whatever was sent.
+
+    @property
+    def needs_unicast(self) -> bool:
+        return self.miss_count >= _MAX_MISS_COUNT
+
+    def apply_report(self) -> None:
+        progress = self.delivery.collar.progress
+        self.miss_count = self.miss_count + 1 if progress == self.progress else 0
+        self.progress = progress
+        self.sent_bitmap = 0

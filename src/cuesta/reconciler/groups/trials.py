@@ -1,0 +1,43 @@
+"""Judges from the test frames whether collars hear group frames.
+
+Unicast is slower for collars that report in bursts. So a member that hears no group frame leaves its group
+for a day. If many do, as with poor clocks, the others have passed only by chance, and the whole ranch leaves.
+"""
+
+from cuesta.reconciler.collars.state import CollarState
+from cuesta.reconciler.groups.roster import Member
+from cuesta.reconciler.links.uplink_loss import RecentMean
+
+_SUSPENSION_S = 86_400.0
+_MAX_FAILED_TEST_COUNT = 3
+_MAX_SUSPENDED_FRACTION = 0.3
+_MIN_SAMPLE_COUNT = 20
+_SAMPLE_LIMIT = 50
+
+
+class Trials:
+    def __init__(self) -> None:
+        self.suspended_until = 0.0  # The suspension of the whole ranch.
+        self._suspended_fraction = RecentMean()  # Among the members whose tests have ended.
+
+    def apply_report(self, member: Member, collar: CollarState, now: float) -> None:
+        """Evaluate the test that followed the member's previous report, if there was one."""
+        if not member.is_tested:
+            return
+        member.is_tested = False
+        if member.has_heard_group(collar):
+            self._end_tests(member, now, has_passed=True)
+            return
+        member.failed_test_count += 1
+        if member.failed_test_count >= _MAX_FAILED_TEST_COUNT:
+            self._end_tests(member, now, has_passed=False)
+
+    def _end_tests(self, member: Member, now: float, has_passed: bool) -> None:
+        member.failed_test_count = 0
+        if not has_passed:
+            member.suspended_until = now + _SUSPENSION_S
+        fraction = self._suspended_fraction
+        fraction.add_sample(not has_passed, _SAMPLE_LIMIT)
+        if fraction.sample_count >= _MIN_SAMPLE_COUNT and fraction.value > _MAX_SUSPENDED_FRACTION:
+            self.suspended_until = now + _SUSPENSION_S
+            self._suspended_fraction = RecentMean()

@@ -1,0 +1,195 @@
+"""Group delivery, with the reconciler against a simulated cell."""
+
+from dataclasses import replace
+from itertools import combinations
+from random import Random
+
+import pytest
+from msgspec import structs
+
+from benchmarks.in_process import finish_run
+from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.group_records import RanchGroups
+from cuesta.reconciler.groups.burst_layout import BurstLayout
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.simulator.in_process import EPOCH, CellRun
+from cuesta.simulator.report.summary import build_report
+from cuesta.simulator.run.deployment import describe_network
+from cuesta.simulator.world.edit_plan import plan_edits
+from cuesta.simulator.world.layout import build_layout
+from tests.support.world import load_small_scenario
+
+COLLAR_COUNT = 40
+SETTLED_S = -4000  # All collars have heard their group by then. The edit follows at time 0.
+
+
+class Herd:
+    def __init__(self, *overrides, **options):
+        self.scenario = load_small_scenario(
+            f"fleet.collar_count={COLLAR_COUNT}", "collar.group_fraction=1", "warmup_s=7200", *overrides
+        )
+        self.edits = plan_edits(self.scenario)
+        settings = replace(DeliverySettings(**describe_network(self.scenario)), **options)
+        self.run = CellRun(self.scenario, build_layout(self.scenario)[0], self.edits, settings)
+        (self.reconciler,) = self.run.reconcilers.values()
+        self.roster = self.reconciler.groups.roster
+        self.collars = list(self.roster.collars.values())
+
+    def list_labels(self):
+        return [collar.status.group_label for collar in self.roster.collars.values()]
+
+    def change_record(self, collar, **changes):
+        self.reconciler.update_collar(structs.replace(collar.record, **changes))
+        self.reload_groups()
+
+    def reload_groups(self, last_version=0):
+        records = tuple(state.record for state in self.roster.groups.values())
+        self.reconciler.groups.update_groups(RanchGroups(records, last_version))
+
+    def deliver_edit(self):
+        result = finish_run(self.run, self.scenario, self.edits)
+        report = build_report(self.scenario, [result], wall_time_s=0, settings={})
+        assert report.unconfirmed_count == report.duty_cycle_violation_count == 0
+        return report
+
+
+@pytest.mark.parametrize(
+    "override", ["radio.region=EU868", "radio.region=US915", "network_server.dialect=chirpstack"]
+)
+def test_herd_gets_its_fence_within_one_cycle_from_a_few_frames(override):
+    report = Herd(override).deliver_edit()
+    assert report.groups.assignment_count == COLLAR_COUNT
+    assert report.latency_s.max < 420
+    assert report.downlinks_per_confirmation < 0.35
+    assert report.max_downlink_payload_bytes <= 51
+    assert report.completion_estimates.p90_within_25_percent_ratio == 1
+
+
+@pytest.mark.parametrize(
+    ("overrides", "options"),
+    [
+        (["network_server.gateway_gps_fraction=0"], {}),
+        (["collar.invalid_clock_fraction=1"], {}),
+        ([], {"group_delivery": False}),
+        ([], {"rx1_delay_s": 15}),
+    ],
+)
+def test_no_group_is_formed_where_none_can_work(overrides, options):
+    herd = Herd(*overrides, **options)
+    herd.run.advance(SETTLED_S)
+    assert not herd.roster.groups
+    assert not any(herd.list_labels())
+
+
+def test_members_that_hear_no_frame_leave_and_get_the_fence_by_unicast(monkeypatch):
+    herd = Herd()
+    monkeypatch.setattr(herd.run.cell, "send_multicast_frame", lambda frame: True)
+    herd.run.advance(-5500)
+    assert any(herd.list_labels())
+    herd.run.advance(-1)
+    assert not any(herd.list_labels())
+    assert herd.deliver_edit().groups.assignment_count == 0
+
+
+@pytest.mark.parametrize("is_accepted", [True, False])
+def test_unicast_delivers_when_the_network_stops_sending_group_frames(monkeypatch, is_accepted):
+    herd = Herd()
+    herd.run.advance(-1)
+    monkeypatch.setattr(herd.run.cell, "send_multicast_frame", lambda frame: is_accepted)
+    assert herd.deliver_edit().latency_s.max < 3600
+
+
+def test_unicast_delivers_if_no_group_frame_is_ever_worth_sending(monkeypatch):
+    monkeypatch.setattr("cuesta.reconciler.groups.sender.MIN_GAIN_S", 1e9)
+    assert Herd().deliver_edit().latency_s.max < 3600
+
+
+def test_ranch_with_poor_clocks_leaves_its_groups():
+    herd = Herd("collar.clock_error_s=0.1")
+    herd.run.advance(-1)
+    assert herd.roster.groups
+    assert not any(herd.list_labels())
+
+
+@pytest.mark.parametrize("change", ["departure", "retirement", "new_key"])
+def test_group_key_is_replaced_when_a_member_can_have_disclosed_it(change):
+    herd = Herd()
+    herd.run.advance(SETTLED_S)
+    collar = herd.collars[0]
+    old_key = herd.roster.members[collar.record.dev_eui].membership.group.key
+    other_keys = {state.group.key for state in herd.roster.groups.values()} - {old_key}
+    if change == "departure":
+        herd.reconciler.remove_collar(collar.record.dev_eui)
+        herd.reload_groups()
+    else:
+        herd.change_record(collar, **({"herd_id": ""} if change == "retirement" else {"key": bytes(16)}))
+    herd.run.advance(-1)
+    keys = {herd.roster.find_joined_member(each).membership.group.key for each in herd.collars[1:]}
+    assert old_key not in keys
+    assert other_keys < keys
+
+
+def test_split_herd_is_regrouped_while_its_old_groups_still_serve_it():
+    herd = Herd()
+    herd.run.advance(SETTLED_S)
+    for collar in herd.collars[::2]:
+        herd.change_record(collar, herd_id="other")
+    for time_s in range(SETTLED_S, 0, 100):
+        herd.run.advance(time_s)
+        assert all(map(herd.roster.find_joined_member, herd.collars))
+    groups = {
+        (each.record.herd_id, herd.roster.find_joined_member(each).membership.group) for each in herd.collars
+    }
+    assert len(groups) == len({group for _, group in groups}) == 2
+
+
+def test_group_is_replaced_before_its_key_runs_out_of_versions():
+    herd = Herd()
+    herd.run.advance(SETTLED_S)
+    herd.reload_groups(last_version=5500)
+    regrouping = herd.reconciler.groups.plan_regrouping(EPOCH, Random(1))
+    assert sum(len(record.dev_euis) for record in regrouping.new_records) == COLLAR_COUNT
+    assert {record.group.max_version for record in regrouping.new_records} == {11_500}
+
+
+def test_penned_member_never_takes_the_fence_of_its_herd():
+    herd = Herd()
+    herd.run.advance(SETTLED_S)
+    penned, *others = herd.collars
+    fence = herd.edits[0].fence
+    herd.change_record(penned, assignments=(Assignment(1, fence),))
+    for collar in others:
+        herd.change_record(collar, assignments=(Assignment(2, fence),))
+    herd.run.advance(SETTLED_S + 900)
+    assert penned.active.receipt.version == 1
+    assert {collar.record.confirmed_version for collar in others} == {2}
+
+
+def test_silent_collar_with_a_pending_fence_does_not_block_the_setups():
+    herd = Herd()
+    herd.run.advance(-6800)
+    silent_record = structs.replace(
+        herd.collars[0].record,
+        dev_eui="F" * 16,
+        gateway_id=herd.collars[0].receptions[0].gateway_id,
+        assignments=(Assignment(1, herd.edits[0].fence),),
+    )
+    herd.reconciler.update_collar(silent_record)
+    herd.run.advance(SETTLED_S)
+    assert all(collar.status.has_heard_group for collar in herd.collars)
+
+
+@pytest.mark.parametrize("spreading_factor", range(7, 13))
+def test_bursts_end_within_the_listening_limit_and_do_not_overlap(spreading_factor):
+    layout, schedules, random = BurstLayout(DeliverySettings()), [], Random(1)
+    member_count = layout.get_max_member_count(spreading_factor)
+    for _ in range(30):
+        schedule = layout.build_schedule(spreading_factor, member_count)
+        assert schedule.window_offset_ms + schedule.window_spacing_ms <= MAX_LISTEN_DELAY_MS
+        schedules.append(layout.place_burst(schedule, schedules, schedules[-3:], random))
+    burst_ms = schedule.get_slot_offset_ms(member_count - 1) + schedule.slot_ms
+    assert all(
+        abs(first.phase_ms - second.phase_ms) >= burst_ms for first, second in combinations(schedules, 2)
+    )
+    assert len({schedule.seed for schedule in schedules}) == 1
