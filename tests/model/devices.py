@@ -55,7 +55,7 @@ class Device:
         self.is_off_plan = False
         self.has_sent_partial_report = False
         self.reset_reports(event_sequence=0)
-        self.may_continue_escape = False
+        self.is_reported_escaped = self.may_continue_escape = False
         self._fix_error_m = (MIN_FIX_ERROR_M, MAX_FIX_ERROR_M)[index % 2]
         self._report_reader = ReportReader()
         self.max_report_bytes = 51
@@ -78,7 +78,8 @@ class Device:
     def reset_reports(self, event_sequence):
         """Start anew, because the backend may have lost what it knew. Earlier events no longer count."""
         self.reports, self.event_sequence = ReportLog(), event_sequence
-        self.is_reported_escaped, self.may_continue_escape = False, True
+        self.is_reported_escaped = None  # Unknown until the collar reports an escape or a return.
+        self.may_continue_escape = True
 
     def advance_time(self, epoch, time_s):
         self.firmware.advance_time(epoch + time_s)

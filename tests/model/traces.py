@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 
 from cuesta.checker.containment.announcements import list_plan
+from cuesta.checker.model.comparison import is_fence
 from tests.support.fences import CENTER
 
 _PRINTED_LINE_COUNT = 40
@@ -14,6 +15,7 @@ class Traces:
         self._shapes = shapes
         self._lines = defaultdict(list)
         self._latest_texts = {}
+        self._latest_states = {}
 
     def add_line(self, name, time_s, kind, text):
         """Omit a line whose `text` equals that of the collar's latest line of this `kind`."""
@@ -38,8 +40,12 @@ class Traces:
                 self.add_line(name, model.now_s, f"warnings of {label}", ", ".join(codes))
 
     def record_observation(self, name, position, observation):
+        state = position, observation.version, observation.containment, len(observation.open_geometries)
+        if self._latest_states.get(name) == state:
+            return
+        self._latest_states[name] = state
         shape_names = [
-            next((shape for shape, each in self._shapes.items() if each == geometry), "transit")
+            next((shape for shape in self._shapes if is_fence(geometry, (shape,), self._shapes)), "transit")
             for geometry in observation.held_geometries
         ]
         offset = position[0] - CENTER[0], position[1] - CENTER[1]

@@ -79,6 +79,9 @@ class Announcements:
             and not observation.open_geometries
             and is_fence(observation.geometry, due.fence, self._shapes)
         ):
+            # The end of a pen is announced under its own time, and then counts as the herd's earlier move.
+            for transition in self.list_transitions(observation.geometry):
+                due.hazard_names |= transition.hazard_names
             self._transitions = {
                 key: each
                 for key, each in self._transitions.items()

@@ -30,7 +30,8 @@ class ReportReader:
 
     def read_report(self, report: Report) -> ReportedState:
         stored_version = report.stored.version if report.stored and report.stored.tag else 0
-        if not (active := report.active):
+        active = report.active
+        if not (active and active.receipt.version):  # A collar without a version says nothing of its animal.
             return ReportedState(0, stored_version)
         containment = CONTAINMENT_NAMES[active.containment]
         self._run_number += containment != self._containment

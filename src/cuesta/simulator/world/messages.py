@@ -22,7 +22,7 @@ class ReportedState(NamedTuple):
 
     confirmed_version: int
     stored_version: int
-    containment: Containment | None = None  # None if the report has no active section.
+    containment: Containment | None = None  # None if the report has no active version.
     run_number: int = 0  # Rises with each change of the reported containment.
 
 
