@@ -6,7 +6,7 @@ With nightly backup files, the loss of all disks lost up to a day of edits. The 
 
 ## Tool
 
-Only the last was built.
+Only the last was built. Release 0.3.0 replaced it, in order to [encrypt the archive](backup-encryption.md).
 
 | Option | Verdict |
 |---|---|

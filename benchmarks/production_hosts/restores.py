@@ -9,7 +9,7 @@ from benchmarks.production_hosts.outages import URLS
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, RetryPolicy
 from cuesta.cluster.tasks import run_concurrently, wait_until
-from cuesta.deploy.archive.barman import SEGMENT_INTERVAL_S
+from cuesta.deploy.archive.wal import SEGMENT_INTERVAL_S
 from cuesta.deploy.configuration import format_database_url
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest

@@ -1,67 +1,185 @@
-"""The rules of a restore from the archive. benchmarks/production_hosts runs whole restores with Barman."""
+"""The rules of the archive. test_archive_restore.py runs whole restores."""
 
 import asyncio
-import json
+import random
 import subprocess
-from datetime import UTC, datetime
+import sys
+import uuid
+from datetime import UTC, datetime, timedelta
+from io import BytesIO
+from pathlib import Path
 
+import boto3
+import msgspec
 import pytest
+import zstandard
 
 from cuesta.cluster.tasks import wait_until
-from cuesta.deploy.archive.barman import (
+from cuesta.deploy.archive.base_backups import RETENTION, BaseBackup, delete_expired_backups
+from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
+from cuesta.deploy.archive.bucket import Archive, Bucket
+from cuesta.deploy.archive.exposure import check_archive_privacy
+from cuesta.deploy.archive.wal import (
     MAX_PENDING_SEGMENT_COUNT,
-    Archive,
-    BaseBackup,
+    build_restore_command,
+    download_wal_file,
     limit_pending_segments,
 )
-from cuesta.deploy.archive.bootstrap import RecoveryTarget, create_data_directory
-from cuesta.deploy.archive.exposure import check_archive_privacy
+from cuesta.deploy.credentials import Secrets
 from cuesta.deploy.errors import ClusterError
-from cuesta.deploy.files import write_private_file
+from cuesta.deploy.files import write_state
 from cuesta.deploy.hosts.reset import verify_target
 from cuesta.deploy.probes import query_condition
-from cuesta.deploy.programs import find_program
+from tests.support.object_store import run_object_store
 
 
-def mock_archive(directory, scripts):
-    for name, script in scripts.items():
-        write_private_file(directory / f"barman-cloud-{name}", f"#!/bin/sh\n{script}")
-    return Archive("s3://bucket/path", str(directory), "password")
+@pytest.fixture(scope="module", autouse=True)
+def object_store():
+    with run_object_store():
+        yield
 
 
-@pytest.mark.parametrize(("barman_status", "expected_status"), [(0, 0), (1, 1), (2, 255), (4, 255)])
-def test_only_a_missing_segment_ends_the_recovery(tmp_path, barman_status, expected_status):
-    command = mock_archive(tmp_path, {"wal-restore": f"exit {barman_status}"}).build_restore_command(tmp_path)
-    assert subprocess.run(["sh", "-c", command], check=False).returncode == expected_status
+@pytest.fixture
+def bucket():
+    boto3.client("s3").create_bucket(Bucket=(name := uuid.uuid4().hex))
+    return Bucket(create_archive(name))
+
+
+def create_archive(bucket_name):
+    bin_directory = str(Path(sys.executable).parent)
+    return Archive(
+        f"s3://{bucket_name}/path", bin_directory, "password", "password", Secrets.generate().recovery_key
+    )
+
+
+def format_segment(number, timeline=1):
+    return f"{timeline:08X}{number:016X}"
+
+
+def format_stem(number, timeline=1):
+    segment = format_segment(number, timeline)
+    return f"wals/{segment[:16]}/{segment}"
+
+
+def add_base_backup(bucket, backup):
+    bucket.upload_stream(f"base/{backup.backup_id}/data.tar", BytesIO())
+    bucket.write_metadata(f"base/{backup.backup_id}/backup.json", msgspec.json.encode(backup))
 
 
 @pytest.mark.parametrize(
-    "scripts",
+    ("number", "changed_fields", "expected_status"),
     [
-        {"backup-list": "exit 2"},
-        {"backup-list": """echo '{"backups_list": []}'""", "check-wal-archive": "exit 1"},
+        (1, {}, 0),
+        (2, {}, 1),
+        (1, {"url": "s3://missing"}, 255),
+        (1, {"recovery_key": Secrets.generate().recovery_key}, 255),
     ],
-    ids=["unreachable", "only WAL"],
+    ids=["present", "absent", "no bucket", "wrong key"],
 )
-async def test_no_empty_database_is_created_unless_the_archive_is_known_to_be_empty(tmp_path, scripts):
-    with pytest.raises(ClusterError, match="barman-cloud"):
-        await create_data_directory(mock_archive(tmp_path, scripts), tmp_path / "data", finish_restore=None)
+def test_only_a_missing_segment_ends_the_recovery(
+    bucket, tmp_path, monkeypatch, number, changed_fields, expected_status
+):
+    bucket.upload_stream(format_stem(1), BytesIO(b"records"))
+    write_state(tmp_path / "archive.json", msgspec.structs.replace(bucket.archive, **changed_fields))
+    monkeypatch.setenv("CUESTA_ARCHIVE_PATH", str(tmp_path / "archive.json"))
+    command = build_restore_command(bucket.archive, tmp_path / "spool")
+    command = command.replace("%f", format_segment(number)).replace("%p", "restored")
+    assert subprocess.run(["sh", "-c", command], cwd=tmp_path, check=False).returncode == expected_status
+    assert (tmp_path / "restored").exists() == (expected_status == 0)
+
+
+def test_interrupted_prefetch_leaves_no_segment_to_replay(bucket, tmp_path):
+    content = random.Random(0).randbytes(1_000_000)
+    for number in (1, 2, 3):
+        bucket.upload_stream(format_stem(number), BytesIO(content))
+    name = f"{format_stem(2)}.zst.age"
+    complete_object = bucket.read_metadata(name)
+    bucket.write_metadata(name, complete_object[:500_000])
+
+    assert download_wal_file(bucket, format_segment(1), tmp_path)
+    assert (tmp_path / format_segment(3)).read_bytes() == content
+    with pytest.raises(ClusterError, match=name):
+        download_wal_file(bucket, format_segment(2), tmp_path)
+    assert not (tmp_path / format_segment(2)).exists()
+
+    bucket.write_metadata(name, complete_object)
+    assert download_wal_file(bucket, format_segment(2), tmp_path)
+    assert (tmp_path / format_segment(2)).read_bytes() == content
+
+
+async def test_unencrypted_segment_is_downloaded_again_after_a_lost_connection(tmp_path, monkeypatch):
+    content = random.Random(0).randbytes(1_000_000)
+    sent_sizes = [500_000, None]
+
+    async def answer_request(reader, writer):
+        if b"list-type" in await reader.readuntil(b"\r\n\r\n"):
+            item = f"<Key>path/cuesta/{format_stem(1)}.zst</Key><LastModified>2027-01-01</LastModified>"
+            body, sent_size = (
+                f"<ListBucketResult><Contents>{item}</Contents></ListBucketResult>".encode(),
+                None,
+            )
+        else:
+            body, sent_size = zstandard.compress(content), sent_sizes.pop(0)
+        writer.write(f"HTTP/1.0 200 -\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body[:sent_size])
+        writer.close()
+
+    async with await asyncio.start_server(answer_request, "127.0.0.1") as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        await asyncio.to_thread(
+            download_wal_file, Bucket(create_archive("bucket")), format_segment(1), tmp_path
+        )
+    assert (tmp_path / format_segment(1)).read_bytes() == content
+
+
+def test_partial_segment_is_used_only_without_the_complete_one(bucket, tmp_path):
+    bucket.write_metadata(f"{format_stem(1)}.zst", zstandard.compress(b"complete"))
+    for number in (1, 2):
+        bucket.upload_stream(f"{format_stem(number)}.partial", BytesIO(b"partial"))
+    download_wal_file(bucket, format_segment(1), tmp_path)
+    assert [path.read_bytes() for path in sorted(tmp_path.iterdir())] == [b"complete", b"partial"]
+
+
+def test_failed_upload_is_reported():
+    with pytest.raises(ClusterError, match="NoSuchBucket"):
+        Bucket(create_archive("missing")).upload_stream(
+            "name", BytesIO(random.Random(0).randbytes(20_000_000))
+        )
+
+
+def test_retention_keeps_what_a_restore_within_its_period_needs(bucket):
+    now = datetime.now(UTC) + 2 * RETENTION
+    for backup_id, number, age_days in [("expired", 1, 32), ("needed", 3, 31), ("recent", 4, 1)]:
+        add_base_backup(bucket, BaseBackup(backup_id, format_segment(number), now - timedelta(days=age_days)))
+    # An earlier restore has started timeline 2 at a lower position.
+    add_base_backup(bucket, BaseBackup("restored", format_segment(2, timeline=2), now))
+    kept_stems = ["wals/00000002.history", format_stem(2, timeline=2), format_stem(3)]
+    for stem in ["base/interrupted/data.tar", format_stem(1), *kept_stems]:
+        bucket.write_metadata(f"{stem}.zst", b"")
+
+    delete_expired_backups(bucket, now)
+    assert {name.split("/")[1] for name in bucket.list_objects("base/")} == {"needed", "recent", "restored"}
+    assert bucket.list_objects("wals/").keys() == {f"{stem}.zst" for stem in kept_stems}
+
+
+async def test_no_empty_database_is_created_unless_the_archive_is_known_to_be_empty(bucket, tmp_path):
+    bucket.upload_stream(format_stem(1), BytesIO())
+    for archive, message in [(create_archive("missing"), "NoSuchBucket"), (bucket.archive, "no base backup")]:
+        with pytest.raises(ClusterError, match=message):
+            await create_data_directory(archive, tmp_path / "data", finish_restore=None)
     assert not (tmp_path / "data").exists()
 
 
-@pytest.mark.parametrize(
-    ("status", "target", "expected_message"),
-    [
-        ("FAILED", RecoveryTarget(), "no base backup"),
-        ("DONE", RecoveryTarget(datetime(2026, 1, 8, tzinfo=UTC)), "precedes the first base backup"),
-        ("DONE", RecoveryTarget(timeline=9), "finding timeline 9"),
-    ],
-)
-async def test_target_that_the_archive_lacks_is_refused(tmp_path, status, target, expected_message):
-    backup = {"backup_id": "first", "timeline": 1, "end_time_iso": "2027-01-01T00:00:00Z", "status": status}
-    scripts = {"backup-list": f"echo '{json.dumps({'backups_list': [backup]})}'", "wal-restore": "exit 1"}
-    with pytest.raises(ClusterError, match=expected_message):
-        await verify_target(mock_archive(tmp_path, scripts), target)
+def test_target_that_the_archive_lacks_is_refused(bucket):
+    bucket.write_metadata("base/failed/backup.info", b"begin_wal=None\nend_time=None\nstatus=FAILED\n")
+    with pytest.raises(ClusterError, match="no base backup"):
+        verify_target(bucket.archive, RecoveryTarget())
+    add_base_backup(bucket, BaseBackup("first", format_segment(1), datetime(2027, 1, 1, tzinfo=UTC)))
+    with pytest.raises(ClusterError, match="precedes the first base backup"):
+        verify_target(bucket.archive, RecoveryTarget(datetime(2026, 1, 8, tzinfo=UTC)))
+    with pytest.raises(ClusterError, match="has no timeline 9"):
+        verify_target(bucket.archive, RecoveryTarget(timeline=9))
+    bucket.upload_stream("wals/00000009.history", BytesIO())
+    verify_target(bucket.archive, RecoveryTarget(timeline=9))
 
 
 async def test_segments_are_not_padded_while_uploads_fail(postgres):
@@ -87,7 +205,9 @@ async def test_segments_are_not_padded_while_uploads_fail(postgres):
 @pytest.mark.parametrize(
     ("anonymous_status", "expected_texts"), [(403, []), (200, ["anyone can read"]), (501, ["501"])]
 )
-async def test_archive_is_private_only_if_an_anonymous_read_is_refused(anonymous_status, expected_texts):
+async def test_archive_is_private_only_if_an_anonymous_read_is_refused(
+    monkeypatch, anonymous_status, expected_texts
+):
     async def answer_request(reader, writer):
         request = (await reader.readuntil(b"\r\n\r\n")).decode()
         status, body = 404, ""
@@ -98,20 +218,18 @@ async def test_archive_is_private_only_if_an_anonymous_read_is_refused(anonymous
         writer.write(f"HTTP/1.0 {status} -\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
         writer.close()
 
-    archive = Archive("s3://bucket/path", str((await find_program("barman-cloud-backup")).parent), "password")
     async with await asyncio.start_server(answer_request, "127.0.0.1") as server:
-        environment = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "test") | {
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}",
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "no_proxy": "127.0.0.1",
-        }
-        problems = await check_archive_privacy(archive, environment)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        problems = await asyncio.to_thread(check_archive_privacy, create_archive("bucket"))
     assert all(text in problem for text, problem in zip(expected_texts, problems, strict=True))
 
 
 def test_recovery_starts_from_the_latest_backup_before_its_target():
     days = [datetime(2027, 1, day, tzinfo=UTC) for day in range(1, 5)]
-    first, second = backups = [BaseBackup("first", 1, days[1]), BaseBackup("second", 2, days[3])]
+    first, second = backups = [
+        BaseBackup("first", format_segment(1), days[1]),
+        BaseBackup("second", format_segment(1, timeline=2), days[3]),
+    ]
     assert RecoveryTarget().select_backup(backups) == second
     assert RecoveryTarget(days[2]).select_backup(backups) == first
     assert RecoveryTarget(timeline=1).select_backup(backups) == first

@@ -20,6 +20,7 @@ class Faults:
         self.world = world
         cluster = world.harness.cluster
         self._database_url = cluster.database.url
+        self._fleet_key = bytes.fromhex(cluster.secrets.fleet_key)
         self._backup_path = cluster.config.data_directory / "backup.zip"
         self._backup = self._backup_versions = None
 
@@ -138,7 +139,7 @@ class Faults:
 
     async def write_backup(self, _):
         async with Database(self._database_url) as database:
-            await write_backup(database, self._backup_path)
+            await write_backup(database, self._backup_path, self._fleet_key)
         self._backup = [
             (ranch.model, ranch.snapshots, deepcopy(ranch.judge), list(ranch.escapes))
             for ranch in self.world.ranches
@@ -153,7 +154,7 @@ class Faults:
             raise UnspecifiedError("there is no backup")
         world = self.world
         async with Database(self._database_url) as database:
-            await restore_backup(database, self._backup_path, replace=True)
+            await restore_backup(database, self._backup_path, replace=True, fleet_key=self._fleet_key)
             [[world.version_floor]] = await database.fetch("SELECT version_floor FROM installation")
         await asyncio.sleep(_RELOAD_DELAY_S)
         for ranch, (model, snapshots, judge, escapes) in zip(world.ranches, self._backup, strict=True):

@@ -4,6 +4,7 @@ from cuesta.storage.edits.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
 from tests.support.plans import DAY_S
+from tests.support.storage import FLEET_KEY
 
 
 async def test_pruning_changes_no_plan(farmer, collars):
@@ -28,10 +29,10 @@ async def test_pruning_changes_no_plan(farmer, collars):
 async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer, collars, tmp_path):
     await farmer.move("B", day=5)
     await farmer.deliver()
-    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
     await farmer.move("C", day=5)
     await farmer.deliver()
-    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await farmer.deliver()
 
     await farmer.move("D", day=9)
@@ -45,10 +46,10 @@ async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer
 async def test_a_cancellation_does_not_send_the_restored_fence_to_a_herd_that_has_moved(farmer, tmp_path):
     move = await farmer.move("B", day=5)
     await farmer.deliver()
-    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
     await farmer.move("C", scheduled_moves="cancel")
     await farmer.deliver()
-    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await farmer.cancel(move, refusal="unknown_version")
     await farmer.deliver()
     await farmer.cancel(move, refusal="unknown_version")
@@ -67,8 +68,8 @@ async def test_a_restored_herd_is_ready_only_after_its_collars_have_reported(far
         herd = await farmer.get_herd()
         return herd["readiness"], herd["ready_count"], event_types.count("herd_ready")
 
-    await write_backup(ranch.database, tmp_path / "backup.zip")
-    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True)
+    await write_backup(ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     assert await get_readiness() == ("waiting", 0, 0)
     await farmer.deliver(silent=collars[:1])
     assert await get_readiness() == ("waiting", 2, 0)
@@ -80,10 +81,10 @@ async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, coll
     await farmer.move("B", day=5)
     await farmer.move("Pen", collars[:1], scheduled_moves="keep")
     await farmer.deliver()
-    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
     await farmer.move("D", collars[:1], scheduled_moves="keep")
     await farmer.deliver()
-    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+    await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await farmer.deliver()
     warnings = (await farmer.move("C", scheduled_moves="cancel"))["warnings"]
     [warning] = [each for each in warnings if each["code"] == "restores_fences"]
@@ -93,9 +94,11 @@ async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, coll
 async def test_a_long_plan_is_kept_at_once_after_each_restore(farmer, collars, tmp_path):
     for day in range(100, 160):
         await farmer.move("B", day=day)
-    await write_backup(farmer.ranch.database, tmp_path / "backup.zip")
+    await write_backup(farmer.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
     for paddock in "CD":
-        await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True)
+        await restore_backup(
+            farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY
+        )
         await farmer.move(paddock, urgent=True, scheduled_moves="keep")
         assert await farmer.deliver() == [paddock] * 3
         assert await farmer.get_herd_plan() == [paddock] + ["B"] * 60

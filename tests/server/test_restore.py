@@ -49,10 +49,11 @@ async def test_collar_keeps_a_lost_version_until_the_next_edit(
     await collar.confirm_new_edit()
     if is_pending_in_backup:
         await collar.save_edit()
+    fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
     async with Database(harness.cluster.database.url) as database:
-        await write_backup(database, tmp_path / "backup.zip")
+        await write_backup(database, tmp_path / "backup.zip", fleet_key)
         await (store_new_move(collar) if is_scheduled else collar.confirm_new_edit())
-        await restore_backup(database, tmp_path / "backup.zip", replace=True)
+        await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=fleet_key)
     expected_flash = collar.firmware.flash
     harness.queue_requests.clear()
 
@@ -106,9 +107,10 @@ async def test_only_a_farmers_edit_replaces_a_version_that_an_earlier_restore_is
     collars = [await harness.create_collar() for _ in range(3)]
     for collar in collars:
         await collar.confirm_new_edit()
+    fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
     async with Database(harness.cluster.database.url) as database:
-        await write_backup(database, tmp_path / "backup.zip")
-        await restore_backup(database, tmp_path / "backup.zip", replace=True)
+        await write_backup(database, tmp_path / "backup.zip", fleet_key)
+        await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=fleet_key)
         [[floor]] = await database.fetch("SELECT version_floor FROM installation")
     async with asyncio.timeout(40):
         await asyncio.gather(

@@ -9,7 +9,7 @@ from uuid import uuid4
 import pytest
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.operations import backup as commands
+from cuesta.cli.operations import after_restore
 from cuesta.lorawan.regions import EU868
 from cuesta.lorawan.server_records import GatewayHour
 from cuesta.reconciler.airtime.ledger import (
@@ -23,6 +23,7 @@ from cuesta.server.gateways.restored_airtime import measure_lost_airtime
 from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, renew_reserve
 from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
 from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
+from tests.support.storage import FLEET_KEY
 
 FRAME_S = 0.37
 
@@ -121,10 +122,10 @@ async def spend_airtime(database, now, max_count=100):
 
 
 async def test_replacing_restore_keeps_the_airtime_of_stopped_nodes(database, tmp_path):
-    await write_backup(database, tmp_path / "backup.zip")
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
     assert await spend_airtime(database, 0, max_count=50) == 50
     await renew_reserve(database, uuid4(), 0.02, 0.04, 60)
-    await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     assert await spend_airtime(database, 1) == 42
     assert await renew_reserve(database, uuid4(), 0.02, 0.04, 60) == 0.01
 
@@ -136,10 +137,10 @@ async def test_airtime_that_a_restore_has_lost_counts_as_spent(
     if source == "archive":
         await finish_archive_restore(database)
     else:
-        await write_backup(database, tmp_path / "backup.zip")
+        await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
         database = open_database(create_database())
         for _ in source.split():
-            await restore_backup(database, tmp_path / "backup.zip", replace=True)
+            await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     assert await spend_airtime(database, 0) == 0
     assert await renew_reserve(database, uuid4(), 0.01, 0.04, LEASE_CHARGE_DURATION_S) == 0
 
@@ -147,13 +148,13 @@ async def test_airtime_that_a_restore_has_lost_counts_as_spent(
 async def test_wait_for_lost_airtime_counts_from_the_stated_time(
     database, open_database, create_database, tmp_path, capsys
 ):
-    await write_backup(database, tmp_path / "backup.zip")
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
     restored = open_database(url := create_database())
-    await restore_backup(restored, tmp_path / "backup.zip", replace=False)
+    await restore_backup(restored, tmp_path / "backup.zip", replace=False, fleet_key=FLEET_KEY)
 
     async def state_loss(age_minutes):
         lost_at = datetime.now(UTC) - timedelta(minutes=age_minutes)
-        await asyncio.to_thread(commands.restore_airtime, lost_at.isoformat(), url)
+        await asyncio.to_thread(after_restore.restore_airtime, lost_at.isoformat(), url)
         return "no fence is delivered until" in capsys.readouterr().out, await spend_airtime(restored, 0)
 
     with pytest.raises(CommandError, match="in the future"):

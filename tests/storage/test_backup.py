@@ -1,14 +1,17 @@
 import asyncio
+import io
 import os
 import stat
 import zipfile
 from contextlib import suppress
 
+import pyrage
 import pytest
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.backup import back_up_database, prune_database, restore_database
 from cuesta.cluster.tasks import wait_until
+from cuesta.deploy.encryption import derive_backup_recipient, derive_recovery_key
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.records import ClaimResult
 from cuesta.protocol.tags import ReceiptKind
@@ -22,12 +25,14 @@ from cuesta.storage.errors import (
     StoreUnavailableError,
 )
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.keys import register_keys
 from tests.support.storage import (
     CONSENT,
     COW_1,
     FENCE_A,
     FENCE_B,
     FENCE_C,
+    FLEET_KEY,
     HOUR,
     SPARE,
     START,
@@ -41,7 +46,7 @@ async def backup_path(database, ranch, tmp_path):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)
     await ranch.run(update_collar, COW_1, CONSENT, animal_id="tab\t ñ \\N")
-    await write_backup(database, tmp_path / "backup.zip")
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
     return tmp_path / "backup.zip"
 
 
@@ -55,7 +60,9 @@ async def test_restore_outlasts_a_deadlock_with_a_writer(database, ranch, backup
     with suppress(StoreUnavailableError):
         async with database.write() as connection:
             await connection.execute("LOCK ranches IN ROW EXCLUSIVE MODE")
-            restore = asyncio.create_task(restore_backup(database, backup_path, replace=True))
+            restore = asyncio.create_task(
+                restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
+            )
             await wait_until("the restore waits for the writer", is_restore_blocked)
             tables = await connection.fetchval(
                 "SELECT string_agg(tablename, ', ') FROM pg_tables WHERE schemaname LIKE 'cuesta%'"
@@ -69,7 +76,7 @@ async def test_restore_into_a_new_database_reproduces_the_data(
     open_database, create_database, ranch, backup_path
 ):
     restored = RanchDriver(open_database(create_database()), ranch.id)
-    await restore_backup(restored.database, backup_path, replace=False)
+    await restore_backup(restored.database, backup_path, replace=False, fleet_key=FLEET_KEY)
 
     expected = (await ranch.get_collar(COW_1)).model_copy(
         update={"has_due_fence": False}
@@ -85,7 +92,7 @@ async def test_no_version_is_reused_however_often_a_backup_is_restored(
     issued_versions = [(await ranch.save("cows", FENCE_B)).version]
     for _ in range(2):
         url = create_database()
-        await asyncio.to_thread(restore_database, backup_path, url)
+        await asyncio.to_thread(restore_database, backup_path, url, fleet_key=FLEET_KEY.hex())
         restored = RanchDriver(open_database(url), ranch.id)
         recreated = await RanchDriver(restored.database, "created-later").create(cows=[SPARE])
         new_versions = [(await each.save("cows", FENCE_C)).version for each in (restored, recreated)]
@@ -98,8 +105,8 @@ async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(databas
     lost_claim = await ranch.build_claim(COW_1)
     revision = (await ranch.load_changes()).revision
     with pytest.raises(BackupError, match="--replace"):
-        await restore_backup(database, backup_path, replace=False)
-    await restore_backup(database, backup_path, replace=True)
+        await restore_backup(database, backup_path, replace=False, fleet_key=FLEET_KEY)
+    await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
 
     changes = await ranch.load_changes(revision)
     assert changes.is_complete
@@ -112,7 +119,7 @@ async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(databas
 
 async def test_lost_version_stays_flagged_until_a_new_move_activates(database, ranch, backup_path):
     lost_edit = await ranch.save("cows", FENCE_B)
-    await restore_backup(database, backup_path, replace=True)
+    await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
     move = await ranch.save("cows", FENCE_C, activate_at=START + HOUR)
     await ranch.acknowledge(COW_1, kind=ReceiptKind.STORED)
     versions = {"reported_version": lost_edit.version, "reported_stored_version": move.version}
@@ -130,35 +137,55 @@ async def test_version_that_no_restore_can_have_lost_does_not_end_synced(databas
     await write_contacts(database, [build_contact(COW_1, START, **{field: 2})])
     assert (await ranch.get_collar(COW_1)).status == "synced"
 
-    await restore_backup(database, backup_path, replace=True)
+    await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
     await write_contacts(database, [build_contact(COW_1, START + 1, **{field: MAX_VERSION})])
     assert (await ranch.get_collar(COW_1)).status == "synced"
 
 
 async def test_damaged_backup_changes_nothing(database, ranch, backup_path):
     await ranch.save("cows", FENCE_B)
-    with zipfile.ZipFile(backup_path) as archive:
-        end_of_table = archive.getinfo("idempotency_keys.tsv").header_offset
     data = bytearray(backup_path.read_bytes())
-    data[end_of_table - 20] ^= 0xFF
-    for damaged in (data, data[:200]):
+    data[len(data) // 2] ^= 0xFF
+    for damaged in (data, data[:200], backup_path.read_bytes()[:-1]):
         backup_path.write_bytes(damaged)
         with pytest.raises(BackupError, match="not a valid backup"):
-            await restore_backup(database, backup_path, replace=True)
+            await restore_backup(database, backup_path, replace=True, fleet_key=FLEET_KEY)
     assert await ranch.list_pending(COW_1) == [(2, FENCE_B)]
+
+
+async def test_backup_opens_only_with_the_recovery_key(database, backup_path):
+    assert not zipfile.is_zipfile(backup_path)
+    for fleet_key, message in [
+        (None, "is encrypted; set CUESTA_FLEET_KEY"),
+        (bytes(32), "not the fleet key"),
+    ]:
+        with pytest.raises(BackupError, match=message):
+            await restore_backup(database, backup_path, replace=True, fleet_key=fleet_key)
+    plaintext = pyrage.decrypt(backup_path.read_bytes(), [derive_recovery_key(FLEET_KEY)])
+    assert COW_1.encode() in zipfile.ZipFile(io.BytesIO(plaintext)).read("collars.tsv")
+
+
+def test_recovery_key_of_a_fleet_key_never_changes():
+    assert (
+        derive_backup_recipient(FLEET_KEY) == "age1exrgpp7zrw6rl4cxz70hg90eyt6wyl39mgjjsl5nrzu2g54u2exsqzg97h"
+    )
 
 
 async def test_commands_report_their_results_and_errors(
     database_url, create_database, ranch, tmp_path, capsys
 ):
     path = tmp_path / "backup.zip"
+    with pytest.raises(CommandError, match="no key to encrypt the backup with"):
+        await asyncio.to_thread(back_up_database, path, database_url)
+    await register_keys(ranch.database, FLEET_KEY, "public")
     await asyncio.to_thread(back_up_database, path, database_url)
-    await asyncio.to_thread(restore_database, path, create_database())
+    await asyncio.to_thread(restore_database, path, create_database(), fleet_key=FLEET_KEY.hex())
     await asyncio.to_thread(prune_database, 30, database_url)
     assert capsys.readouterr().out.count("5 collars") == 2
 
     for arguments, message in [
         ((path, database_url), "already exists"),
+        ((tmp_path / "new.zip", database_url, "ff" * 32), "not the fleet key"),
         ((tmp_path / "new.zip", "mysql://"), "must start with postgresql://"),
         ((tmp_path / "new.zip", create_database()), "no Cuesta tables"),
         ((tmp_path / "new.zip", f"{database_url}_missing"), "does not exist"),
@@ -173,5 +200,5 @@ async def test_directory_is_synced_after_the_backup_appears(database, tmp_path, 
     monkeypatch.setattr(
         os, "fsync", lambda descriptor: synced.append((os.fstat(descriptor).st_ino, path.exists()))
     )
-    await write_backup(database, path)
+    await write_backup(database, path, FLEET_KEY)
     assert synced == [(path.stat().st_ino, False), (tmp_path.stat().st_ino, True)]

@@ -13,7 +13,7 @@ from cuesta.storage.collars.foreign_versions import (
     skip_foreign_versions,
 )
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
-from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, HOUR, START, build_contact
+from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, FLEET_KEY, HOUR, START, build_contact
 
 
 async def report_version(ranch, version, uplink_count=2, dev_eui=COW_1, **contact_fields):
@@ -66,8 +66,8 @@ async def test_fence_is_reissued_above_a_version_that_a_stolen_group_key_can_aut
 
 async def test_fence_of_a_backup_does_not_replace_a_version_that_the_restore_lost(ranch, tmp_path):
     await ranch.save("cows", FENCE_A)
-    await write_backup(ranch.database, tmp_path / "backup.zip")
-    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True)
+    await write_backup(ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await report_version(ranch, 2)
     assert (await ranch.get_collar(COW_1)).desired_version == 1
 

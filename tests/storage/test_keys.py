@@ -2,10 +2,13 @@
 
 import asyncio
 
+import pyrage
 import pytest
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.operations.backup import restore_database, restore_tokens
+from cuesta.cli.operations.after_restore import restore_tokens
+from cuesta.cli.operations.backup import restore_database
+from cuesta.deploy.encryption import derive_recovery_key
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.keys import FleetKeyError, list_public_keys, register_keys
 from cuesta.storage.maintenance.upgrade import migrate
@@ -41,17 +44,23 @@ async def test_database_refuses_a_second_fleet_key(database):
     assert await list_public_keys(database) == ["second", "first"]
 
 
+def remove_encryption(path):
+    """Convert a backup into the format of earlier releases."""
+    path.write_bytes(pyrage.decrypt(path.read_bytes(), [derive_recovery_key(FLEET_KEY)]))
+
+
 async def test_receipts_identify_the_key_of_data_without_a_fingerprint(
     database, ranch, create_database, path
 ):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)
-    await write_backup(database, path)
+    await write_backup(database, path, FLEET_KEY)
     with pytest.raises(FleetKeyError):
         await register_keys(database, OTHER_KEY, "public")
     await register_keys(database, FLEET_KEY, "public")
 
     url = create_database()
+    remove_encryption(path)
     with pytest.raises(CommandError, match="CUESTA_FLEET_KEY is not the fleet key"):
         await asyncio.to_thread(restore_database, path, url, fleet_key=OTHER_KEY.hex())
 
@@ -60,10 +69,11 @@ async def test_restore_refuses_the_backup_of_another_fleet_than_the_nodes(
     database, open_database, create_database, path
 ):
     await register_keys(database, FLEET_KEY, "backed up")
-    await write_backup(database, path)
+    await write_backup(database, path, FLEET_KEY)
     target = open_database(create_database())
     await migrate(target)
     await register_keys(target, OTHER_KEY, "replaced")
+    remove_encryption(path)
     with pytest.raises(FleetKeyError):
         await restore_backup(target, path, replace=True)
     await restore_backup(target, path, replace=True, fleet_key=FLEET_KEY)
@@ -72,10 +82,10 @@ async def test_restore_refuses_the_backup_of_another_fleet_than_the_nodes(
 
 async def test_restore_keeps_the_revocations_of_the_replaced_database(database, ranch, token_ids, path):
     await save_token(database, NewToken(ranch.id, "new", "farmer", None, b"code"), is_invitation=True)
-    await write_backup(database, path)
+    await write_backup(database, path, FLEET_KEY)
     await revoke_token(database, ranch.id, token_ids["dismissed"])
     await accept_invitation(database, b"code", b"first use")
-    await restore_backup(database, path, replace=True)
+    await restore_backup(database, path, replace=True, fleet_key=FLEET_KEY)
     assert await list_active_names(database) == ["employed"]
     assert await accept_invitation(database, b"code", b"second use") is None
 
@@ -83,11 +93,11 @@ async def test_restore_keeps_the_revocations_of_the_replaced_database(database, 
 async def test_operator_selects_the_tokens_of_a_new_database(
     database, ranch, token_ids, open_database, create_database, path, capsys
 ):
-    await write_backup(database, path)
+    await write_backup(database, path, FLEET_KEY)
     url = create_database()
     target = open_database(url)
     for _ in range(2):
-        await restore_backup(target, path, replace=True)
+        await restore_backup(target, path, replace=True, fleet_key=FLEET_KEY)
         assert await list_active_names(target) == []
     with pytest.raises(CommandError, match="no suspended token has the id misspelt"):
         await asyncio.to_thread(restore_tokens, url, [token_ids["dismissed"], "misspelt"])

@@ -8,6 +8,7 @@ from cuesta.storage.errors import BackupError
 from cuesta.storage.maintenance import schema
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
+from tests.support.storage import FLEET_KEY
 
 
 @pytest.fixture
@@ -52,13 +53,15 @@ async def test_a_restore_keeps_the_column_order_of_the_backup(
     for migration_id in ("0009_first", "0008_second"):
         migration_path = add_column_migration(migration_directory, migration_id)
         await migrate(database)
-    await write_backup(database, tmp_path / "backup.zip")
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
 
     target = open_database(create_database())
     await migrate(target)
-    await restore_backup(target, tmp_path / "backup.zip", replace=False)
+    await restore_backup(target, tmp_path / "backup.zip", replace=False, fleet_key=FLEET_KEY)
     assert await target.fetch("SELECT first, second FROM installation") == [("first", "second")]
 
     migration_path.unlink()
     with pytest.raises(BackupError, match="0008_second"):
-        await restore_backup(open_database(create_database()), tmp_path / "backup.zip", replace=False)
+        await restore_backup(
+            open_database(create_database()), tmp_path / "backup.zip", replace=False, fleet_key=FLEET_KEY
+        )

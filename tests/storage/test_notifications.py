@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.operations import backup as backup_commands
+from cuesta.cli.operations import after_restore
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.errors import NotFoundError
 from cuesta.storage.gateways.links import GatewayContact, announce_silence, write_gateway_contacts
@@ -14,7 +14,7 @@ from cuesta.storage.notifications.conditions import announce_conditions
 from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 from cuesta.storage.plans.herds import rename_herd
 from cuesta.storage.ranches.event_log import NewEvent, append_events, list_events
-from tests.support.storage import COW_1, COW_2, FENCE_A, HOUR, START, build_contact
+from tests.support.storage import COW_1, COW_2, FENCE_A, FLEET_KEY, HOUR, START, build_contact
 
 
 async def write_gateway_contact(ranch, seen_at):
@@ -49,8 +49,8 @@ async def test_collar_heard_shortly_before_its_gateway_failed_is_not_reported_as
 
 async def test_gateway_has_time_to_report_after_a_restore(database, ranch, tmp_path):
     await write_gateway_contact(ranch, START)
-    await write_backup(database, tmp_path / "backup.zip")
-    await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
+    await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await announce_silence(database, {ranch.id: START + HOUR})
     assert await ranch.list_events() == []
 
@@ -63,10 +63,10 @@ async def test_gateway_has_time_to_report_after_a_restore(database, ranch, tmp_p
 async def test_restore_sends_nothing_to_a_removed_or_replaced_url(database, ranch, tmp_path):
     for name in ("kept", "removed", "replaced"):
         await put_destination(ranch, name, f"{name}-url")
-    await write_backup(database, tmp_path / "backup.zip")
+    await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
     await destinations.delete_destination(database, build_change(ranch, "removed"))
     await put_destination(ranch, "replaced", "new-url")
-    await restore_backup(database, tmp_path / "backup.zip", replace=True)
+    await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await append_event(ranch)
     assert {lease.url for lease in await outbox.lease_recipients(database, 9)} == {"kept-url", "new-url"}
 
@@ -80,11 +80,11 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
     if is_archive:
         await finish_archive_restore(database)
     else:
-        await write_backup(database, tmp_path / "backup.zip")
+        await write_backup(database, tmp_path / "backup.zip", FLEET_KEY)
         async with database.write() as connection:
             await connection.execute("DELETE FROM recipients; DELETE FROM destinations")
         for _ in range(2):
-            await restore_backup(database, tmp_path / "backup.zip", replace=True)
+            await restore_backup(database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await append_event(ranch)
     assert await outbox.lease_recipients(database, 9) == []
     records = await destinations.list_destinations(database, ranch.id, "", 9)
@@ -93,9 +93,9 @@ async def test_restore_suspends_unknown_destinations_and_keeps_their_events(
 
     with pytest.raises(CommandError, match="no suspended destination is named north/typo"):
         await asyncio.to_thread(
-            backup_commands.restore_destinations, database_url, ["north/removed", "north/typo"]
+            after_restore.restore_destinations, database_url, ["north/removed", "north/typo"]
         )
-    await asyncio.to_thread(backup_commands.restore_destinations, database_url, ["north/kept"])
+    await asyncio.to_thread(after_restore.restore_destinations, database_url, ["north/kept"])
     assert "north/removed" in capsys.readouterr().out
     [lease] = await outbox.lease_recipients(database, 9)
     events, _ = await outbox.read_undelivered_events(database, lease, START)

@@ -30,7 +30,7 @@ from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.fences import CENTER, create_paddock
-from tests.support.storage import COW_1, RanchDriver
+from tests.support.storage import COW_1, FLEET_KEY, RanchDriver
 
 OUTSIDE = (CENTER[0] + 5000, CENTER[1])
 DAY_S = 86400
@@ -233,12 +233,14 @@ async def test_a_newer_report_of_another_version_contradicts_the_receipt(collar,
 async def test_a_duplicate_from_before_a_restore_confirms_nothing(
     collar, is_replaced, open_database, create_database, tmp_path
 ):
-    await write_backup(collar.ranch.database, tmp_path / "backup.zip")
+    await write_backup(collar.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
     collar.ranch.now = time.time() - 600
     [old_uplink] = await collar.send_reports()
     if not is_replaced:
         collar.ranch = RanchDriver(open_database(create_database()), collar.ranch.id)
-    await restore_backup(collar.ranch.database, tmp_path / "backup.zip", replace=is_replaced)
+    await restore_backup(
+        collar.ranch.database, tmp_path / "backup.zip", replace=is_replaced, fleet_key=FLEET_KEY
+    )
     collar.ranch.now = time.time()
     await collar.start_node()
     await (collar.replay_uplinks([old_uplink]) if is_replaced else collar.deliver_uplink(old_uplink))

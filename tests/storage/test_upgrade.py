@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+from functools import partial
 
 import pytest
 
@@ -17,6 +18,7 @@ from cuesta.storage.maintenance.backup import write_backup
 from cuesta.storage.maintenance.schema import apply_migrations, list_migration_ids
 from cuesta.storage.maintenance.upgrade import OutdatedNodesError, is_schema_current, migrate
 from tests.support.cluster import send_request
+from tests.support.storage import FLEET_KEY
 
 
 async def create_previous_schema(database, *silent_addresses):
@@ -46,8 +48,9 @@ async def test_silent_node_blocks_the_migration_until_the_operator_removes_it(op
 async def test_no_command_migrates_under_a_running_node(open_database, database_url, tmp_path):
     database = await create_previous_schema(open_database(database_url))
     await register_node(database, "running:8000")
-    await write_backup(database, path := tmp_path / "backup.zip")
-    for command, argument in [(prune_database, 30), (restore_database, path), (forget_node, "running:8000")]:
+    await write_backup(database, path := tmp_path / "backup.zip", FLEET_KEY)
+    restore = partial(restore_database, fleet_key=FLEET_KEY.hex())
+    for command, argument in [(prune_database, 30), (restore, path), (forget_node, "running:8000")]:
         with pytest.raises(CommandError, match="running:8000"):
             await asyncio.to_thread(command, argument, database_url)
     assert not await is_schema_current(database)

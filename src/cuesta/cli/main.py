@@ -28,6 +28,7 @@ class CommandEntry(NamedTuple):
 RANCH = "Manage a ranch"
 OPERATE = "Run the service"
 SIMULATE = "Simulate and measure"
+HIDDEN = ""  # Only other programs run these.
 
 COMMANDS: list[CommandEntry] = [
     # Commands that call the public API.
@@ -62,17 +63,26 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("backup", "operations.backup:back_up_database", OPERATE, "Write a backup of the database."),
     CommandEntry("restore", "operations.backup:restore_database", OPERATE, "Restore a backup."),
     CommandEntry(
-        "restore-airtime", "operations.backup:restore_airtime", OPERATE, "Shorten the wait for airtime."
+        "after-restore", "operations.after_restore:guide_after_restore", OPERATE, "Finish a restore."
+    ),
+    CommandEntry(
+        "restore-airtime",
+        "operations.after_restore:restore_airtime",
+        OPERATE,
+        "Shorten the wait for airtime.",
     ),
     CommandEntry(
         "restore-destinations",
-        "operations.backup:restore_destinations",
+        "operations.after_restore:restore_destinations",
         OPERATE,
         "Reinstate restored destinations.",
     ),
-    CommandEntry("restore-tokens", "operations.backup:restore_tokens", OPERATE, "Reinstate restored tokens."),
+    CommandEntry(
+        "restore-tokens", "operations.after_restore:restore_tokens", OPERATE, "Reinstate restored tokens."
+    ),
     CommandEntry("prune", "operations.backup:prune_database", OPERATE, "Delete old history."),
     CommandEntry("forget-node", "operations.backup:forget_node", OPERATE, "Upgrade without a lost node."),
+    CommandEntry("wal", "operations.wal:app", HIDDEN, "Upload and download the WAL of PostgreSQL."),
     # Commands that generate load.
     CommandEntry("demo", "simulation.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "simulation.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
@@ -101,6 +111,7 @@ def build_app(invoked_name: str | None) -> typer.Typer:
                 help=entry.summary,
                 rich_help_panel=entry.panel,
                 no_args_is_help=True,
+                hidden=entry.panel == HIDDEN,
             )
         else:
             app.command(entry.name)(command)

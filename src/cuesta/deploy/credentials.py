@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from cuesta.deploy.encryption import derive_recovery_key
 from cuesta.deploy.files import load_state
 
 SECRET_BYTES = 32
@@ -51,6 +52,10 @@ class Secrets(msgspec.Struct, frozen=True, omit_defaults=True):
     def generate(cls) -> Self:
         names = [field.name for field in msgspec.structs.fields(cls) if field.required]
         return msgspec.convert({name: secrets.token_hex(SECRET_BYTES) for name in names}, cls)
+
+    @property
+    def recovery_key(self) -> str:
+        return str(derive_recovery_key(bytes.fromhex(self.fleet_key)))
 
     def to_environment(self) -> dict[str, str]:
         """Return the variables of `cuesta serve`."""

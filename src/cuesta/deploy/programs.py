@@ -1,4 +1,4 @@
-"""Locates PostgreSQL, nginx, etcd, Patroni and Barman, and installs them on first use.
+"""Locates PostgreSQL, nginx, etcd and Patroni, and installs them on first use.
 
 CUESTA_PROGRAM_DIR names directories, separated by colons, that hold the programs; nothing is downloaded
 then. Otherwise they are installed below CUESTA_CACHE_DIR.
@@ -43,16 +43,6 @@ BUNDLES = (
         programs=("etcd", "etcdctl", "patroni", "patronictl"),
         conda_packages=("etcd >=3.4,<3.7", "python 3.12.*", "pip"),
         pypi_packages=("patroni[etcd3,psycopg2-binary]==4.1.*",),
-    ),
-    Bundle(
-        "barman-3.20",
-        programs=(
-            *("barman-cloud-backup", "barman-cloud-backup-delete", "barman-cloud-backup-list"),
-            *("barman-cloud-restore", "barman-cloud-check-wal-archive"),
-            *("barman-cloud-wal-archive", "barman-cloud-wal-restore"),
-        ),
-        conda_packages=("python 3.12.*", "pip", "psycopg2"),
-        pypi_packages=("barman[cloud,zstandard]==3.20.*",),
     ),
 )
 

@@ -15,7 +15,7 @@ from cuesta.cli.operations import deploy_services
 from cuesta.cli.operations.deploy_checks import run_checks
 from cuesta.cli.operations.deploy_services import translate_cluster_errors
 from cuesta.deploy.archive.bootstrap import RecoveryTarget
-from cuesta.deploy.credentials import Secrets
+from cuesta.deploy.credentials import SECRETS_FILE, Secrets
 from cuesta.deploy.files import read_environment, read_state
 from cuesta.deploy.hosts.installation import install_host, uninstall_added_host
 from cuesta.deploy.hosts.layout import BIN_DIRECTORY, DATABASE_START_PATH, ETCD_START_PATH
@@ -51,6 +51,7 @@ def render_configuration(
     print(*write_deployment(hosts, output_directory, https_port), sep="\n")
     if not (output_directory / ARCHIVE_FILE).exists():
         stderr.print(f"warning: without {output_directory / ARCHIVE_FILE}, the hosts take no backups")
+    stderr.print(f"Keep a copy of {output_directory} elsewhere. No backup opens without its {SECRETS_FILE}.")
     if not settings.get("CUESTA_NETWORK_SERVER_URL") and not settings.get("CUESTA_NETWORK_SERVER_URLS"):
         stderr.print(f"warning: without CUESTA_NETWORK_SERVER_URL in {SETTINGS_FILE}, no fence is delivered")
 
@@ -144,6 +145,7 @@ def restore_from_archive(
     for directory in reset_host(RecoveryTarget(time, timeline)):
         print(f"Kept the previous data in {directory}.")
     print("The restore starts once all three hosts have run this command: journalctl -fu cuesta-database")
+    print("When it has ended, run `cuesta after-restore`.")
 
 
 @app.command("install-programs")

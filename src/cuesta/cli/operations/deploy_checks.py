@@ -1,13 +1,14 @@
 """The checks of ``cuesta deploy check``. Each returns a list of problems."""
 
 import asyncio
+import os
 from importlib.metadata import version
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
 
-from cuesta.deploy.archive.barman import read_archive
+from cuesta.deploy.archive.bucket import read_archive
 from cuesta.deploy.archive.exposure import check_archive_privacy
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.files import read_environment, read_state
@@ -49,7 +50,7 @@ async def run_checks() -> dict[str, list[str]]:
         "replication": replication,
         "nodes": nodes,
         **database,
-        "archive privacy": await _check_archive(),
+        "archive privacy": _check_archive(),
         "certificates": checks.list_expiring_certificates(layout.CONFIG_ROOT.glob("*/*.crt")),
         "network server": network_server,
     }
@@ -99,9 +100,10 @@ async def _check_database(settings: dict[str, str]) -> dict[str, list[str]]:
     return {"keys": [], "backups": backup_problems}
 
 
-async def _check_archive() -> list[str]:
+def _check_archive() -> list[str]:
     if archive := read_archive(layout.ARCHIVE_PATH):
-        return await check_archive_privacy(archive, read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
+        os.environ.update(read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
+        return check_archive_privacy(archive)
     return []
 
 

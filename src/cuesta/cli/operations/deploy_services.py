@@ -5,14 +5,20 @@ import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 import structlog
 import typer
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.deploy.archive.barman import Archive, limit_pending_segments, read_archive
+from cuesta.cli.operations.wal import ArchivePathOption
+from cuesta.deploy.archive.base_backups import delete_expired_backups, upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, create_data_directory
+from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
+from cuesta.deploy.archive.wal import (
+    limit_pending_segments,
+)
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state
 from cuesta.deploy.hosts.layout import ARCHIVE_PATH, DATABASE_START_PATH
@@ -64,7 +70,7 @@ def start_database(config_path: Path, command: list[str]) -> None:
 
 @app.command("bootstrap-database", hidden=True)
 @translate_cluster_errors()
-def bootstrap_database(data_directory: Path, archive_path: Path = ARCHIVE_PATH) -> None:
+def bootstrap_database(data_directory: Path, archive_path: ArchivePathOption = ARCHIVE_PATH) -> None:
     """Create the cluster's first data directory, from the archive if that has a backup."""
 
     async def finish_restore(url: str) -> None:
@@ -112,7 +118,9 @@ async def _back_up_if_due(archive: Archive, superuser_url: str) -> None:
         if not await is_schema_current(database):
             return
         if (await fetch_backup_ages(database)).base_backup_s > BASE_BACKUP_INTERVAL_S:
-            await archive.upload_base_backup(superuser_url)
+            bucket = Bucket(archive)
+            await upload_base_backup(bucket, superuser_url)
+            await asyncio.to_thread(delete_expired_backups, bucket, datetime.now(UTC))
             await record_base_backup(database)
             logger.info("base_backup_uploaded")
 

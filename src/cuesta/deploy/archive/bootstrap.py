@@ -14,7 +14,9 @@ from pathlib import Path
 
 import msgspec
 
-from cuesta.deploy.archive.barman import Archive, BaseBackup
+from cuesta.deploy.archive.base_backups import BaseBackup, download_base_backup, list_base_backups
+from cuesta.deploy.archive.bucket import Archive, Bucket
+from cuesta.deploy.archive.wal import WAL_PREFIX, build_restore_command
 from cuesta.deploy.configuration import format_database_url
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_state, sync_directory
@@ -53,13 +55,15 @@ async def create_data_directory(
     shutil.rmtree(staging_directory, ignore_errors=True)
     target_path = data_directory.with_name(TARGET_FILE)
     target = read_state(target_path, RecoveryTarget) if target_path.exists() else None
-    if (backups := await archive.list_base_backups()) or target:
+    bucket = Bucket(archive)
+    if (backups := list_base_backups(bucket)) or target:
         target = target or RecoveryTarget()
-        await archive.download_base_backup(target.select_backup(backups), staging_directory)
+        download_base_backup(bucket, target.select_backup(backups), staging_directory)
         with tempfile.TemporaryDirectory(dir=data_directory.parent) as scratch_directory:
             await _replay_wal(archive, target, staging_directory, Path(scratch_directory), finish_restore)
+    elif bucket.list_objects(WAL_PREFIX):
+        raise ClusterError(f"{archive.url} has WAL but no base backup, and a new database would overwrite it")
     else:
-        await archive.verify_empty()  # A new database would overwrite the segments of the previous one.
         options = "--username=postgres", "--encoding=UTF8", "--locale=C.UTF-8"
         await run_command("initdb", Command([f"{archive.bin_directory}/initdb", *options, staging_directory]))
     staging_directory.rename(data_directory)
@@ -85,7 +89,7 @@ async def _replay_wal(
         "hot_standby": "off",
         "archive_mode": "on",
         "archive_command": "",  # The new timeline is uploaded only once Patroni runs the server.
-        "restore_command": archive.build_restore_command(scratch_directory / "spool"),
+        "restore_command": build_restore_command(archive, scratch_directory / "spool"),
         "recovery_target_time": target.time or "",
         "recovery_target_timeline": target.timeline or "latest",
         "recovery_target_action": "promote",

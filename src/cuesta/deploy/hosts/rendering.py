@@ -25,6 +25,7 @@ from cuesta.deploy.hosts.units import NODE_AUTHORITY_PATH, Deployment, Unit
 # A network server takes a single webhook URL, so its host gets an ingress of its own.
 NETWORK_SERVER_DIRECTORY = "network-server"
 HOSTS_FILE = "hosts.json"
+RECOVERY_KEY_FILE = "recovery-key.txt"  # For the `age` program. The hosts get the key in archive.json.
 SETTINGS_FILE = layout.BACKEND_ENVIRONMENT_PATHS[1].name
 ARCHIVE_FILE = layout.ARCHIVE_ENVIRONMENT_PATH.name
 # The operator writes these into the output directory. Each is copied to the service that reads it.
@@ -54,6 +55,7 @@ def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: i
         )
     write_state(output_directory / HOSTS_FILE, all_hosts)
     secrets, identity = load_credentials(output_directory, initial_hosts)
+    write_private_file(output_directory / RECOVERY_KEY_FILE, f"{secrets.recovery_key}\n")
     node_identity = load_state(
         output_directory / "node-tls.json", TlsIdentity, lambda: TlsIdentity.generate(initial_hosts)
     )

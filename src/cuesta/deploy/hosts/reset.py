@@ -6,8 +6,10 @@ import shutil
 from datetime import UTC, datetime
 from pathlib import Path
 
-from cuesta.deploy.archive.barman import Archive, read_archive
+from cuesta.deploy.archive.base_backups import list_base_backups
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
+from cuesta.deploy.archive.bucket import Archive, Bucket, read_archive
+from cuesta.deploy.archive.wal import find_wal_objects
 from cuesta.deploy.credentials import TlsIdentity
 from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import read_environment, read_state, sync_directory, write_state
@@ -25,7 +27,7 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
     if (archive := read_archive(layout.ARCHIVE_PATH)) is None:
         raise ClusterError("this deployment has no archive.env, so there is nothing to restore")
     os.environ.update(read_environment(layout.ARCHIVE_ENVIRONMENT_PATH))
-    asyncio.run(verify_target(archive, target))
+    verify_target(archive, target)
     if names := asyncio.run(_list_running_members(read_state(layout.ETCD_START_PATH, EtcdStartConfig))):
         raise ClusterError(
             f"still running: {', '.join(names)}; run `systemctl stop {' '.join(STORE_UNITS)}` on all hosts"
@@ -43,10 +45,13 @@ def reset_host(target: RecoveryTarget) -> list[Path]:
     return moved_directories
 
 
-async def verify_target(archive: Archive, target: RecoveryTarget) -> None:
-    target.select_backup(await archive.list_base_backups())
-    if target.timeline:
-        await archive.verify_timeline(target.timeline)
+def verify_target(archive: Archive, target: RecoveryTarget) -> None:
+    bucket = Bucket(archive)
+    target.select_backup(list_base_backups(bucket))
+    if target.timeline and target.timeline > 1:  # The first timeline has no history file.
+        file_name = f"{target.timeline:08X}.history"
+        if file_name not in find_wal_objects(bucket, file_name):
+            raise ClusterError(f"{archive.url} has no timeline {target.timeline}")
 
 
 async def _list_running_members(config: EtcdStartConfig) -> list[str]:

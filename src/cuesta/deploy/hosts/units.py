@@ -9,7 +9,8 @@ from typing import get_args
 
 import msgspec
 
-from cuesta.deploy.archive.barman import Archive
+from cuesta.deploy.archive.bucket import Archive
+from cuesta.deploy.archive.wal import build_archive_parameters
 from cuesta.deploy.configuration import (
     build_tls_parameters,
     format_database_url,
@@ -157,7 +158,13 @@ class Deployment:
     def _build_database_unit(self, index: int) -> Unit:
         archive = None
         if self.archive_url:
-            archive = Archive(self.archive_url, str(BIN_DIRECTORY), self.secrets.database_password)
+            archive = Archive(
+                url=self.archive_url,
+                bin_directory=str(BIN_DIRECTORY),
+                database_password=self.secrets.database_password,
+                replication_password=self.secrets.replication_password,
+                recovery_key=self.secrets.recovery_key,
+            )
         patroni_files = render_patroni_files(
             name=f"database-{index}",
             api=self._get_endpoint(index, "patroni"),
@@ -165,7 +172,7 @@ class Deployment:
             etcd_addresses=self._list_addresses("etcd_client"),
             client_hosts=[*self.hosts, *self.added_hosts],
             secrets=self.secrets,
-            local_parameters=TLS_PARAMETERS | (archive.build_parameters() if archive else {}),
+            local_parameters=TLS_PARAMETERS | (build_archive_parameters(archive) if archive else {}),
             bin_directory=BIN_DIRECTORY,
             config_directory=f"{CONFIG_ROOT}/database",
             state_directory=f"{STATE_ROOT}/database",

@@ -1,23 +1,22 @@
 """Backup and restore. A backup is one snapshot: a ZIP archive of a manifest and a COPY file per table."""
 
-import os
-import tempfile
 import zlib
 from contextlib import suppress
 from datetime import datetime
 from graphlib import TopologicalSorter
 from pathlib import Path
 from typing import BinaryIO, cast
-from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
+from zipfile import BadZipFile, ZipFile
 
 import asyncpg
 import msgspec
 
-from cuesta.deploy.files import sync_directory
 from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.collars.incidents import record_lost_period
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
+from cuesta.storage.maintenance.backup_files import create_backup_file, open_backup_file
+from cuesta.storage.maintenance.keys import find_backup_recipient
 from cuesta.storage.maintenance.replaced_state import ReplacedState
 from cuesta.storage.maintenance.restored_airtime import mark_airtime_lost
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
@@ -43,19 +42,14 @@ class Manifest(msgspec.Struct, frozen=True):
     """In the order of application. Releases 0.1.0 and 0.2.0 wrote only their count, `schema_version`."""
 
 
-async def write_backup(database: Database, path: Path) -> Manifest:
-    """Write a backup with mode 0600. `path` appears only when the backup is complete and on disk."""
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
-        partial_path = Path(directory) / path.name
-        partial_path.touch(mode=0o600)
-        with partial_path.open("wb") as file:
-            with ZipFile(file, "w", ZIP_DEFLATED, compresslevel=1) as archive:
-                manifest = await _dump_tables(database, archive)
-                archive.writestr(_MANIFEST_NAME, msgspec.json.encode(manifest))
-            file.flush()
-            os.fsync(file.fileno())
-        partial_path.replace(path)
-    sync_directory(path.parent)
+async def write_backup(database: Database, path: Path, fleet_key: bytes | None = None) -> Manifest:
+    """Write an encrypted backup. `fleet_key` defaults to that of the nodes that have run on the database."""
+    async with database.read(timeout_s=None) as connection:
+        if not (tables := await _list_tables(connection)):
+            raise BackupError("the database contains no Cuesta tables")
+        with create_backup_file(path, await find_backup_recipient(connection, fleet_key)) as archive:
+            manifest = await _dump_tables(connection, list(tables), archive)
+            archive.writestr(_MANIFEST_NAME, msgspec.json.encode(manifest))
     return manifest
 
 
@@ -65,10 +59,10 @@ async def restore_backup(
     """Restore in one transaction, and advance all counters beyond any value issued since the backup.
 
     A database that contains a ranch is overwritten only if `replace` is true. The backup must belong to
-    `fleet_key`, which defaults to that of the nodes that have started on the database.
+    `fleet_key`. For the unencrypted backup of an earlier release, that defaults to the database's.
     """
     try:
-        with ZipFile(path) as archive:
+        with open_backup_file(path, fleet_key) as archive:
             manifest = msgspec.json.decode(archive.read(_MANIFEST_NAME), type=Manifest)
             async with database.write(timeout_s=None) as connection:
                 await exclude_outdated_nodes(connection)
@@ -105,23 +99,15 @@ async def finish_archive_restore(database: Database) -> None:
         await connection.execute("UPDATE installation SET backed_up_at = NULL")
 
 
-async def _dump_tables(database: Database, archive: ZipFile) -> Manifest:
+async def _dump_tables(connection: Connection, tables: list[str], archive: ZipFile) -> Manifest:
     row_counts = {}
-    async with database.read(timeout_s=None) as connection:
-        for table in await _list_tables(connection):
-            try:
-                with archive.open(f"{table}.tsv", "w", force_zip64=True) as member:
-                    status = await connection.copy_from_table(table, output=cast(BinaryIO, member))
-            except (ConnectionError, TimeoutError):
-                raise
-            except OSError as error:
-                raise BackupError(f"cannot write the backup: {error.strerror}") from error
-            row_counts[table] = int(status.removeprefix("COPY "))
-        if not row_counts:
-            raise BackupError("the database contains no Cuesta tables")
-        migration_ids = await list_applied_migration_ids(connection)
-        taken_at = await connection.fetchval("SELECT now()")
-        return Manifest(len(migration_ids), taken_at, row_counts, migration_ids)
+    for table in tables:
+        with archive.open(f"{table}.tsv", "w", force_zip64=True) as member:
+            status = await connection.copy_from_table(table, output=cast(BinaryIO, member))
+        row_counts[table] = int(status.removeprefix("COPY "))
+    migration_ids = await list_applied_migration_ids(connection)
+    taken_at = await connection.fetchval("SELECT now()")
+    return Manifest(len(migration_ids), taken_at, row_counts, migration_ids)
 
 
 async def _list_tables(connection: Connection) -> dict[str, list[str]]:

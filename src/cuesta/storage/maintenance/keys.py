@@ -2,10 +2,11 @@
 
 import hmac
 
+from cuesta.deploy.encryption import derive_backup_recipient
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.tags import ReceiptKind, derive_collar_key, verify_receipt_tag
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, Connection, Database
-from cuesta.storage.errors import SchemaError
+from cuesta.storage.errors import BackupError, SchemaError
 
 SAMPLED_COLLAR_COUNT = 100
 
@@ -24,7 +25,8 @@ def compute_fingerprint(fleet_key: bytes) -> bytes:
 
 async def register_keys(database: Database, fleet_key: bytes, public_key: str) -> None:
     """Record a node's keys, or raise FleetKeyError."""
-    query = "SELECT FROM installation, signing_keys WHERE fleet_key_fingerprint = $1 AND public_key = $2"
+    query = """SELECT FROM installation, signing_keys
+        WHERE fleet_key_fingerprint = $1 AND public_key = $2 AND backup_recipient IS NOT NULL"""
     if not await database.fetch(query, compute_fingerprint(fleet_key), public_key):
         async with database.write(BULK_TIMEOUT_S) as connection:
             await verify_fleet_key(connection, fleet_key)
@@ -47,6 +49,28 @@ async def verify_fleet_key(connection: Connection, fleet_key: bytes) -> None:
         await connection.execute("UPDATE installation SET fleet_key_fingerprint = $1", fingerprint)
     elif stored != fingerprint:
         raise FleetKeyError
+    await connection.execute(
+        "UPDATE installation SET backup_recipient = $1", derive_backup_recipient(fleet_key)
+    )
+
+
+async def find_backup_recipient(connection: Connection, fleet_key: bytes | None) -> str:
+    """Return the public key for a backup: that of `fleet_key`, or else the one that nodes recorded."""
+    # The schemas of earlier releases lack these columns.
+    [(fingerprint, recipient)] = await connection.fetch(
+        """SELECT (fields ->> 'fleet_key_fingerprint')::bytea, fields ->> 'backup_recipient'
+        FROM installation, to_jsonb(installation) AS fields"""
+    )
+    if fleet_key is not None:
+        if fingerprint not in (None, compute_fingerprint(fleet_key)):
+            raise FleetKeyError
+        return derive_backup_recipient(fleet_key)
+    if recipient is None:
+        raise BackupError(
+            "no node of this release has run on the database, so it has no key to encrypt the backup with; "
+            "set CUESTA_FLEET_KEY"
+        )
+    return str(recipient)
 
 
 async def _matches_receipts(connection: Connection, fleet_key: bytes) -> bool:

@@ -51,3 +51,12 @@ async def reinstate_destinations(database: Database, qualified_ids: Sequence[str
         )
         if unknown_ids := set(qualified_ids) - {row[0] for row in rows}:
             raise NotFoundError(f"no suspended destination is named {', '.join(sorted(unknown_ids))}")
+
+
+async def remove_suspended_destinations(database: Database) -> None:
+    async with database.write() as connection:
+        await connection.execute(
+            """UPDATE destinations SET url = NULL, webhook_secret = NULL, is_suspended = false
+            WHERE is_suspended"""
+        )
+        await delete_unused_recipients(connection)

@@ -55,3 +55,11 @@ async def reinstate_tokens(database: Database, token_ids: Sequence[str]) -> None
         if unknown_ids := set(token_ids) - {row[0] for row in rows}:
             raise NotFoundError(f"no suspended token has the id {', '.join(sorted(unknown_ids))}")
         await log_token_changes(connection, None, "token_reinstated", [TokenRecord(*row) for row in rows])
+
+
+async def revoke_suspended_tokens(database: Database) -> None:
+    async with database.write() as connection:
+        rows = await connection.fetch(
+            f"UPDATE tokens SET is_suspended = false WHERE is_suspended RETURNING {TOKEN_COLUMNS}"
+        )
+        await log_token_changes(connection, None, "token_revoked", [TokenRecord(*row) for row in rows])

@@ -1,0 +1,46 @@
+# Encryption of backups and the archive
+
+## Problem
+
+Backup files and the bucket held collar keys, group keys, notification URLs and every position in plain text. The check of
+release 0.2.0 found a public bucket, but not stolen credentials or a copied file. Encryption adds a worse risk than it
+removes if its key can be lost, so the first question was where the key comes from.
+
+## The key
+
+| Option | Verdict |
+|---|---|
+| A new random key in `deployment`, with a prompt to save it | Not built. An operator's copy of the directory from before the upgrade would silently stop sufficing, and a prompt cannot verify a copy. |
+| A passphrase | Not built. Three empty hosts could no longer restore by themselves. |
+| An age identity derived from the fleet key | Chosen. Nodes already refuse restored data without the fleet key, so there is nothing new to lose. It cannot be rotated, and whoever has both the fleet key and the bucket can read the archive. |
+
+Nodes record the public half in the database, so a nightly `cuesta backup` that has only a database URL keeps working.
+Recording the private half too would have kept `cuesta restore --replace` working without the key. It was rejected, because
+one leaked dump would then open every later backup.
+
+## The tool
+
+| Option | Verdict |
+|---|---|
+| Barman Cloud 3.20 as it is | It has only server-side encryption. |
+| Encrypt segments before Barman uploads them | Its base backup has no place for a filter. |
+| Replace Barman's S3 class at run time, or put `rclone serve s3` with `crypt` before it | Not built. The first depends on private classes. The second adds a service on each host, and cannot read earlier objects by itself. |
+| `pg_basebackup`, Zstandard, age (pyrage) and boto3, in Barman's layout | Chosen. Retention and prefetching become our code. The hosts lose one bundle of programs. |
+
+## The interrupted prefetch
+
+Barman downloads a prefetched segment straight to its final name, and ignores the download's failure. The restore command
+then gave PostgreSQL a short segment, which aborts the recovery. A download now gets its name only when it is complete.
+
+## Wrong guesses
+
+- The WAL commands were first subcommands of `cuesta deploy`, whose imports include most of the backend. PostgreSQL starts
+  them for every segment, so they moved to a module of their own.
+- "Not found" was going to keep Barman's exit status 1. Every uncaught Python exception has that status too, and
+  PostgreSQL would have taken it for the end of the WAL and promoted early.
+
+## Limits
+
+Objects of release 0.2.0 stay unencrypted until retention deletes them. Because those are accepted, encryption does not
+prove who wrote an object: the bucket's write access must still be private. The test of an archive that spans the upgrade
+writes its first half with the real Barman.

@@ -1,0 +1,122 @@
+"""The objects of an archive. The S3 client takes its endpoint and credentials from AWS_* variables.
+
+An object is compressed with Zstandard, and then encrypted. Release 0.2.0 wrote the same layout with Barman
+Cloud, but without encryption, so only an object whose name ends with ENCRYPTED_SUFFIX is decrypted.
+"""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from datetime import datetime
+from io import BufferedIOBase
+from pathlib import Path
+from shutil import copyfileobj
+from typing import IO, cast
+from urllib.parse import urlsplit
+
+import boto3
+import msgspec
+import pyrage
+from boto3.s3.transfer import TransferConfig
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from pyrage.x25519 import Identity
+from zstandard import ZstdCompressor, ZstdDecompressor, ZstdError
+
+from cuesta.deploy.encryption import open_pipe
+from cuesta.deploy.errors import ClusterError
+
+COMPRESSED_SUFFIX = ".zst"
+ENCRYPTED_SUFFIX = ".zst.age"
+MAX_CONNECTION_COUNT = 16
+
+
+class Archive(msgspec.Struct, frozen=True):
+    """The content of a host's archive.json."""
+
+    url: str
+    bin_directory: str
+    database_password: str
+    """Of the role `cuesta` in the archived database."""
+    replication_password: str
+    recovery_key: str
+
+    @property
+    def bucket_name(self) -> str:
+        return urlsplit(self.url).netloc
+
+    @property
+    def key_prefix(self) -> str:
+        return f"{urlsplit(self.url).path.strip('/')}/cuesta/".lstrip("/")
+
+
+class Bucket:
+    """The names of objects are relative to the archive's `key_prefix`. Every failure is a ClusterError."""
+
+    def __init__(self, archive: Archive) -> None:
+        self.archive = archive
+        self._name, self._prefix = archive.bucket_name, archive.key_prefix
+        self._client = boto3.Session().client("s3", config=Config(max_pool_connections=MAX_CONNECTION_COUNT))
+
+    def list_objects(self, prefix: str) -> dict[str, datetime]:
+        """Return the modification time of each object whose name starts with `prefix`."""
+        paginator = self._client.get_paginator("list_objects_v2")
+        with self._translate_errors("list", prefix):
+            return {
+                item["Key"].removeprefix(self._prefix): item["LastModified"]
+                for page in paginator.paginate(Bucket=self._name, Prefix=self._prefix + prefix)
+                for item in page.get("Contents", [])
+            }
+
+    def read_metadata(self, name: str) -> bytes:
+        with self._translate_errors("read", name):
+            return bytes(self._client.get_object(Bucket=self._name, Key=self._prefix + name)["Body"].read())
+
+    def write_metadata(self, name: str, content: bytes) -> None:
+        """Store `content` without encryption."""
+        with self._translate_errors("write", name):
+            self._client.put_object(Bucket=self._name, Key=self._prefix + name, Body=content)
+
+    def upload_stream(self, stem: str, source: IO[bytes]) -> None:
+        """Store `source` under `stem` followed by ENCRYPTED_SUFFIX."""
+        key, config = self._prefix + stem + ENCRYPTED_SUFFIX, TransferConfig(max_concurrency=2)
+        recipient = Identity.from_str(self.archive.recovery_key).to_public()
+        with (
+            self._translate_errors("write", stem + ENCRYPTED_SUFFIX),
+            open_pipe(lambda pipe: self._client.upload_fileobj(pipe, self._name, key, Config=config)) as pipe,
+            ZstdCompressor().stream_reader(source) as compressed,
+        ):
+            pyrage.encrypt_io(cast(BufferedIOBase, compressed), pipe, [recipient])
+
+    def download_stream(self, name: str, output: IO[bytes]) -> None:
+        with (
+            self._translate_errors("read", name),
+            ZstdDecompressor().stream_writer(output, closefd=False) as decompressor,
+        ):
+            body = self._client.get_object(Bucket=self._name, Key=self._prefix + name)["Body"]
+            if name.endswith(ENCRYPTED_SUFFIX):
+                identity = Identity.from_str(self.archive.recovery_key)
+                pyrage.decrypt_io(cast(BufferedIOBase, body), cast(BufferedIOBase, decompressor), [identity])
+            else:
+                copyfileobj(body, decompressor)
+
+    def delete_objects(self, names: Iterable[str]) -> None:
+        for name in names:
+            with self._translate_errors("delete", name):
+                self._client.delete_object(Bucket=self._name, Key=self._prefix + name)
+
+    @contextmanager
+    def _translate_errors(self, action: str, name: str) -> Iterator[None]:
+        url = f"s3://{self._name}/{self._prefix}{name}"
+        try:
+            yield
+        except pyrage.DecryptError as error:
+            raise ClusterError(
+                f"cannot decrypt {url}: {error}; it is damaged, or of a deployment with another secrets.json"
+            ) from error
+        except (BotoCoreError, ClientError, OSError, ZstdError, pyrage.EncryptError) as error:
+            raise ClusterError(f"cannot {action} {url}: {error}") from error
+
+
+def read_archive(path: Path) -> Archive | None:
+    archive: Archive | None = msgspec.json.decode(path.read_bytes(), type=Archive | None)
+    return archive

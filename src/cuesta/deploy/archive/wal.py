@@ -1,0 +1,142 @@
+"""Uploads and downloads the files of the write-ahead log: segments, timeline histories and backup labels."""
+
+import re
+import shlex
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from io import BytesIO
+from pathlib import Path
+
+from cuesta.deploy.archive.bucket import (
+    COMPRESSED_SUFFIX,
+    ENCRYPTED_SUFFIX,
+    MAX_CONNECTION_COUNT,
+    Archive,
+    Bucket,
+)
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.probes import query_value
+
+WAL_PREFIX = "wals/"
+SEGMENT_INTERVAL_S = 30  # With the time of one upload, this bounds the edits that are lost with all disks.
+MAX_PENDING_SEGMENT_COUNT = 16
+DOWNLOAD_ATTEMPT_COUNT = 3
+EXIT_NOT_FOUND = 100  # No other failure of the command line has this status.
+
+_TIMELINE_DIGIT_COUNT = 8
+_DIRECTORY_DIGIT_COUNT = 16
+_SEGMENT_PATTERN = re.compile("[0-9A-F]{24}")
+
+
+def build_archive_parameters(archive: Archive) -> dict[str, str]:
+    command = ["nice", f"{archive.bin_directory}/cuesta", "wal", "upload", "%p"]
+    # With "on", a standby skips the segments that the primary failed to upload before a failover.
+    return {
+        "archive_mode": "always",
+        "archive_timeout": f"{SEGMENT_INTERVAL_S}s",
+        "archive_command": shlex.join(command),
+    }
+
+
+def build_restore_command(archive: Archive, spool_directory: Path) -> str:
+    """PostgreSQL takes any exit status up to 125 for the end of the WAL, so other failures give 255."""
+    download = shlex.join([f"{archive.bin_directory}/cuesta", "wal", "download", "%f", str(spool_directory)])
+    path = shlex.quote(f"{spool_directory}/%f")
+    exit_after_failure = f"exit $(($? == {EXIT_NOT_FOUND} ? 1 : 255))"
+    return f"test -e {path} || {download} || {exit_after_failure}; mv {path} %p || exit 255"
+
+
+def upload_wal_file(bucket: Bucket, path: Path) -> None:
+    # The file is read first, because a failed read must not replace another host's upload with a part of it.
+    bucket.upload_stream(_get_directory(path.name) + path.name, BytesIO(path.read_bytes()))
+
+
+def download_wal_file(bucket: Bucket, file_name: str, spool_directory: Path) -> bool:
+    """Download a file and prefetch the next segments, or return False if the archive lacks the file.
+
+    A failed prefetch is ignored, because its segment is downloaded again when PostgreSQL asks for it.
+    """
+    object_names = find_wal_objects(bucket, file_name)
+    if file_name not in object_names:
+        return False
+    later_names = sorted(
+        name for name in object_names if name > file_name and _SEGMENT_PATTERN.fullmatch(name)
+    )
+    spool_directory.mkdir(exist_ok=True)
+    with ThreadPoolExecutor(MAX_CONNECTION_COUNT) as executor:
+        for name in later_names[: MAX_CONNECTION_COUNT - 1]:
+            executor.submit(_download_atomically, bucket, object_names[name], spool_directory / name)
+        _download_with_retries(bucket, object_names[file_name], spool_directory / file_name)
+    return True
+
+
+def find_wal_objects(bucket: Bucket, file_name: str) -> dict[str, str]:
+    """Return the object of `file_name` and, for a segment, of the others in its directory, by file name.
+
+    A complete segment is preferred to the partial one of a promotion, and then an encrypted one.
+    """
+    prefix = _get_directory(file_name) + ("" if _SEGMENT_PATTERN.fullmatch(file_name) else file_name)
+    names = sorted(
+        bucket.list_objects(prefix),
+        key=lambda name: (".partial" not in name, name.endswith(ENCRYPTED_SUFFIX)),
+    )
+    return {_get_file_name(name): name for name in names}
+
+
+def delete_earlier_wal(bucket: Bucket, first_segments: list[str]) -> None:
+    """Delete the segments of any timeline that precede all of `first_segments`."""
+    first_position = min(name[_TIMELINE_DIGIT_COUNT:] for name in first_segments)
+    bucket.delete_objects(
+        name
+        for name in bucket.list_objects(WAL_PREFIX)
+        if (segment := _SEGMENT_PATTERN.match(_get_file_name(name)))
+        and segment[0][_TIMELINE_DIGIT_COUNT:] < first_position
+    )
+
+
+def get_timeline(segment_name: str) -> int:
+    return int(segment_name[:_TIMELINE_DIGIT_COUNT], 16)
+
+
+async def limit_pending_segments(superuser_url: str) -> None:
+    """Suspend archive_timeout while uploads fail. Its padded segments would fill 46 GB of disk a day."""
+    statement = await query_value(
+        superuser_url,
+        f"""
+        SELECT CASE WHEN is_behind THEN 'SET archive_timeout = 0' ELSE 'RESET archive_timeout' END
+        FROM (
+            SELECT count(*) > {MAX_PENDING_SEGMENT_COUNT} AS is_behind
+            FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready'
+        ) WHERE is_behind <> (current_setting('archive_timeout') = '0')
+        """,
+    )
+    if statement:
+        await query_value(superuser_url, f"ALTER SYSTEM {statement}")
+        await query_value(superuser_url, "SELECT pg_reload_conf()")
+
+
+def _get_directory(file_name: str) -> str:
+    if file_name.endswith(".history"):
+        return WAL_PREFIX
+    return f"{WAL_PREFIX}{file_name[:_DIRECTORY_DIGIT_COUNT]}/"
+
+
+def _get_file_name(object_name: str) -> str:
+    name = Path(object_name).name
+    return name.removesuffix(ENCRYPTED_SUFFIX).removesuffix(COMPRESSED_SUFFIX).removesuffix(".partial")
+
+
+def _download_with_retries(bucket: Bucket, object_name: str, path: Path) -> None:
+    """The S3 client repeats a failed request, but not a response that ends early."""
+    for _ in range(DOWNLOAD_ATTEMPT_COUNT - 1):
+        with suppress(ClusterError):
+            _download_atomically(bucket, object_name, path)
+            return
+    _download_atomically(bucket, object_name, path)
+
+
+def _download_atomically(bucket: Bucket, object_name: str, path: Path) -> None:
+    incomplete_path = path.with_name(f"{path.name}.incomplete")
+    with incomplete_path.open("wb") as file:
+        bucket.download_stream(object_name, file)
+    incomplete_path.replace(path)

@@ -1,0 +1,29 @@
+"""The herds whose fences are uncertain after a restore."""
+
+from typing import NamedTuple
+
+from cuesta.storage.connection.database import Database
+from cuesta.storage.connection.nodes import read_database_time
+from cuesta.storage.plans.herd_states import fetch_herds
+from cuesta.storage.ranches.transactions import read_ranch
+
+
+class UnsettledHerd(NamedTuple):
+    ranch_id: str
+    herd_id: str
+    ahead_count: int  # Collars that report a version which the restore has lost.
+    unreported_count: int  # Collars that have not reported since the restore.
+
+
+async def list_unsettled_herds(database: Database) -> list[UnsettledHerd]:
+    now, herds = await read_database_time(database), []
+    for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches ORDER BY ranch_id"):
+        async with read_ranch(database, ranch_id, now) as ranch:
+            statuses = await fetch_herds(ranch, None)
+        for status in statuses:
+            groups = [group for plan in status.cohort_plans for group in plan.groups]
+            ahead_count = sum(group.collar_count for group in groups if group.facts.is_ahead_of_backup)
+            unreported_count = sum(group.collar_count for group in groups if group.facts.awaits_report)
+            if ahead_count or unreported_count:
+                herds.append(UnsettledHerd(ranch_id, status.herd.herd_id, ahead_count, unreported_count))
+    return herds

@@ -1,0 +1,214 @@
+"""Restores by the hosts' own commands, from nothing but a copy of the deployment directory and the bucket."""
+
+import asyncio
+import os
+import shlex
+import shutil
+import signal
+import socket
+import sys
+import uuid
+from contextlib import asynccontextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+
+import boto3
+import msgspec
+import pyrage
+import pytest
+import zstandard
+
+from cuesta.cluster.tasks import wait_until
+from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_backup
+from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
+from cuesta.deploy.archive.bucket import Bucket, read_archive
+from cuesta.deploy.archive.wal import build_archive_parameters
+from cuesta.deploy.errors import ClusterError
+from cuesta.deploy.files import write_state
+from cuesta.deploy.hosts import layout
+from cuesta.deploy.hosts.rendering import RECOVERY_KEY_FILE, write_deployment
+from cuesta.deploy.probes import query_condition
+from cuesta.deploy.process import Command, run_command
+from cuesta.deploy.programs import find_program, get_cache_directory, replace_link
+from cuesta.storage.connection.database import Database
+from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
+from cuesta.storage.maintenance.upgrade import is_schema_current, migrate
+from tests.support.cluster import connect_database
+from tests.support.object_store import run_object_store
+
+HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
+# PostgreSQL refuses to run as root, and `nobody` may be unable to read the interpreter of its commands.
+USER_PREFIX = ["unshare", "--map-user=65534"] if os.geteuid() == 0 else []
+
+# Release 0.2.0 installed Barman like this.
+BARMAN_DIRECTORY = get_cache_directory() / "barman-3.20"
+INSTALL_BARMAN = """
+import os, pathlib, sys
+from cuesta.deploy.installer import Bundle, install_bundle
+bundle = Bundle("barman-3.20", (), ("python 3.12.*", "pip", "psycopg2"), ("barman[cloud,zstandard]==3.20.*",))
+install_bundle(bundle, pathlib.Path(sys.argv[1]))
+os._exit(0)
+"""
+
+
+class Host:
+    """The database of a host, which knows only its rendered archive.json."""
+
+    def __init__(self, deployment_directory, directory):
+        self.directory = directory
+        self.data_directory = directory / "data"
+        rendered = read_archive(layout.rebase_path(deployment_directory / HOSTS[0], layout.ARCHIVE_PATH))
+        self.archive = msgspec.structs.replace(rendered, bin_directory=str(directory / "bin"))
+        self.bucket = Bucket(self.archive)
+        self.environment = {"CUESTA_ARCHIVE_PATH": str(directory / "archive.json")}
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port = listener.getsockname()[1]
+        self.superuser_url = f"postgresql://postgres@127.0.0.1:{self.port}/postgres?sslmode=disable"
+        self.url = f"postgresql://cuesta@127.0.0.1:{self.port}/cuesta"
+
+    async def bootstrap_database(self, target=None):
+        for name in ("initdb", "postgres", "pg_basebackup"):
+            replace_link(self.directory / "bin" / name, await find_program(name))
+        replace_link(self.directory / "bin/cuesta", Path(sys.executable).with_name("cuesta"))
+        write_state(self.directory / "archive.json", self.archive)
+        if target:
+            write_state(self.directory / TARGET_FILE, target)
+        arguments = [self.directory / "bin/cuesta", "deploy", "bootstrap-database", self.data_directory]
+        await run_command("the bootstrap", Command([*USER_PREFIX, *arguments], self.environment))
+
+    @asynccontextmanager
+    async def run_server(self, **changed_parameters):
+        parameters = build_archive_parameters(self.archive) | changed_parameters
+        parameters |= {"port": self.port, "listen_addresses": "127.0.0.1", "unix_socket_directories": ""}
+        arguments = [self.directory / "bin/postgres", "-F", "-D", self.data_directory]
+        options = [f"--{name}={value}" for name, value in parameters.items()]
+        server = await asyncio.create_subprocess_exec(
+            *USER_PREFIX, *arguments, *options, env=os.environ | self.environment
+        )
+        try:
+            await self.wait_for_condition("SELECT true")
+            async with Database(self.url) as database:
+                yield database
+        finally:
+            server.send_signal(signal.SIGQUIT)  # As in a crash, nothing more is archived.
+            await server.wait()
+
+    async def create_database(self):
+        async with connect_database(self.superuser_url) as connection:
+            await connection.execute("CREATE ROLE replicator LOGIN REPLICATION")
+            await connection.execute(f"CREATE ROLE cuesta LOGIN PASSWORD '{self.archive.database_password}'")
+            await connection.execute("CREATE DATABASE cuesta OWNER cuesta")
+
+    async def archive_current_segment(self):
+        async with connect_database(self.superuser_url) as connection:
+            segment = await connection.fetchval("SELECT pg_walfile_name(pg_switch_wal())")
+        await self.wait_for_condition(f"SELECT last_archived_wal >= '{segment}' FROM pg_stat_archiver")
+
+    async def wait_for_condition(self, query):
+        await wait_until(query, lambda: query_condition(self.superuser_url, query))
+
+    async def restore_ranch_ids(self, target=None):
+        await self.bootstrap_database(target)
+        async with self.run_server(archive_mode="off") as database:
+            assert await is_schema_current(database)
+            ranch_ids = {row[0] for row in await database.fetch("SELECT ranch_id FROM ranches")}
+        shutil.rmtree(self.directory)
+        return ranch_ids
+
+    def build_barman_arguments(self, name, *options):
+        return [f"{BARMAN_DIRECTORY}/bin/barman-cloud-{name}", "--zstd", *options, self.archive.url, "cuesta"]
+
+
+@pytest.fixture
+def directory(tmp_path_factory):
+    """The path of a Unix socket below `tmp_path` would be too long."""
+    return tmp_path_factory.mktemp("restore")
+
+
+@pytest.fixture
+def deployment_directory(directory):
+    with run_object_store():
+        boto3.Session().client("s3").create_bucket(Bucket=(name := uuid.uuid4().hex))
+        (output_directory := directory / "deployment").mkdir()
+        (output_directory / "archive.env").write_text(f"CUESTA_ARCHIVE_URL=s3://{name}/path")
+        write_deployment(HOSTS, output_directory, 443)
+        yield output_directory
+
+
+async def add_ranch(database, ranch_id):
+    async with database.write() as connection:
+        await connection.execute("INSERT INTO ranches VALUES ($1, $1, 'UTC', 1, 0, 1)", ranch_id)
+
+
+async def test_deployment_directory_and_encrypted_bucket_suffice_for_a_restore(
+    deployment_directory, directory
+):
+    # The operator copies the directory before any host has run.
+    copied_directory = shutil.copytree(deployment_directory, directory / "copy")
+    host = Host(deployment_directory, directory / "lost")
+    await host.bootstrap_database()
+    async with host.run_server() as database:
+        with pytest.raises(ClusterError, match='role "replicator" does not exist'):
+            await upload_base_backup(host.bucket, host.superuser_url)
+        assert not host.bucket.list_objects("base/")
+        await host.create_database()
+        await migrate(database)
+        await add_ranch(database, "in-base-backup")
+        await upload_base_backup(host.bucket, host.superuser_url)
+        await add_ranch(database, "in-wal")
+        await host.archive_current_segment()
+    shutil.rmtree(host.directory)
+    shutil.rmtree(deployment_directory)
+
+    identity = pyrage.x25519.Identity.from_str((copied_directory / RECOVERY_KEY_FILE).read_text().strip())
+    plaintexts = (
+        zstandard.ZstdDecompressor()
+        .decompressobj()
+        .decompress(pyrage.decrypt(host.bucket.read_metadata(name), [identity]))
+        for name in host.bucket.list_objects("")
+        if not name.endswith("backup.json")
+    )
+    assert sum(b"in-base-backup" in plaintext for plaintext in plaintexts) >= 2
+    assert await Host(copied_directory, directory / "new").restore_ranch_ids() == {"in-base-backup", "in-wal"}
+
+    (copied_directory / "secrets.json").unlink()
+    write_deployment(HOSTS, copied_directory, 443)
+    with pytest.raises(ClusterError, match="cannot decrypt"):
+        await Host(copied_directory, directory / "other").bootstrap_database()
+
+
+async def test_archive_that_spans_the_upgrade_restores_to_any_time(deployment_directory, directory):
+    await run_command("installing Barman", Command([sys.executable, "-c", INSTALL_BARMAN, BARMAN_DIRECTORY]))
+    host = Host(deployment_directory, directory / "lost")
+    await host.bootstrap_database()
+    async with host.run_server(
+        archive_command=shlex.join([*host.build_barman_arguments("wal-archive"), "%p"])
+    ) as database:
+        await host.create_database()
+        async with database.write(timeout_s=None) as connection:
+            await apply_migrations(connection, NUMBERED_MIGRATION_IDS)
+        arguments = host.build_barman_arguments(
+            "backup", f"--dbname=host=127.0.0.1 port={host.port} user=postgres", "--immediate-checkpoint"
+        )
+        await run_command("the base backup", Command(arguments))
+        await add_ranch(database, "unencrypted")
+        upgraded_at = datetime.now(UTC)
+        await host.archive_current_segment()
+    async with host.run_server() as database:
+        await migrate(database)
+        await add_ranch(database, "encrypted")
+        backup_started_at = datetime.now(UTC)
+        await upload_base_backup(host.bucket, host.superuser_url)
+        await add_ranch(database, "latest")
+        await host.archive_current_segment()
+    shutil.rmtree(host.directory)
+    assert len(list_base_backups(host.bucket)) == 2
+
+    # The operator's copy dates from before the upgrade, so it has no recovery key until it is rendered again.
+    ignore = shutil.ignore_patterns(RECOVERY_KEY_FILE, *HOSTS)
+    copied_directory = shutil.copytree(deployment_directory, directory / "copy", ignore=ignore)
+    write_deployment(HOSTS, copied_directory, 443)
+    host = Host(copied_directory, directory / "new")
+    assert await host.restore_ranch_ids(RecoveryTarget(upgraded_at)) == {"unencrypted"}
+    assert await host.restore_ranch_ids(RecoveryTarget(backup_started_at)) == {"unencrypted", "encrypted"}
+    assert await host.restore_ranch_ids() == {"unencrypted", "encrypted", "latest"}

@@ -1,0 +1,57 @@
+import asyncio
+from datetime import UTC, datetime, timedelta
+
+from typer.testing import CliRunner
+
+from cuesta.cli.main import build_app
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.maintenance.backup import finish_archive_restore
+from cuesta.storage.notifications import destinations
+from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
+from tests.support.storage import COW_1, FENCE_A, START, build_contact
+
+NAMES = "dismissed", "employed"
+
+
+async def run_guide(database_url, *answers):
+    arguments = ["after-restore", "--database-url", database_url]
+    text = "".join(f"{answer}\n" for answer in answers)
+    return await asyncio.to_thread(CliRunner().invoke, build_app("after-restore"), arguments, input=text)
+
+
+async def list_active_names(database):
+    tokens = [(await find_tokens(database, name.encode()))[0] for name in NAMES]
+    return [token.name for token in tokens if token.status == "active"]
+
+
+async def test_one_command_leads_through_every_step_after_a_restore(database, database_url, ranch):
+    for name in NAMES:
+        await save_token(database, NewToken(ranch.id, name, "farmer", None, name.encode()))
+        change = destinations.DestinationChange(ranch.id, name, "administrator")
+        await destinations.put_destination(database, change, destinations.Address(name, "", None), {}, True)
+    await finish_archive_restore(database)
+
+    result = await run_guide(database_url, "", "", "")
+    assert "These steps remain: airtime, tokens, notifications." in result.output
+    assert result.exit_code == 1
+    assert await list_active_names(database) == []
+
+    lost_at = datetime.now(UTC) - timedelta(hours=2)
+    result = await run_guide(database_url, "yesterday", lost_at.isoformat(), "3", "1", "1")
+    assert "is not a date and time" in result.output
+    assert "numbers from 1 to 2" in result.output
+    assert result.exit_code == 0
+    assert await list_active_names(database) == ["employed"]
+    query = "SELECT url, is_suspended FROM destinations WHERE url IS NOT NULL"
+    assert await database.fetch(query) == [("employed", False)]
+    assert "The restore is complete." in (await run_guide(database_url)).output
+
+
+async def test_herd_is_listed_until_its_collars_have_reported(database, database_url, ranch):
+    await ranch.save("cows", FENCE_A)
+    await ranch.acknowledge(COW_1)
+    await write_contacts(database, [build_contact(COW_1, START)])
+    await finish_archive_restore(database)
+    result = await run_guide(database_url, "")
+    assert ["north", "cows", "0", "1"] in [line.split() for line in result.output.splitlines()]
+    assert "These steps remain: airtime, fences." in result.output
