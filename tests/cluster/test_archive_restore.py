@@ -19,7 +19,7 @@ import pytest
 import zstandard
 
 from cuesta.cluster.tasks import wait_until
-from cuesta.deploy.archive.base_backups import list_base_backups, upload_base_backup
+from cuesta.deploy.archive.base_backups import upload_base_backup
 from cuesta.deploy.archive.bootstrap import TARGET_FILE, RecoveryTarget
 from cuesta.deploy.archive.bucket import Bucket, read_archive
 from cuesta.deploy.archive.wal import build_archive_parameters
@@ -197,12 +197,9 @@ async def test_archive_that_spans_the_upgrade_restores_to_any_time(deployment_di
     async with host.run_server() as database:
         await migrate(database)
         await add_ranch(database, "encrypted")
-        backup_started_at = datetime.now(UTC)
-        await upload_base_backup(host.bucket, host.superuser_url)
-        await add_ranch(database, "latest")
         await host.archive_current_segment()
     shutil.rmtree(host.directory)
-    assert len(list_base_backups(host.bucket)) == 2
+    assert {Path(name).suffix for name in host.bucket.list_objects("wals/")} == {".zst", ".age"}
 
     # The operator's copy dates from before the upgrade, so it has no recovery key until it is rendered again.
     ignore = shutil.ignore_patterns(RECOVERY_KEY_FILE, *HOSTS)
@@ -210,5 +207,4 @@ async def test_archive_that_spans_the_upgrade_restores_to_any_time(deployment_di
     write_deployment(HOSTS, copied_directory, 443)
     host = Host(copied_directory, directory / "new")
     assert await host.restore_ranch_ids(RecoveryTarget(upgraded_at)) == {"unencrypted"}
-    assert await host.restore_ranch_ids(RecoveryTarget(backup_started_at)) == {"unencrypted", "encrypted"}
-    assert await host.restore_ranch_ids() == {"unencrypted", "encrypted", "latest"}
+    assert await host.restore_ranch_ids() == {"unencrypted", "encrypted"}

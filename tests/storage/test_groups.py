@@ -7,7 +7,7 @@ from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.groups import delete_retired_group, save_regrouping
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.protocol.test_groups import GROUP
-from tests.support.storage import COW_1, COW_2, START
+from tests.support.storage import COW_1, COW_2, FLEET_KEY, START
 
 FIRST = GroupRecord(structs.replace(GROUP, member_count=2), (COW_1, COW_2), b"digest", "app/device", START)
 SECOND = structs.replace(FIRST, group=structs.replace(FIRST.group, address=0xFFFF_FFFF))
@@ -43,7 +43,7 @@ async def test_only_a_retired_group_is_deleted(ranch):
 
 async def test_restore_retires_the_groups_of_the_backup_but_not_later_ones(ranch, tmp_path):
     await save_change(ranch, new=[FIRST])
-    await write_backup(ranch.database, tmp_path / "backup.zip")
-    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True)
+    await write_backup(ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await restore_backup(ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await save_change(ranch, new=[SECOND])
     assert [record.is_retired for record in await load_records(ranch)] == [True, False]
