@@ -40,6 +40,8 @@ async def transfer_collar(world, step):
             check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
             world.record_change(ranch, model, reply.json)
         world.devices[name].faults.add("unknown_version")  # Its versions are the former ranch's.
+        # The farmer has accepted the removal, and the new ranch does not know the fences that remain.
+        world.devices[name].is_off_plan |= not target_model.get_due_fence(name)
 
 
 async def save_paddock(world, step):

@@ -49,6 +49,15 @@ def parse_steps(text):
     return [msgspec.json.decode(line, type=steps.Step) for line in text.splitlines() if line.startswith("{")]
 
 
+def _list_refitted_collars(before, after):
+    """List the collars that are new in the ranch, or on another animal."""
+    return [
+        name
+        for name, collar in after.collars.items()
+        if name not in before.collars or before.collars[name].animal_id != collar.animal_id
+    ]
+
+
 class Sequence:
     def __init__(self, world):
         self.world = world
@@ -112,7 +121,7 @@ class Sequence:
             world.counts[type(step).__name__] += 1
         for ranch, model in zip(world.ranches, models, strict=True):
             world.radio.groups.revoke_groups(model.collars.keys() - ranch.model.collars.keys(), world.now_s)
-            await world.reset_reports(ranch, ranch.model.collars.keys() - model.collars.keys())
+            await world.reset_reports(ranch, _list_refitted_collars(model, ranch.model))
             if ranch.model is not model and not isinstance(step, steps.Converge):
                 await check_ranch(world, ranch)
 
