@@ -93,3 +93,8 @@ async def test_handovers_continue_and_the_next_move_follows_them(herd):
     await herd.farmer.move("A", scheduled_moves="cancel")
     await herd.deliver(round_count=1)
     assert herd.list_enforced() == [None, "A+C+B", "A+C+B", "A+C+B", None]
+
+
+async def test_pending_move_of_the_release_is_linked_to_its_paddock(herd):
+    [warning] = (await herd.farmer.send("DELETE", "/paddocks/B"))["warnings"]
+    assert warning["code"] == "paddock_deleted"

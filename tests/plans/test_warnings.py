@@ -4,6 +4,7 @@ import pytest
 
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.schema.collars import CollarTransfer
 from cuesta.storage.plans.announcements import list_announced_collars
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.paddock_files import make_geojson
@@ -295,3 +296,32 @@ async def test_unheard_replacement_of_a_protocol_1_collar_may_lack_handovers(far
         ("no_handover", [dev_eui]),
         ("keeps_fence", collars[:1]),
     ]
+
+
+@pytest.mark.parametrize("is_stored_move", [False, True])
+async def test_road_in_a_fence_that_collars_still_hold_marks_the_herd(farmer, is_stored_move):
+    if is_stored_move:
+        edit = await farmer.move("AB", day=1)
+        await deliver_plan(farmer)
+        await farmer.cancel(edit)
+    else:
+        await farmer.move(None)
+    assert list_codes(await save_road(farmer, *[(250 if is_stored_move else 50, y) for y in (-50, 50)])) == [
+        "hazard_in_open_fence"
+    ]
+    assert list_codes(await farmer.get_herd())[0] == "hazard_in_open_fence"
+    await deliver_plan(farmer)
+    assert list_codes(await farmer.get_herd()) == []
+
+
+@pytest.mark.parametrize(
+    ("paddock", "expected"), [("A", []), ("AB", ["no_handover"]), ("C", ["unfenced_walk"])]
+)
+async def test_transfer_warns_of_the_walk_from_the_fence_of_the_former_ranch(
+    farmer, neighbour, collars, paddock, expected
+):
+    await neighbour.send("PUT", "/paddocks/AB", {"name": "AB", "geometry": BETWEEN_A_AND_B})
+    await neighbour.move(paddock)
+    transfer = CollarTransfer(ranch_id=neighbour.ranch.id, herd_id=HERD_ID)
+    collar = await farmer.ranch.admin.transfer_collar(collars[0], transfer)
+    assert [warning.code for warning in collar.warnings] == expected

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence, Set
 
 from cuesta.domain.state import PlanState
 from cuesta.geometry.strips import is_strip_of, parse_strip_name
-from cuesta.risk.dropped_moves import find_held_moves, find_lost_suspended_moves
+from cuesta.risk.dropped_moves import find_held_hazards, find_held_moves, find_lost_suspended_moves
 from cuesta.risk.exposures import Exposure, list_exposures, list_new_exposures
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
 from cuesta.risk.walks import AffectedCollars, WalkAssessor, list_hazard_risks
@@ -31,6 +31,7 @@ def assess_plans(plans: PlanState, ranch_map: RanchMap, circumstances: Circumsta
             list_exposures(plans, circumstances.contents), plans.now, ranch_map, circumstances
         ),
         *find_held_moves(plans, circumstances),
+        *find_held_hazards(plans, ranch_map.hazards, circumstances),
     ]
 
 

@@ -4,11 +4,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import chain
 
-from cuesta.domain.holdings import Holding
 from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.timelines import digest_fence, get_due_move, list_live_moves
+from cuesta.geometry.hazards import HazardIndex
 from cuesta.protocol.fence import Fence
 from cuesta.risk.inputs import Circumstances
+from cuesta.risk.walks import find_open_fence_risks
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 
 # A collar in coverage gets a change of its plan well within this time.
@@ -38,15 +39,35 @@ def find_held_moves(
             )
 
 
+def find_held_hazards(
+    plans: PlanState, hazards: HazardIndex, circumstances: Circumstances
+) -> Iterator[Finding]:
+    """Find the hazards in the fences that collars may enforce until their plan has reached them."""
+    for cohort in plans.cohorts:
+        steps, herd_id = plans.list_steps(cohort), plans.get_herd_of(cohort).herd_id
+        due_move = steps[0].move
+        due_fence, reference = (
+            circumstances.contents[due_move.edit_id].fence,
+            circumstances.refer_to_move(due_move, plans.now),
+        )
+        for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
+            fences = [holding.active, *holding.open_fences]
+            if holding.capabilities is not None:
+                planned = _list_planned_moves(plans, cohort) if holding.scheduled else set()
+                fences += holding.unconfirmed
+                fences += (
+                    fence for time, fence in holding.scheduled if (time, digest_fence(fence)) not in planned
+                )
+            for risk in find_open_fence_risks(hazards, fences, due_fence):
+                yield Finding(risk, herd_id, reference, frozenset(dev_euis))
+
+
 def _collect_held_moves(
     cohort: Cohort, circumstances: Circumstances
 ) -> dict[tuple[int | None, Fence], list[list[str]]]:
     """Return the groups of DevEUIs that can activate each time and fence. A time that has come is None."""
-    groups: defaultdict[Holding, list[str]] = defaultdict(list)
-    for dev_eui in cohort.dev_euis & circumstances.holdings.keys():
-        groups[circumstances.holdings[dev_eui]].append(dev_eui)
     held_moves: defaultdict[tuple[int | None, Fence], list[list[str]]] = defaultdict(list)
-    for holding, dev_euis in groups.items():
+    for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
         if holding.capabilities is not None:  # A collar receives only after it was heard.
             for move in holding.scheduled:
                 held_moves[move].append(dev_euis)

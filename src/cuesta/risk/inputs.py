@@ -1,8 +1,9 @@
 """The inputs of an assessment."""
 
 import json
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
@@ -64,7 +65,15 @@ class Circumstances:
     positions: Mapping[str, Point]  # By DevEUI, for the collars that have reported one.
     suspended_moves: Mapping[str, Sequence[Move]]  # By the key of a released herd.
     uncertain_dev_euis: frozenset[str]  # Never heard, on a ranch where other collars speak protocol 1.
+    # What the collars that the operation transfers hold from their former ranch, by DevEUI.
+    former_holdings: Mapping[str, Holding] = field(default_factory=dict)
 
     def refer_to_move(self, move: Move, now: float) -> MoveReference:
         activate_at = move.starts_at if move.starts_at > now else None
         return MoveReference(move.key, activate_at, self.contents[move.edit_id].paddock_name, move.edit_id)
+
+    def group_by_holding(self, dev_euis: frozenset[str]) -> dict[Holding, list[str]]:
+        groups: defaultdict[Holding, list[str]] = defaultdict(list)
+        for dev_eui in filter(self.holdings.__contains__, dev_euis):
+            groups[self.former_holdings.get(dev_eui) or self.holdings[dev_eui]].append(dev_eui)
+        return groups

@@ -26,14 +26,27 @@ def list_hazard_risks(code: str, severity: Severity, hits: Sequence[HazardHit]) 
     return [Risk(code, severity, hazards=tuple(hits))] if hits else []
 
 
+def find_open_fence_risks(hazards: HazardIndex, open_fences: Iterable[Fence], fence: Fence) -> Iterator[Risk]:
+    """Omit the hazards of which `fence` itself has an equally severe warning."""
+    own_overlapping, own_nearby = hazards.find_near_fence(fence)
+    for overlapping, nearby in map(hazards.find_near_fence, open_fences):
+        code = "hazard_in_open_fence"
+        yield from list_hazard_risks(code, "danger", exclude_hazards(overlapping, own_overlapping))
+        yield from list_hazard_risks(
+            code, "caution", exclude_hazards(nearby, [*own_overlapping, *own_nearby])
+        )
+
+
 class WalkAssessor:
     """It caches its results, because plans repeat their moves and most collars of a herd are alike."""
 
     def __init__(self, hazards: HazardIndex, circumstances: Circumstances) -> None:
         self._hazards = hazards
-        self._holdings = circumstances.holdings
+        self._circumstances = circumstances
         self._positions = circumstances.positions
-        incapable = frozenset(key for key, holding in self._holdings.items() if not holding.supports_handover)
+        incapable = frozenset(
+            key for key, holding in circumstances.holdings.items() if not holding.supports_handover
+        )
         self._select_incapable = cache((incapable | circumstances.uncertain_dev_euis).intersection)
 
     def assess_pending_move(
@@ -58,13 +71,12 @@ class WalkAssessor:
         if not is_covered(earlier.fence, fence):
             return dict.fromkeys([_HANDOVER_OFF, *self._list_route_risks(earlier.fence, fence)], dev_euis)
         affected: defaultdict[Risk, set[str]] = defaultdict(set)
-        for dev_eui in dev_euis & self._holdings.keys() if is_due else ():
-            holding = self._holdings[dev_eui]
+        for holding, members in self._circumstances.group_by_holding(dev_euis).items() if is_due else ():
             if earlier.requests_handover or holding.active == earlier.fence:
                 for origin in _list_origins(holding, earlier.fence):
                     if not is_covered(origin, fence):
                         for risk in (_HANDOVER_OFF, *self._list_route_risks(origin, fence)):
-                            affected[risk].add(dev_eui)
+                            affected[risk].update(members)
         return {risk: frozenset(members) for risk, members in affected.items()}
 
     def assess_due_move(self, move: MoveContent, dev_euis: frozenset[str]) -> AffectedCollars:
@@ -95,10 +107,7 @@ class WalkAssessor:
 
         Each group has its holding, and whether its animals were last seen in `fence`.
         """
-        by_holding: defaultdict[Holding, list[str]] = defaultdict(list)
-        for dev_eui in dev_euis & self._holdings.keys():
-            by_holding[self._holdings[dev_eui]].append(dev_eui)
-        for holding, members in by_holding.items():
+        for holding, members in self._circumstances.group_by_holding(dev_euis).items():
             if holding.enforced == (fence,) and not holding.unconfirmed:
                 continue  # The move is complete.
             if unlocated := [dev_eui for dev_eui in members if dev_eui not in self._positions]:
@@ -124,7 +133,7 @@ class WalkAssessor:
         has_arrived = holding.active == fence and not holding.unconfirmed
         # Open fences close about a minute after they reach an animal that is in the new one.
         if has_arrived or not is_inside:
-            yield from self._find_open_fence_risks(open_fences, fence)
+            yield from find_open_fence_risks(self._hazards, open_fences, fence)
         if has_arrived:
             if open_fences and not move.requests_handover:
                 yield _HANDOVER_STAYS_OPEN
@@ -137,16 +146,6 @@ class WalkAssessor:
             if not is_covered(origin, fence):
                 yield risk or _NO_HANDOVER
                 yield from () if is_inside else self._list_route_risks(origin, fence)
-
-    def _find_open_fence_risks(self, open_fences: Iterable[Fence], fence: Fence) -> Iterator[Risk]:
-        """Omit the hazards of which `fence` itself has an equally severe warning."""
-        own_overlapping, own_nearby = self._hazards.find_near_fence(fence)
-        for overlapping, nearby in map(self._hazards.find_near_fence, open_fences):
-            code = "hazard_in_open_fence"
-            yield from list_hazard_risks(code, "danger", exclude_hazards(overlapping, own_overlapping))
-            yield from list_hazard_risks(
-                code, "caution", exclude_hazards(nearby, [*own_overlapping, *own_nearby])
-            )
 
     def _list_route_risks(self, origin: Fence, fence: Fence) -> list[Risk]:
         return list_hazard_risks(

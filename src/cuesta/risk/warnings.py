@@ -18,7 +18,7 @@ _MESSAGES: dict[str, str | None] = {
     "far_from_herd": None,
     "hazard_overlap": "The fence overlaps or comes within 5 m of a hazard: {names}.",
     "hazard_in_open_fence": (
-        "An earlier fence stays open until the animals have left it, and lets them reach a hazard: {names}."
+        "An earlier fence is still in force on some collars, and lets animals reach a hazard: {names}."
     ),
     "hazard_on_route": "The animals are unfenced on their way to the fence, which passes a hazard: {names}.",
     "unfenced_walk": "{cause}, so animals outside the new fence are unfenced until they enter it.{advice}",

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from contextlib import suppress
+from dataclasses import replace
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -10,6 +11,7 @@ from cuesta.domain.holdings import is_handover_requested
 from cuesta.domain.reverting import HistoryUnavailableError, list_release_ids, list_suspended_moves
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import Move, list_live_moves
+from cuesta.protocol.capabilities import NO_CAPABILITIES
 from cuesta.risk.assessment import assess_change, assess_features, assess_plans
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
 from cuesta.risk.warnings import Finding, MoveReference
@@ -36,9 +38,18 @@ async def assess_operation(
     after: PlanState,
     new_edits: Iterable[Edit],
     holdings: Mapping[str, CollarHolding],
+    former_holdings: Mapping[str, CollarHolding],
 ) -> list[Finding]:
     """Return the new risks. `holdings` must include each collar whose plan changes."""
     circumstances = await _load_circumstances(ranch, before, after, new_edits, holdings)
+    # No handover leads from the fence of another ranch, and the animal's position there is not disclosed.
+    circumstances = replace(
+        circumstances,
+        former_holdings={
+            dev_eui: holding._replace(capabilities=NO_CAPABILITIES)
+            for dev_eui, (holding, _) in former_holdings.items()
+        },
+    )
     # An emergency release leaves no fence, so it never waits for a large map.
     has_fence = any(move.fence_digest for move in _list_moves(after))
     ranch_map = await load_ranch_map(ranch) if has_fence else RanchMap()

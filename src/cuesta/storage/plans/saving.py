@@ -48,8 +48,12 @@ async def save_change(
     before: PlanState,
     after: PlanState,
     details: ChangeSummary | None = None,
+    former_holdings: Mapping[str, CollarHolding] | None = None,
 ) -> Outcome:
-    """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
+    """Save `after`, which an operation derived from `before`. `details` has what only the caller knows.
+
+    `former_holdings` has what the collars that a transfer brings hold from their former ranch.
+    """
     change_set = compare_states(before, after)
     if submission.expected_digest not in (None, change_set.digest):
         message = "the result is no longer that of expected_changes"
@@ -71,7 +75,10 @@ async def save_change(
         await check_queue(ranch, before, issue, is_urgent)
 
     holdings = await fetch_affected_holdings(ranch, issue)
-    findings = [*await assess_operation(ranch, before, after, edits, holdings), *list_draft_findings(edits)]
+    findings = [
+        *await assess_operation(ranch, before, after, edits, holdings, former_holdings or {}),
+        *list_draft_findings(edits),
+    ]
     findings += await update_retired_collars(ranch, kind, before, after, edits)
     if is_edit:
         findings += list_loss_findings(change_set, edits[0].herd_id, known_edits, reverted_dev_euis)

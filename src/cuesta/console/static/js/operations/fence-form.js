@@ -76,7 +76,9 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
 
 function createHandoverNotice(warnings) {
   return warnings.some(({ code }) => code === "no_handover")
-    ? createHint(translate("The other collars keep the previous fence open until their animal has walked in."))
+    ? createHint(
+        translate("The other collars keep the previous fence open until their animal has walked in."),
+      )
     : createNotice(
         "good",
         translate("The previous fence stays open until each animal has walked into the new one."),

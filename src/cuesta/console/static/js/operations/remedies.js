@@ -20,13 +20,17 @@ export function createPlanRemedy(context, warning, onSaved) {
   if (warning.code === "paddock_changed")
     return createRemedyButton(translate("Update the moves"), (plan) => buildUpdate(plan, warning));
   if (warning.parameters.reason === "fences_do_not_join")
-    return createRemedyButton(translate("Add a corridor"), (plan) => buildTransit(context.store, plan, warning));
+    return createRemedyButton(translate("Add a corridor"), (plan) =>
+      buildTransit(context.store, plan, warning),
+    );
   return null;
 }
 
 function buildUpdate(plan, { parameters: { paddock_id: paddockId } }) {
   const moves = plan.moves.map(({ id, activate_at, urgent, handover, warnings }) => {
-    const isOutdated = warnings.some(({ code, parameters }) => code === "paddock_changed" && parameters.paddock_id === paddockId);
+    const isOutdated = warnings.some(
+      ({ code, parameters }) => code === "paddock_changed" && parameters.paddock_id === paddockId,
+    );
     return { id, activate_at, urgent, handover, paddock_id: isOutdated ? paddockId : undefined };
   });
   return { method: "PUT", path: ["herds", plan.herd_id, "plan"], body: { version: plan.version, moves } };
@@ -39,7 +43,14 @@ function buildTransit(store, plan, warning) {
   const { geometry, paddock_name, activate_at } = move;
   const paddock = store
     .listFeatures("paddock")
-    .find((each) => each.name === paddock_name && JSON.stringify(each.geometry.coordinates) === JSON.stringify(geometry.coordinates));
+    .find(
+      (each) =>
+        each.name === paddock_name &&
+        JSON.stringify(each.geometry.coordinates) === JSON.stringify(geometry.coordinates),
+    );
   const fence = paddock ? { paddock_id: paddock.id } : { geometry, paddock_name };
-  return { path: ["transit-moves"], body: { herd_id: plan.herd_id, ...fence, activate_at, scheduled_moves: "keep" } };
+  return {
+    path: ["transit-moves"],
+    body: { herd_id: plan.herd_id, ...fence, activate_at, scheduled_moves: "keep" },
+  };
 }

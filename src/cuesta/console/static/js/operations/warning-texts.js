@@ -17,7 +17,9 @@ const WARNINGS = {
   unfenced_walk: ({ reason }) =>
     reason === "fences_do_not_join"
       ? translate("The two fences do not join. Without a corridor, animals are unfenced until they walk in.")
-      : translate("The previous fence ends at once. Animals outside the new one are unfenced until they walk in."),
+      : translate(
+          "The previous fence ends at once. Animals outside the new one are unfenced until they walk in.",
+        ),
   no_handover: (parameters) =>
     translate(
       "{count} collar cannot keep its previous fence open, so its animal is unfenced until it walks in.|{count} collars cannot keep their previous fence open, so their animals are unfenced until they walk in.",
@@ -35,7 +37,9 @@ const WARNINGS = {
     ),
   fence_removed: () => translate("No fence will hold these animals."),
   handover_stays_open: () =>
-    translate("These collars already have this fence, so the previous one stays open until the animals walk in."),
+    translate(
+      "These collars already have this fence, so the previous one stays open until the animals walk in.",
+    ),
   keeps_fence: () => translate("The retired collar keeps its fence, so take it off the animal."),
   drops_suspended_moves: () =>
     translate("The emergency release suspended these moves. Undoing it will no longer resume them."),

@@ -129,7 +129,8 @@ export function confirmRetirement(context, collar) {
     submitLabel: translate("Retire collar"),
     variant: "danger",
     buildRequest: () => ({ method: "DELETE", path: ["collars", collar.dev_eui] }),
-    createDetails: () => createParagraph(translate("{name} leaves {herd} and gets no more fences.", parameters)),
+    createDetails: () =>
+      createParagraph(translate("{name} leaves {herd} and gets no more fences.", parameters)),
     onSaved: () => context.navigate("animals"),
   });
 }

@@ -118,7 +118,9 @@ export function createPlanView(context, herdId) {
         ? sequenceButtons
         : createLinkButton(translate("Add paddock"), buildLink("feature", "paddock")),
       draft.moves.length > 0 && [
-        createButton(translate("Postpone all by a day"), () => reviewWithChange((plan) => plan.postponeMoves(1))),
+        createButton(translate("Postpone all by a day"), () =>
+          reviewWithChange((plan) => plan.postponeMoves(1)),
+        ),
         createButton(translate("Stop the plan"), () => reviewWithChange((plan) => plan.removeAllMoves())),
       ],
     );
