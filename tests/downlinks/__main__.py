@@ -1,0 +1,37 @@
+"""Runs many seeds of the downlink simulation: `python -m tests.downlinks --count 10000 --jobs 8`."""
+
+import argparse
+import logging
+import sys
+from collections import Counter
+from multiprocessing import Pool
+
+import structlog
+
+from tests.downlinks.world import World
+
+
+def run_seed(seed):
+    world = World(seed).run()
+    return seed, world.violations, world.counts
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--count", type=int, default=1000)
+    parser.add_argument("--jobs", type=int, default=1)
+    options = parser.parse_args()
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.CRITICAL))
+    seeds, totals = range(options.first_seed, options.first_seed + options.count), Counter()
+    with Pool(options.jobs) as pool:
+        for seed, violations, counts in pool.imap(run_seed, seeds, chunksize=10):
+            totals.update(counts, seeds=1, failures=bool(violations))
+            if violations:
+                print(f"seed {seed}: {violations[0]}", flush=True)
+    print(", ".join(f"{count:,} {name}" for name, count in totals.items()))
+    sys.exit(totals["failures"] > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,95 @@
+"""The real delivery path of one node: ingestion, ranches, leases, queue writers and adapters."""
+
+import asyncio
+from contextlib import suppress
+from contextvars import Context
+from types import SimpleNamespace
+
+from cuesta.integrations.errors import NetworkServerError
+from cuesta.protocol.records import ClaimResult
+from cuesta.server.connections.messages import Hints
+from cuesta.server.gateways.counter_reads import CounterReads
+from cuesta.server.gateways.leases import AirtimeLeases
+from cuesta.server.http.asgi import HttpError
+from cuesta.server.membership.ownership import Ownership
+from cuesta.server.network_server import NetworkServer
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.ranches.groups import GroupRunner
+from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.clock import SystemClock
+from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.webhooks.downlinks import QueueWriters
+from cuesta.server.webhooks.ingestion import Ingestion, await_attempt
+from cuesta.storage.errors import StoreUnavailableError
+from tests.downlinks.store import current_node
+
+RANCH_ID = "north"
+_METRICS = Metrics()
+
+
+class Node:
+    def __init__(self, world):
+        self.loaded_records = {}  # As the store last returned them to this node.
+        self.is_running = True
+        self._world = world
+        self._context = Context()
+        self._context.run(current_node.set, self)
+        self._tasks = tasks = BackgroundTasks()
+        tasks.record_failure = self._record_failure
+        settings = SimpleNamespace(
+            delivery=world.settings,
+            fleet_key=bytes(32),
+            network_server_url="http://127.0.0.1:1",  # Never connected: the transports are replaced.
+            network_server_urls={},
+            network_server_key="key",
+            gateway_broker_url=None,
+            gateway_broker_urls={},
+        )
+        database, clock = SimpleNamespace(add_change_listener=lambda _: None), SystemClock()
+        server = NetworkServer(settings, tasks, _METRICS)
+        server.multicast = world.server
+        self.ranches = ranches = Ranches(
+            settings,
+            database,
+            Ownership("node:1"),
+            tasks,
+            Hints(),
+            lambda ranch: self.writers.start_removals(ranch),
+        )
+        self.leases = AirtimeLeases(database, ranches, tasks, clock)
+        self.writers = QueueWriters(server, self.leases, clock, tasks, _METRICS)
+        self._ingestion = Ingestion(
+            ranches,
+            SimpleNamespace(start_commits=self._commit_receipts),
+            self.writers,
+            GroupRunner(database, ranches, self.writers, server.multicast, clock, tasks),
+            CounterReads(world.settings, ranches, server, tasks, clock),
+            SimpleNamespace(detect_pause=lambda _: None, is_overloaded=False),
+            clock,
+        )
+
+    def start_task(self, function, *arguments):
+        if self.is_running:
+            self._context.copy().run(self._tasks.start, function(*arguments))
+
+    async def ingest_event(self, event):
+        with suppress(HttpError):
+            await await_attempt(self._ingestion.ingest_event(RANCH_ID, event))
+
+    async def load_changes(self):
+        for ranch in self.ranches.list_all():
+            if ranch.is_stale or ranch.revision != self._world.store.revision:
+                await asyncio.wait([self.ranches.start_load(ranch)])
+
+    async def crash(self):
+        self.is_running = False
+        await self._tasks.aclose()
+
+    def _commit_receipts(self, ranch, commands):
+        for claim in commands.claims:
+            ranch.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
+        return []
+
+    def _record_failure(self, task_name, error, **fields):
+        if not isinstance(error, NetworkServerError | StoreUnavailableError):
+            self._world.violations.append(f"task {task_name} raised {error!r}")

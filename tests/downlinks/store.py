@@ -1,0 +1,59 @@
+"""The database's part in delivery, in memory: the collars' records, and the leases of airtime."""
+
+from collections import defaultdict
+from contextvars import ContextVar
+
+from cuesta.domain.airtime import grant_lease
+from cuesta.storage.collars.changes import RanchChanges
+from cuesta.protocol.group_records import RanchGroups
+from cuesta.storage.errors import StoreUnavailableError
+
+current_node = ContextVar("current_node")
+
+
+class Store:
+    """Its coroutines have the signatures of the storage functions that they replace."""
+
+    def __init__(self, network):
+        self.records = {}
+        self.revision = 1
+        self.charges = defaultdict(dict)  # By gateway and sub-band, and then by process.
+        self.reserve_fractions = {}
+        self._network = network
+
+    async def load_ranch(self, database, ranch_id, fleet_key, since_revision):
+        changes = await self._call(
+            lambda: RanchChanges(
+                self.revision, not since_revision, list(self.records.values()), [], RanchGroups((), self.revision)
+            )
+        )
+        current_node.get().loaded_records = {record.dev_eui: record for record in changes.collars}
+        return changes
+
+    async def exchange_airtime(self, database, process_id, reports):
+        return await self._call(lambda: [self._grant_lease(process_id, report) for report in reports])
+
+    async def renew_reserve(self, database, process_id, max_fraction, total_fraction, charge_duration_s):
+        def grant_reserve():
+            free_fraction = total_fraction - sum(self.reserve_fractions.values())
+            return self.reserve_fractions.setdefault(process_id, min(max_fraction, free_fraction / 2))
+
+        return await self._call(grant_reserve)
+
+    def _grant_lease(self, process_id, report):
+        rows = self.charges[report.gateway_id, report.sub_band_hz]
+        grant = grant_lease(
+            report, [charge for key, row in rows.items() if key != process_id for charge in row]
+        )
+        rows[process_id] = [*report.charges, (report.lease_charged_until, grant.lease_s)]
+        return grant
+
+    async def _call(self, run_transaction):
+        """A transaction may commit without an answer, but none begins after its caller has given up."""
+        is_awaited = True
+        try:
+            return await self._network.call("store", lambda: is_awaited and run_transaction(), timeout_s=3)
+        except OSError as error:
+            raise StoreUnavailableError(str(error)) from None
+        finally:
+            is_awaited = False

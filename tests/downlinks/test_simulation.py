@@ -1,0 +1,43 @@
+"""A short run of the downlink simulation, and defects that it must find."""
+
+import pytest
+
+from cuesta.integrations.tts.api import TtsApi
+from cuesta.reconciler.downlinks.machine import TRANSITIONS, DownlinkState, Effect, Signal
+from tests.downlinks.world import World
+
+
+def test_no_fragment_is_superseded_or_uncharged_and_no_other_item_is_lost():
+    assert {seed: violations for seed in range(100) if (violations := World(seed).run().violations)} == {}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_seed_replays_exactly(seed):
+    first, second = World(seed).run(), World(seed).run()
+    assert (first.frames, first.counts) == (second.frames, second.counts)
+    assert first.stream.getstate() == second.stream.getstate()
+
+
+def find_violation(text):
+    return any(text in violation for seed in range(100) for violation in World(seed).run().violations)
+
+
+def test_write_of_a_withdrawn_downlink_is_found(monkeypatch):
+    monkeypatch.delitem(TRANSITIONS, (DownlinkState.READY, Signal.WITHDRAWN))
+    assert find_violation("superseded")
+
+
+def test_release_after_an_unanswered_write_is_found(monkeypatch):
+    key = DownlinkState.WRITING, Signal.WRITE_UNANSWERED
+    monkeypatch.setitem(TRANSITIONS, key, (DownlinkState.UNCERTAIN, Effect.RELEASE))
+    assert find_violation("uncharged")
+
+
+def test_replacement_of_a_shared_queue_is_found(monkeypatch):
+    send_request = TtsApi.send_request
+
+    def send_replacement(api, method, path, body=None):
+        return send_request(api, method, path.replace("/push", "/replace"), body)
+
+    monkeypatch.setattr(TtsApi, "send_request", send_replacement)
+    assert find_violation("other service")
