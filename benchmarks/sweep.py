@@ -1,6 +1,6 @@
 """Compares variants of the scheduler's constants in process, on equal scenarios and seeds.
 
-    python -m benchmarks.sweep field:1-3 generated:1-24 --variants "" airtime_scheduler.STARTED_BONUS_S=0
+    python -m benchmarks.sweep field:1-3 generated:1-24 --variants "" links.routes._MIN_RX2_GAIN=1
 
 A variant is a comma-separated list of MODULE.CONSTANT=VALUE for a module of `cuesta.reconciler`, and of
 scenario overrides. Each figure is the geometric mean over the seeds.

@@ -4,8 +4,8 @@ from collections import defaultdict
 from contextvars import ContextVar
 
 from cuesta.domain.airtime import grant_lease
-from cuesta.storage.collars.changes import RanchChanges
 from cuesta.protocol.group_records import RanchGroups
+from cuesta.storage.collars.changes import RanchChanges
 from cuesta.storage.errors import StoreUnavailableError
 
 current_node = ContextVar("current_node")
@@ -24,7 +24,11 @@ class Store:
     async def load_ranch(self, database, ranch_id, fleet_key, since_revision):
         changes = await self._call(
             lambda: RanchChanges(
-                self.revision, not since_revision, list(self.records.values()), [], RanchGroups((), self.revision)
+                self.revision,
+                not since_revision,
+                list(self.records.values()),
+                [],
+                RanchGroups((), self.revision),
             )
         )
         current_node.get().loaded_records = {record.dev_eui: record for record in changes.collars}

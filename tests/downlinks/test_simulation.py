@@ -4,6 +4,7 @@ import pytest
 
 from cuesta.integrations.tts.api import TtsApi
 from cuesta.reconciler.downlinks.machine import TRANSITIONS, DownlinkState, Effect, Signal
+from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from tests.downlinks.world import World
 
 
@@ -23,7 +24,7 @@ def find_violation(text):
 
 
 def test_write_of_a_withdrawn_downlink_is_found(monkeypatch):
-    monkeypatch.delitem(TRANSITIONS, (DownlinkState.READY, Signal.WITHDRAWN))
+    monkeypatch.setattr(DownlinkTracker, "supersede_queue", lambda *_: None)
     assert find_violation("superseded")
 
 

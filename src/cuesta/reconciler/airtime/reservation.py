@@ -24,9 +24,13 @@ class Transmission(Struct, gc=False):
         channel = window.frequency_hz, window.data_rate.spreading_factor
         return Frame(self.start, self.airtime_s, window.sub_band.min_frequency_hz, channel, self.is_multicast)
 
-    def charge_capacity(self) -> None:
-        self.gateway.get_account(self.window.sub_band).charge_frames(self.start, self.airtime_s)
-        self.gateway.schedule.add_frame(self.frame)
+
+def charge_capacity(transmissions: Sequence[Transmission]) -> None:
+    """Charge one frame, which was one of `transmissions`. Only the first, the likeliest, takes a slot."""
+    for index, each in enumerate(transmissions):
+        each.gateway.get_account(each.window.sub_band).charge_frames(each.start, each.airtime_s)
+        if index == 0:
+            each.gateway.schedule.add_frame(each.frame)
 
 
 class Reservation(Struct, gc=False):

@@ -5,6 +5,7 @@ is late or repeated, and changes nothing. Airtime is released only if the frame 
 is charged in its place, so a lost result or event leaves it reserved.
 """
 
+from collections.abc import Sequence
 from enum import Enum, Flag, auto
 from math import inf
 from typing import NamedTuple
@@ -15,7 +16,7 @@ from cuesta.delivery_states import DownlinkState as DownlinkState
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.multicast import MulticastFrame
 from cuesta.protocol.fragment import Transfer
-from cuesta.reconciler.airtime.reservation import Reservation, Transmission
+from cuesta.reconciler.airtime.reservation import Reservation, Transmission, charge_capacity
 
 
 class Signal(Enum):
@@ -113,8 +114,11 @@ class Downlink(Struct, gc=False):
     gateway_id: str | None = None  # As predicted, unless its sent event names one.
     error: str | None = None
 
-    def apply_signal(self, signal: Signal, transmission: Transmission | None = None) -> bool:
-        """Return whether `signal` applies to the present state. A sent signal needs its `transmission`."""
+    def apply_signal(self, signal: Signal, transmissions: Sequence[Transmission] = ()) -> bool:
+        """Return whether `signal` applies to the present state.
+
+        A sent signal needs the `transmissions` that the frame may have been, the likeliest first.
+        """
         transition = TRANSITIONS.get((self.state, signal))
         if transition is None:
             return False
@@ -123,9 +127,9 @@ class Downlink(Struct, gc=False):
             self.reservation.reserve_capacity(self.decided_at)
         if self.reservation and Effect.RELEASE in effect:
             self.reservation.release_capacity()
-        if transmission and Effect.CHARGE in effect:
-            transmission.charge_capacity()
-            self.gateway_id, self.reservation = transmission.gateway.gateway_id, None
+        if transmissions and Effect.CHARGE in effect:
+            charge_capacity(transmissions)
+            self.gateway_id, self.reservation = transmissions[0].gateway.gateway_id, None
         if self.state not in (*UNWRITTEN_STATES, DownlinkState.WRITING):
             self.request = None
         return True

@@ -4,10 +4,12 @@ An event carries the downlink's id where the server and the webhook's filter all
 to the latest downlink that could be sent at its time, on the server's own clock.
 """
 
+from itertools import product
+
 from cuesta.lorawan.events import DownlinkFailed, DownlinkSent, FailureKind, Join
 from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT
 from cuesta.reconciler.airtime.gateways import RanchGateways
-from cuesta.reconciler.airtime.reservation import Reservation, Transmission
+from cuesta.reconciler.airtime.reservation import Reservation, Transmission, charge_capacity
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.machine import (
     AWAITED_STATES,
@@ -35,10 +37,8 @@ class ServerEvents:
         self._sent_events.are_enabled = True
         if not event.is_own(PORT):
             # Where counters are read, OtherDownlinks charges the frame. The event omits its length.
-            if not self._settings.reads_downlink_counters and (
-                transmission := self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now)
-            ):
-                transmission.charge_capacity()
+            if not self._settings.reads_downlink_counters:
+                charge_capacity(self._locate_unreserved_frame(collar, event, MAX_FRAGMENT_BYTES, now))
             return False
         queue = self._tracker.get_queue(event.dev_eui)
         if any(each.sent_timestamp == event.sent_at for each in queue.downlinks):
@@ -54,12 +54,16 @@ class ServerEvents:
             follows_unreported = any(each.state is DownlinkState.UNREPORTED for each in queue.downlinks[-2:])
             queue.may_hold_unknown_item |= follows_unreported or not is_written
         if reservation and elapsed_s < SENT_EVENT_TIMEOUT_S:
-            transmission = self._locate_reserved_frame(downlink, reservation, event)
+            transmissions = [self._locate_reserved_frame(downlink, reservation, event)]
             is_reserved = is_written or not reservation.covers_later_uplinks
         else:
-            transmission = self._locate_unreserved_frame(collar, event, downlink.payload_bytes, now)
-            is_reserved = bool(transmission and reservation and reservation.covers_later_uplinks)
-        downlink.apply_signal(Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmission)
+            transmissions = self._locate_unreserved_frame(collar, event, downlink.payload_bytes, now)
+            is_reserved = bool(transmissions and reservation and reservation.covers_later_uplinks)
+        if self._settings.must_enforce_duty_cycle and transmissions and not event.gateway_id:
+            # A prediction cannot keep a legal limit, and only the latest uplink's routes are known.
+            is_reserved &= 0 <= event.sent_at - collar.uplink_timestamp < SENT_EVENT_TIMEOUT_S
+            transmissions += self._list_other_routes(collar, transmissions[0], downlink.payload_bytes)
+        downlink.apply_signal(Signal.SENT if is_reserved else Signal.SENT_UNRESERVED, transmissions)
         return True
 
     def record_failure(self, event: DownlinkFailed) -> None:
@@ -117,7 +121,7 @@ class ServerEvents:
 
     def _locate_unreserved_frame(
         self, collar: CollarState, event: DownlinkSent, payload_bytes: int, now: float
-    ) -> Transmission | None:
+    ) -> list[Transmission]:
         """Return a frame for which no route was predicted. The latest uplink shows what `event` omits."""
         settings = self._settings
         windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
@@ -125,11 +129,24 @@ class ServerEvents:
         candidates = list_candidates(settings, collar.receptions, collar.spreading_factor)
         gateway_ids = [event.gateway_id] if event.gateway_id else [each.gateway_id for each in candidates]
         if not (window and gateway_ids):
-            return None
+            return []
         start = min(collar.uplink_at + event.sent_at - collar.uplink_timestamp, now)
         gateways = [self._gateways.table[gateway_id] for gateway_id in gateway_ids]
         gateway = next((each for each in gateways if each.get_free_frame_count(start) >= 1), gateways[0])
         if start >= collar.uplink_at:
             self._sent_events.learn_limits(gateways, start, is_sent=True)
         self._gateways.use_account(gateway, window.sub_band, now)
-        return Transmission(gateway, window, start, window.compute_airtime_s(payload_bytes))
+        return [Transmission(gateway, window, start, window.compute_airtime_s(payload_bytes))]
+
+    def _list_other_routes(
+        self, collar: CollarState, likeliest: Transmission, payload_bytes: int
+    ) -> list[Transmission]:
+        gateways = [self._gateways.table[reception.gateway_id] for reception in collar.receptions]
+        windows = list_windows(
+            self._settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz
+        )
+        return [
+            Transmission(gateway, window, likeliest.start, window.compute_airtime_s(payload_bytes))
+            for gateway, window in product(gateways, windows)
+            if (gateway, window.sub_band) != (likeliest.gateway, likeliest.window.sub_band)
+        ]
