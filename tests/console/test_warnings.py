@@ -70,3 +70,17 @@ def test_released_herd_shows_its_suspended_moves(ranch, phone):
     start_move(phone, "cows", "Home")
     click_button(phone, "Review move")
     expect(phone.locator(".risk", has_text="no longer resume")).to_contain_text("Hill")
+
+
+def test_saving_a_hazard_in_a_fence_needs_consent_and_names_the_herd(ranch, phone):
+    ranch.put_feature("hazards/bog", "Bog", (100, 100, 150, 150))
+    ranch.move_herd("cows", "Home")
+    ranch.sign_in(phone)
+    follow_link(phone, "Paddocks", "Bog")
+    click_button(phone, "Save hazard")
+    expect(phone.get_by_role("dialog")).to_contain_text("The fence touches a hazard: Bog.cows")
+    check_screen(phone, "risk-hazard")
+    confirm_dialog(phone, "Save hazard")
+    phone.get_by_role("link", name="Open cows").click()
+    expect(phone.get_by_role("link", name="Move herd")).to_be_visible()
+    expect(phone.locator(".risk")).to_contain_text("Bog")
