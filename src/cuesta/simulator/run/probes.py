@@ -66,7 +66,7 @@ class Probes:
         self._unanswered_uplinks: dict[str, tuple[SuccessLog, float]] = {}  # By DevEUI, with the start time.
 
     async def create_ranches(self, client: CuestaClient) -> None:
-        """Create ranches until every node owns one. The backend can move them, so call it before each fault."""
+        """Create ranches until every node owns one. They can move, so call it before each fault."""
         owners = {
             owner
             for each in self._ranches
