@@ -41,7 +41,7 @@ def find_warnings(
 ) -> list[FenceWarning]:
     """Return the warnings for `fence`, most serious first.
 
-    `positions` maps the DevEUI of each targeted collar that has reported a position to the latest one.
+    `positions` has the latest positions of a sample of the targeted collars, by DevEUI.
     """
     if not fence.rings:
         return []

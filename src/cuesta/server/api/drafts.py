@@ -23,7 +23,7 @@ from cuesta.schema.herds import PlanMove, PlanRequest
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.local_times import is_clock_change, localize_time
 from cuesta.server.api.problems import ProblemError
-from cuesta.storage.collars.collar_states import list_positions
+from cuesta.storage.collars.collar_states import sample_positions
 from cuesta.storage.collars.ear_tags import resolve_collars
 from cuesta.storage.edits.edit_records import Edit, fetch_edit, fetch_edits
 from cuesta.storage.plans.editing import Target
@@ -36,6 +36,7 @@ from cuesta.time_zones import load_time_zone
 
 # Allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd now.
 _MAX_ACTIVATION_LAG_S = 300
+_POSITION_SAMPLE_SIZE = 101  # For the median distance of the animals from a fence.
 _DRAWING_CODES = ("no_water", "acute_corner", "narrow_corridor")
 # The warnings of a draft that stay on its move.
 LASTING_DRAFT_CODES = (*_DRAWING_CODES, "clock_change")
@@ -198,7 +199,7 @@ async def load_drafter(
     collar_names: Sequence[str] | None = None,
 ) -> Drafter:
     dev_euis = collar_names and await resolve_collars(ranch, collar_names)
-    points = await list_positions(ranch, herd_id=herd_id, dev_euis=dev_euis)
+    points = await sample_positions(ranch, _POSITION_SAMPLE_SIZE, herd_id=herd_id, dev_euis=dev_euis)
     paddock_ids = [move.paddock_id for move in moves if move.paddock_id]
     names = [
         name for move in moves for name in (move.paddock_name, parse_strip_name(move.paddock_name)) if name

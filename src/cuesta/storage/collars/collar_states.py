@@ -174,17 +174,21 @@ async def list_collars(
     return collars[:limit]
 
 
-async def list_positions(
-    ranch: RanchSnapshot, *, herd_id: str | None = None, dev_euis: Collection[str] | None = None
+async def sample_positions(
+    ranch: RanchSnapshot, count: int, *, herd_id: str | None = None, dev_euis: Collection[str] | None = None
 ) -> dict[str, Point]:
-    """Return the last known positions of the active collars in `herd_id` or in `dev_euis`, by DevEUI."""
+    """Return, by DevEUI, the last positions of up to `count` active collars in `herd_id` or `dev_euis`."""
     rows = await ranch.connection.fetch(
         """
         SELECT dev_eui, longitude, latitude FROM collars c JOIN contacts USING (dev_eui)
         WHERE c.ranch_id = $1 AND (herd_id = $2 OR dev_eui = ANY ($3))
             AND retired_at IS NULL AND longitude IS NOT NULL
+        ORDER BY hashtext(dev_eui) LIMIT $4
         """,
-        *(ranch.ranch_id, herd_id, dev_euis),
+        ranch.ranch_id,
+        herd_id,
+        dev_euis,
+        count,
     )
     return {dev_eui: (longitude, latitude) for dev_eui, longitude, latitude in rows}
 

@@ -44,6 +44,13 @@ _DELETE_RECEIPTS = """
         AND NOT EXISTS (SELECT FROM find_assignment(r.dev_eui, r.version))
 """
 
+_DELETE_PREDECESSOR_SETS = """
+    DELETE FROM predecessor_sets WHERE ranch_id = $1 AND set_id = ANY (ARRAY(
+        SELECT set_id FROM predecessor_sets WHERE ranch_id = $1
+        EXCEPT SELECT predecessor_set_id FROM versions WHERE ranch_id = $1
+    ))
+"""
+
 _DELETE_EDITS = """
     DELETE FROM edits e WHERE ranch_id = $1 AND greatest(saved_at, activate_at) < $2 AND edit_id <> ALL ($3)
         AND NOT EXISTS (SELECT FROM versions WHERE edit_id = e.edit_id)
@@ -141,6 +148,7 @@ async def _prune_edits(ranch: LockedRanch, cutoff: float) -> int:
     )
     edit_ids = [row["edit_id"] for row in rows]
     await ranch.connection.execute(_DELETE_CHANGES, ranch.ranch_id, cutoff, change_ids, edit_ids)
+    await ranch.connection.execute(_DELETE_PREDECESSOR_SETS, ranch.ranch_id)
     return len(edit_ids)
 
 

@@ -2,7 +2,7 @@
 -- predecessor, so their bodies and tags stay the same.
 
 ALTER TABLE versions
-    ADD predecessors bytea[],  -- NULL if previous_fence, or nothing, is the only predecessor.
+    ADD predecessor_set_id integer,  -- NULL if previous_fence, or nothing, is the only predecessor.
     ADD is_correction boolean NOT NULL DEFAULT false;
 
 -- The predecessor that the tag covers, if the collar was sent only one of its version's set.
@@ -17,3 +17,11 @@ UPDATE contacts c SET settled_version = CASE WHEN handover = 0 THEN reported_ver
 
 -- The start of the latest unfenced period for which the event animal_unfenced has been considered.
 ALTER TABLE contacts ADD checked_unfenced_since float8;
+
+-- A set takes up to 4 KiB, so the reissues of a move share it instead of copying it.
+CREATE TABLE predecessor_sets (
+    ranch_id text COLLATE "C",
+    set_id integer,  -- The version for which it was chosen.
+    fences bytea[] NOT NULL,
+    PRIMARY KEY (ranch_id, set_id)
+);

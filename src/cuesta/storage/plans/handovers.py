@@ -56,7 +56,10 @@ async def write_handovers(
     )
     await ranch.connection.executemany(
         """
-        UPDATE versions SET (previous_fence, predecessors, is_correction) = ($3, $4, $5)
+        WITH inserted AS (
+            INSERT INTO predecessor_sets SELECT $1, $2, $4 WHERE $4::bytea[] IS NOT NULL RETURNING set_id
+        )
+        UPDATE versions SET (previous_fence, predecessor_set_id, is_correction) = ($3, (TABLE inserted), $5)
         WHERE ranch_id = $1 AND version = $2
         """,
         [(ranch.ranch_id, version, *_encode_handover(handover)) for version, handover in handovers.items()],

@@ -29,6 +29,10 @@ VERSION_CEILING = (
     f"floor(date_part('epoch', clock_timestamp() - {_CEILING_START}) / {VERSION_INTERVAL_S}))::integer"
 )
 
+_PREDECESSORS = """(
+    SELECT fences FROM predecessor_sets s WHERE s.ranch_id = v.ranch_id AND set_id = predecessor_set_id
+) AS predecessors"""
+
 
 async def allocate_versions(ranch: LockedRanch, last_version: int, is_rate_limited: bool) -> None:
     """Raise the counter to `last_version`."""
@@ -52,8 +56,9 @@ async def fetch_assignments(
     if not keys:
         return {}
     rows = await connection.fetch(
-        """
-        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence, predecessors, is_correction
+        f"""
+        SELECT keys.*, fence, v.activate_at, urgent, assigned_at, previous_fence, is_correction,
+            {_PREDECESSORS}
         FROM unnest($1::text[], $2::integer[]) AS keys (ranch_id, version), LATERAL (
             SELECT * FROM versions WHERE ranch_id = keys.ranch_id AND version = keys.version LIMIT 1
         ) v JOIN edits USING (edit_id)
@@ -68,8 +73,8 @@ async def fetch_version_fences(ranch: RanchSnapshot, versions: Collection[int]) 
     if not versions:
         return {}
     rows = await ranch.connection.fetch(
-        """
-        SELECT keys.version, fence, previous_fence, predecessors, is_correction, handover, urgent,
+        f"""
+        SELECT keys.version, fence, previous_fence, {_PREDECESSORS}, is_correction, handover, urgent,
             e.version <> keys.version AS is_reissue, paddock_name
         FROM unnest($2::integer[]) AS keys (version), LATERAL (
             SELECT * FROM versions WHERE ranch_id = $1 AND version = keys.version LIMIT 1

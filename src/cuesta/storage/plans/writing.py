@@ -32,7 +32,7 @@ _UPSERT_COHORT = """
             CASE WHEN old.version = new.version THEN old.activate_at ELSE new.activate_at END AS activate_at,
             CASE WHEN old.version = new.version THEN assigned_at ELSE $8 END AS assigned_at,
             coalesce(new.preceding_key, old.preceding_key) AS preceding_key,
-            previous_fence, predecessors, is_correction,
+            previous_fence, predecessor_set_id, is_correction,
             old.version = new.version OR old.preceding_key = new.preceding_key AS is_repeated
         FROM json_to_recordset($10) AS new (
             version integer, edit_id text, activate_at bigint, preceding_key integer, old_version integer
@@ -42,10 +42,10 @@ _UPSERT_COHORT = """
     ), inserted AS (
         INSERT INTO versions (
             ranch_id, cohort_id, version, edit_id, activate_at, assigned_at, preceding_key,
-            previous_fence, predecessors, is_correction
+            previous_fence, predecessor_set_id, is_correction
         )
         SELECT $1, $2, version, edit_id, activate_at, assigned_at, preceding_key,
-            CASE WHEN is_repeated THEN previous_fence END, CASE WHEN is_repeated THEN predecessors END,
+            CASE WHEN is_repeated THEN previous_fence END, CASE WHEN is_repeated THEN predecessor_set_id END,
             (is_repeated AND is_correction) IS TRUE
         FROM assigned
     )
