@@ -9,6 +9,7 @@ EventType = Literal[
     "animal_unfenced",
     "gateway_silent",
     "collar_overdue",
+    "move_delayed",
     "move_at_risk",
     "hazard_conflict",
     "animal_straggling",

@@ -94,8 +94,8 @@ class Harness:
 
 
 class ScriptedCollar:
-    def __init__(self, harness, number):
-        self.ranch_id, self.dev_eui = f"ranch-{number}", f"{number:016X}"
+    def __init__(self, harness, number, ranch_id=None):
+        self.ranch_id, self.dev_eui = ranch_id or f"ranch-{number}", f"{number:016X}"
         self.ranch = harness.client.select_ranch(self.ranch_id)
         self.path = f"/v1/webhooks/tts/{self.ranch_id}"
         self.firmware = Collar(self.dev_eui, KEY)
@@ -158,7 +158,7 @@ class ScriptedCollar:
 
 
 @contextlib.asynccontextmanager
-async def start_harness(directory, node_count, partitionable=False, clock=None, **options):
+async def start_harness(directory, node_count, partitionable=False, clock=None, settings=None, **options):
     """With a `SharedClock`, `clock.set_time(ranch_id, now)` sets the time on every node."""
     harness = Harness()
     async with serve_queue_api(
@@ -168,6 +168,7 @@ async def start_harness(directory, node_count, partitionable=False, clock=None, 
         handle_multicast=lambda request: harness.handle_multicast_request(request),
     ) as queue_url:
         environment = {"CUESTA_NETWORK_SERVER_URL": queue_url, "CUESTA_NETWORK_SERVER_KEY": QUEUE_KEY}
+        environment |= settings or {}
         config = ClusterConfig(directory, node_count, 1, environment, partitionable, **options)
         async with (
             LocalCluster(clock.configure_nodes(config) if clock else config) as harness.cluster,

@@ -50,6 +50,8 @@ class NetworkServer:
         self._enqueued_counter = metrics.queue_updates.labels("enqueued")
         self._removed_counter = metrics.queue_updates.labels("removed")
         self._failed_counter = metrics.queue_updates.labels("failed")
+        self._sent_frame_counter = metrics.group_frames.labels("sent")
+        self._refused_frame_counter = metrics.group_frames.labels("refused")
         self._failure_warning = ThrottledWarning("queue_update_failed")
 
     async def send_request(
@@ -61,7 +63,7 @@ class NetworkServer:
             if isinstance(request, QueueUpdate):
                 await self._queues.update_queue(ranch_id, request)
             else:
-                await self.multicast.send_frame(ranch_id, request)
+                await self._send_group_frame(ranch_id, request)
         except NetworkServerError as error:
             if not (is_removal and isinstance(error, QueueOccupiedError)):
                 self._failed_counter.inc()
@@ -69,6 +71,11 @@ class NetworkServer:
             return _convert_error(error), str(error)
         (self._removed_counter if is_removal else self._enqueued_counter).inc()
         return Signal.WRITE_ACCEPTED, None
+
+    async def _send_group_frame(self, ranch_id: str, frame: MulticastFrame) -> None:
+        with self._refused_frame_counter.count_exceptions(NetworkServerError):
+            await self.multicast.send_frame(ranch_id, frame)
+        self._sent_frame_counter.inc()
 
     async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters | None:
         try:

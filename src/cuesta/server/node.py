@@ -23,6 +23,7 @@ from cuesta.server.network_server import NetworkServer
 from cuesta.server.observability.gauges import StateCollector, WebhookCollector
 from cuesta.server.observability.logs import ThrottledWarning, logger
 from cuesta.server.observability.metrics import Metrics
+from cuesta.server.observability.ranch_health import HEALTH_INTERVAL_S, RanchHealthMonitor
 from cuesta.server.overload import (
     DELIVERY_POOL_SIZE,
     HEARTBEAT_INTERVAL_S,
@@ -137,6 +138,8 @@ class Node:
             outcomes,
         )
         self._add_procedures()
+        self._health_monitor = RanchHealthMonitor(database, ranches, self.clock)
+        metrics.registry.register(self._health_monitor)
         metrics.registry.register(WebhookCollector(outcomes, self.connections))
         metrics.registry.register(
             StateCollector(database, ranches, peers, self._loop_monitor, clock, self.clock)
@@ -224,6 +227,7 @@ class Node:
             (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
             (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
+            (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
             (self._leases.report_airtime, leases.REPORT_INTERVAL_S),
             (self._measure_lost_airtime, restored_airtime.MEASUREMENT_INTERVAL_S),
             (self._links.write_new_links, links.NEW_LINK_INTERVAL_S),

@@ -13,6 +13,7 @@ class Metrics:
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
         self.queue_updates = self._add_counter("queue_updates", "Requests to the downlink queue API.")
+        self.group_frames = self._add_counter("group_frames", "Group frames given to the network.")
         self.receipt_claims = self._add_counter("receipt_claims", "Acknowledgements sent to the database.")
         self.api_responses = Counter(
             "cuesta_api_responses", "Responses of the public API.", ["status"], registry=self.registry

@@ -8,6 +8,7 @@ export const EVENT_TYPES = {
   ranch_released: { tone: "bad", label: translate("Emergency release") },
   animal_not_entered: { tone: "waiting", label: translate("An animal has not entered its fence") },
   collar_overdue: { tone: "bad", label: translate("A move is late") },
+  move_delayed: { tone: "waiting", label: translate("A move will take over an hour") },
   move_at_risk: { tone: "waiting", label: translate("A move will not be stored in time") },
   hazard_conflict: { tone: "bad", label: translate("A fence touches a new hazard") },
   animal_straggling: { tone: "waiting", label: translate("An animal stays behind its herd") },

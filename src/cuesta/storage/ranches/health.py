@@ -1,0 +1,135 @@
+"""Counts what is wrong on a ranch, for the metrics, and announces the moves that will be overdue."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from cuesta.storage.connection.database import Database
+from cuesta.storage.edits.progress import fetch_assignment_groups
+from cuesta.storage.notifications.outbox import HAS_ACCESS
+from cuesta.storage.plans.herd_states import fetch_herds
+from cuesta.storage.ranches.event_log import NewEvent, append_events
+from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
+
+# Returns the time at which the last collar will have confirmed a version, or None if that is unknown.
+EstimateCompletion = Callable[[int], float | None]
+
+_SELECT_ROLLOUTS = """
+    SELECT edit_id, h.herd_id, paddock_name, due_at, is_delay_announced
+    FROM rollouts JOIN edits USING (ranch_id, edit_id) LEFT JOIN herds h USING (ranch_id, herd_key)
+    WHERE ranch_id = $1
+"""
+
+_SELECT_BLOCKED_COLLARS = """
+    SELECT dev_eui FROM gateway_links l JOIN collars USING (ranch_id) JOIN contacts c USING (dev_eui)
+    WHERE l.ranch_id = $1 AND is_announced_silent AND c.gateway_id = l.gateway_id
+"""
+
+_COUNT_NOTIFICATION_PROBLEMS = f"""
+    SELECT count(*) FILTER (WHERE failure_count > 0 AND NOT is_suspended AND {HAS_ACCESS}),
+        count(DISTINCT destination_id) FILTER (WHERE is_suspended)
+    FROM destinations d LEFT JOIN recipients USING (ranch_id, destination_id)
+    WHERE ranch_id = $1 AND url IS NOT NULL
+"""
+
+
+class RanchHealth(NamedTuple):
+    escaped_count: int
+    unfenced_count: int
+    overdue_count: int
+    delayed_herd_count: int
+    failing_recipient_count: int
+    suspended_destination_count: int
+
+
+class _Rollout(NamedTuple):
+    edit_id: str
+    herd_id: str | None
+    paddock_name: str | None
+    is_overdue: bool
+    is_delayed: bool
+    is_delay_announced: bool
+    waiting_count: int
+    completion_time: float | None  # None behind a silent gateway.
+
+
+async def check_health(
+    database: Database, ranch_id: str, now: float, estimate_completion: EstimateCompletion
+) -> RanchHealth:
+    """Return the ranch's counts, and append `move_delayed` once for each edit that will become overdue."""
+    async with read_ranch(database, ranch_id, now) as ranch:
+        herds = await fetch_herds(ranch, None)
+        rollouts = await _list_rollouts(ranch, estimate_completion)
+        [(failing_count, suspended_count)] = await ranch.connection.fetch(
+            _COUNT_NOTIFICATION_PROBLEMS, ranch_id
+        )
+    delayed = [rollout for rollout in rollouts if rollout.is_delayed and rollout.herd_id]
+    if unannounced := [each for each in delayed if not (each.is_delay_announced or each.is_overdue)]:
+        await _announce_delays(database, ranch_id, unannounced, now)
+    return RanchHealth(
+        escaped_count=sum(herd.animal_counts["escaped"] for herd in herds),
+        unfenced_count=sum(herd.animal_counts["unfenced"] for herd in herds),
+        overdue_count=sum(rollout.waiting_count for rollout in rollouts if rollout.is_overdue),
+        delayed_herd_count=len({rollout.herd_id for rollout in delayed}),
+        failing_recipient_count=failing_count,
+        suspended_destination_count=suspended_count,
+    )
+
+
+async def _list_rollouts(ranch: RanchSnapshot, estimate_completion: EstimateCompletion) -> list[_Rollout]:
+    """List the edits whose fence is due, and that some collar has not confirmed."""
+    if not (rows := await ranch.connection.fetch(_SELECT_ROLLOUTS, ranch.ranch_id)):
+        return []
+    blocked_dev_euis = {
+        row[0] for row in await ranch.connection.fetch(_SELECT_BLOCKED_COLLARS, ranch.ranch_id)
+    }
+    waiting_groups = defaultdict(list)
+    for group in await fetch_assignment_groups(ranch, [row["edit_id"] for row in rows], with_dev_euis=True):
+        if group.is_due and group.state != "confirmed":
+            waiting_groups[group.edit_id].append(group)
+    rollouts = []
+    for edit_id, herd_id, paddock_name, due_at, is_delay_announced in rows:
+        groups = waiting_groups[edit_id]
+        overdue_at = due_at or 0  # It is NULL once the collars have been announced as overdue.
+        is_blocked = any(blocked_dev_euis.intersection(group.dev_euis) for group in groups)
+        completion_time = max(filter(None, (estimate_completion(each.version) for each in groups)), default=0)
+        rollout = _Rollout(
+            edit_id=edit_id,
+            herd_id=herd_id,
+            paddock_name=paddock_name,
+            is_overdue=overdue_at <= ranch.now,
+            is_delayed=is_blocked or completion_time > overdue_at,
+            is_delay_announced=is_delay_announced,
+            waiting_count=sum(group.collar_count for group in groups),
+            completion_time=None if is_blocked else completion_time,
+        )
+        rollouts.append(rollout)
+    return rollouts
+
+
+async def _announce_delays(
+    database: Database, ranch_id: str, rollouts: Sequence[_Rollout], now: float
+) -> None:
+    details = {
+        each.edit_id: {
+            "herd_id": each.herd_id,
+            "paddock_name": each.paddock_name,
+            "estimated_completion_at": each.completion_time,
+        }
+        for each in rollouts
+    }
+    async with database.write() as connection:
+        # A rollout that another transaction is changing is left for the next check.
+        rows = await connection.fetch(
+            """
+            UPDATE rollouts SET is_delay_announced = true WHERE edit_id IN (
+                SELECT edit_id FROM rollouts WHERE edit_id = ANY ($1) AND NOT is_delay_announced
+                FOR NO KEY UPDATE SKIP LOCKED
+            ) RETURNING edit_id
+            """,
+            list(details),
+        )
+        events = [
+            NewEvent(ranch_id, "move_delayed", now, None, edit_id, details[edit_id]) for [edit_id] in rows
+        ]
+        await append_events(connection, events)
