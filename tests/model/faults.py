@@ -107,7 +107,10 @@ class Faults:
             raise UnspecifiedError(f"collar {name} has sent no uplink")
         before = ranch.collars[name]
         for uplink in uplinks[step.index % len(uplinks) :][: step.count]:
-            await world.radio.post_uplink(name, uplink, world.now_s + world.network_offset_s + step.offset_s)
+            timestamp_s = uplink.sent_s + uplink.clock_error_s
+            if step.offset_s is not None:
+                timestamp_s = world.now_s + world.network_offset_s + step.offset_s
+            await world.radio.post_uplink(name, uplink, timestamp_s)
         await check_ranch(world, ranch)
         if before["status"] == "synced" and not (
             device.has_undetected_fault or world.has_restored_fence(before)
@@ -166,6 +169,7 @@ class Faults:
         for device in world.devices.values():
             device.is_off_plan = True
         world.radio.groups.revoke_groups(world.devices, world.now_s)
+        world.restored_s = world.now_s - world.backend_lag_s
         world.advance_time(1)
         world.backup_versions, world.warned_names = dict(self._backup_versions), set()
         for device in world.devices.values():

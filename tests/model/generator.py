@@ -56,7 +56,7 @@ class StepGenerator:
             lambda: steps.SetCollarClock(draw_name(), choose((0, 0, None, 120, 3600, -3600, 345_600))): 2,
             lambda: steps.MistypeKey(draw_name()): 0.5,
             lambda: steps.ReplayUplink(
-                draw_name(), stream.randint(-20, 20), choose((0, 48, 600)), choose((1, 1, 3))
+                draw_name(), stream.randint(-20, 20), choose((None, 0, 48, 600)), choose((1, 1, 3))
             ): 3,
             lambda: steps.RepeatDownlinks(draw_name(), stream.randint(1, 6), stream.randint(1, 3)): 2,
             lambda: steps.PruneHistory(choose((60, 3600, 86_400))): 1,

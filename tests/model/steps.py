@@ -134,9 +134,11 @@ class MistypeKey(_Step):
 
 
 class ReplayUplink(_Step):
+    """The uplinks get the present time plus `offset_s`, or keep their timestamps if that is None."""
+
     dev_eui: str
     index: int
-    offset_s: int
+    offset_s: int | None
     count: int = 1
 
 

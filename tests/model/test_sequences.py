@@ -9,6 +9,10 @@ from tests.model.steps import Converge, Operate
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
+    "duplicate of an old uplink after a restore": [
+        *(FIRST_EDIT, Converge(), steps.WriteBackup(), steps.AdvanceTime(600), steps.RestoreBackup()),
+        *(steps.ReplayUplink("c0", -1, None), steps.SetCoverage(("c0",)), Converge()),
+    ],
     "plan for a protocol 1 collar that was never heard": [
         *(FIRST_EDIT, MOVE, Converge(), steps.AdvanceTime(200_000)),
     ],
