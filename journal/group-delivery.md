@@ -45,7 +45,7 @@ Each row changes one thing. The first rows are from the first working version, a
 The second window is what removes the 300 s wait after a lost first fragment. It costs no downlinks, because it replaces later repairs.
 
 A membership takes 37 bytes of flash, and is written once per set-up. A set-up costs the gateway one downlink of 46 bytes per collar,
-and about 0.35 test frames of one byte, because members join over several cycles. The energy figures include both, over a run of
+and about 0.45 test frames of one byte, because members join over several cycles. The energy figures include both, over a run of
 under three hours, so they overstate a day's cost.
 
 ## What went wrong

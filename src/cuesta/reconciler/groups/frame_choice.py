@@ -30,12 +30,8 @@ def choose_fragment(needs: Sequence[Need]) -> FragmentChoice | None:
 
 
 def predict_arrival(window: Window, need: Need, gateway_id: str) -> float:
-    transfer = need.transfer
-    has_just_lost = transfer.last_gateway_id == gateway_id and bool(
-        transfer.miss_count or transfer.sent_bitmap
-    )
-    loss = REPEATED_LOSS if has_just_lost else TYPICAL_LOSS
-    return (1 - loss) * predict_success(window, transfer.delivery.collar, gateway_id)
+    loss = REPEATED_LOSS if gateway_id in need.transfer.tried_gateway_ids else TYPICAL_LOSS
+    return (1 - loss) * predict_success(window, need.transfer.delivery.collar, gateway_id)
 
 
 def predict_gain_s(window: Window, needs: Sequence[Need], gateway_id: str) -> float:

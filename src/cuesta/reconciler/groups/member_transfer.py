@@ -14,7 +14,7 @@ class MemberTransfer(Struct, gc=False):
     progress: TransferSection | None = None  # That of the member's latest report during this delivery.
     sent_bitmap: int = 0  # The fragments that have named the member since that report.
     last_named_round: int = 0
-    last_gateway_id: str = ""
+    tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
     miss_count: int = 0  # The consecutive reports that showed no progress, whatever was sent.
 
     @property
@@ -23,6 +23,10 @@ class MemberTransfer(Struct, gc=False):
 
     def apply_report(self) -> None:
         progress = self.delivery.collar.progress
-        self.miss_count = self.miss_count + 1 if progress == self.progress else 0
+        if progress == self.progress:
+            self.miss_count += 1
+        else:
+            self.miss_count = 0
+            self.tried_gateway_ids = frozenset()
         self.progress = progress
         self.sent_bitmap = 0

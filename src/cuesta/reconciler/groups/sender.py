@@ -193,7 +193,7 @@ class GroupSender:
                 need.probability *= 1 - predict_arrival(self._window, need, downlink.gateway_id)
                 need.transfer.sent_bitmap |= 1 << choice.fragment_index
                 need.transfer.last_named_round = self._round_index
-                need.transfer.last_gateway_id = downlink.gateway_id
+                need.transfer.tried_gateway_ids |= {downlink.gateway_id}
         return downlink
 
 
