@@ -40,3 +40,5 @@ queued for the next uplink. Seven unsent items in a row stop the delays, except 
   That is within the noise, and it was dropped.
 - An accelerated cell would skip past the node's sleep, so `Clock` gained timers. The first cluster run had a p99 of 53 min in that
   cell, because uvloop refused the abstract socket address and every delayed enqueue failed. All collars still converged.
+- The delay was counted from the server's timestamp, so a node whose clock was 0.4 to 5 s ahead got RX1 and counted a success. It now counts from the
+  webhook's arrival, and an uplink that seems older than 0.9 s is answered at once.

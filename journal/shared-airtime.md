@@ -62,3 +62,13 @@ A backup lacks what was spent after it. Running nodes report their own charges a
 | Otherwise, count every allowance as leased at the restore | Chosen. Delivery waits 82 minutes, less what the operator can vouch for. |
 | Leave the reserve usable meanwhile | Rejected. Nodes spend their reserves exactly when their database is lost. |
 | Ramp up over the hour | Rejected. A whole allowance can have been spent in the last five minutes. |
+
+The 82 minutes also blocked an emergency release on gateways that had sent nothing. Two sources can show what was spent:
+
+| Source | Outcome |
+|---|---|
+| The charges in the WAL archive | Not built. They bound the airtime only if the former database stopped where the archive ends, which nothing in the archive proves. |
+| ChirpStack's `GatewayService.GetMetrics` | Chosen. It counts frames by clock hour, by frequency and by data rate, so the bound pairs a sub-band's frames with the slowest rates and the longest payloads. 30% is added for two lost leases. |
+
+At SF7 the bound is over three times a fragment's airtime, so a gateway that has just served a rollout still waits. An hour without an uplink in its
+statistics means that the gateway reports none.

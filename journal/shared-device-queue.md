@@ -52,3 +52,16 @@ A push can be overtaken by the next item. A replacement deletes that item instea
 The repair is in memory. A node that dies in the milliseconds between a replacement that deleted an item and its repair loses
 that item. An item that was transmitted between a listing and its replacement was at first sent twice: 12 of 5,358 in a fault run that
 provoked it. `as.down.data.sent.forward` now removes its copy.
+
+## The repair is removed
+
+The repair had three defects that further patches could not close. Its replacement could delete the backend's own new fragment. A crash between a
+replacement and its repair lost another service's item. So did an overflow of the server's event stream, which buffers 8 events.
+
+The backend now never replaces a queue, which is the first option above. Its costs are accepted as follows:
+
+| Cost | Handling |
+|---|---|
+| A superseded fragment can complete its fence | A fragment in flight always could, so plans and readiness must allow for it anyway. |
+| MAC commands can block an item | It leaves 15 bytes of the larger window free. Sizing it for RX2 alone would also cover a later drop of the data rate, but would shorten every fragment where RX2 is at SF12. A collar that is blocked in that way is flagged. |
+| The baseline is slower | Its earlier figures stay the reference. |

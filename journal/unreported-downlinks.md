@@ -46,3 +46,19 @@ commands for each frame and three standard deviations fill both sub-bands, altho
 
 In a first hour, fragments take the allowance within minutes, and the server's later frames come on top: up to 1.6 times the
 allowance at 10%, with either method. From then on the previous hour's frames hold their share.
+
+## The frame log
+
+Equal shares of 15 bytes were wrong in both directions again. ChirpStack weights its choice by each gateway's `downlink_priority`, and sends longer commands on port 0.
+And after a join, the answers to uplinks that no node had seen were charged to the gateways that heard the collar later: on the real server, collars waited at 96% accounted and 70% used.
+
+| Option | Outcome |
+|---|---|
+| Read each gateway's priority | Not built. It gives neither the length nor the gateway of an unseen answer. |
+| 51 bytes to every candidate | A true bound, but about twice the airtime on three times the gateways. It is the fallback. |
+| `StreamDeviceFrames`, only when the counter shows a frame | Chosen. The stream begins with the device's last 10 or more frames, each with its gateway, channel and decoded content. The variance and its margin are gone. |
+
+The API is internal, so an entry that cannot be parsed selects the fallback. Wrong guess in the first table: that the frame streams were useless for lack of history.
+That is true of a gateway's, but a device has only a frame or two between two reads.
+
+With `interop` at SF10 on ChirpStack 4.20.2, stopped after 15 minutes, the four sub-bands that the backend counted as full had really carried 89%, 89%, 90% and 93% of their allowances.

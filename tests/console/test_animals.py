@@ -109,3 +109,34 @@ def test_collar_is_replaced_and_retired(ranch, page):
     click_button(page, "Retire collar")
     confirm_dialog(page, "Retire collar")
     expect(page.get_by_role("heading", name="3 animals")).to_be_visible()
+
+
+def test_animal_page_says_why_its_collar_is_waiting(ranch, phone):
+    time, error = "2027-01-08T06:00:00Z", "<b>unknown session</b>"
+    uplink = {
+        "received_at": time,
+        "gateway_id": "hill",
+        "rssi_dbm": -97,
+        "snr_db": 4.5,
+        "spreading_factor": 9,
+    }
+    downlink = {
+        "decided_at": time,
+        "gateway_id": "hill",
+        "fragment_index": 1,
+        "state": "rejected",
+        "error": error,
+    }
+    trace = {
+        "waiting_reason": "server_rejects",
+        "held_fragment_indices": [0],
+        "fragment_count": 2,
+        "uplinks": [uplink],
+        "downlinks": [downlink],
+    }
+    phone.route("**/trace*", lambda route: route.fulfill(json=trace))
+    ranch.sign_in(phone)
+    follow_link(phone, "Animals", "Bella")
+    for text in ("rejects messages to this collar", "1 of 2", "97 dBm", "Fence part 2", error):
+        expect(phone.get_by_text(text)).to_be_visible()
+    check_screen(phone, "delivery-trace")

@@ -30,7 +30,7 @@ def test_write_of_a_withdrawn_downlink_is_found(monkeypatch):
 
 def test_release_after_an_unanswered_write_is_found(monkeypatch):
     key = DownlinkState.WRITING, Signal.WRITE_UNANSWERED
-    monkeypatch.setitem(TRANSITIONS, key, (DownlinkState.UNCERTAIN, Effect.RELEASE))
+    monkeypatch.setitem(TRANSITIONS, key, (DownlinkState.UNCERTAIN, Effect(releases=True)))
     assert find_violation("uncharged")
 
 

@@ -155,7 +155,7 @@ async def test_wait_for_lost_airtime_counts_from_the_stated_time(
     async def state_loss(age_minutes):
         lost_at = datetime.now(UTC) - timedelta(minutes=age_minutes)
         await asyncio.to_thread(after_restore.restore_airtime, lost_at.isoformat(), url)
-        return "no fence is delivered until" in capsys.readouterr().out, await spend_airtime(restored, 0)
+        return "delivers no fence until" in capsys.readouterr().out, await spend_airtime(restored, 0)
 
     with pytest.raises(CommandError, match="in the future"):
         await state_loss(-60)

@@ -91,11 +91,12 @@ class Gateway:
 
     def find_interference(self, frame: Frame) -> Frame | None:
         """Return a neighbour's frame that overlaps `frame` on its channel, preferably a multicast one."""
-        overlaps = [
-            each.schedule.find_overlap(frame.start, frame.airtime_s, frame.channel)
-            for each in self.neighbours
-        ]
-        return max(filter(None, overlaps), key=lambda other: other.is_multicast, default=None)
+        found = None
+        for neighbour in self.neighbours:
+            found = neighbour.schedule.find_overlap(frame.start, frame.airtime_s, frame.channel) or found
+            if found and found.is_multicast:
+                break
+        return found
 
     def get_account(self, sub_band: SubBand) -> AirtimeAccount:
         account = self.accounts.get(sub_band)

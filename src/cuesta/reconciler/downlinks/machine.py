@@ -6,7 +6,7 @@ is charged in its place, so a lost result or event leaves it reserved.
 """
 
 from collections.abc import Sequence
-from enum import Enum, Flag, auto
+from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ from cuesta.protocol.fragment import Transfer
 from cuesta.reconciler.airtime.reservation import Reservation, Transmission, charge_capacity
 
 
-class Signal(Enum):
+class Signal(IntEnum):
     DECIDED = auto()
     DUE = auto()
     WITHDRAWN = auto()
@@ -41,11 +41,10 @@ class Signal(Enum):
     PROBABLY_REJECTED = auto()  # The event has no id, so it may concern an earlier item.
 
 
-class Effect(Flag):
-    NONE = 0
-    RESERVE = auto()
-    RELEASE = auto()
-    CHARGE = auto()
+class Effect(NamedTuple):
+    reserves: bool = False
+    releases: bool = False
+    charges: bool = False
 
 
 _S = DownlinkState
@@ -56,30 +55,30 @@ POSSIBLY_QUEUED_STATES = *AWAITED_STATES, _S.OVERDUE, _S.UNCERTAIN, _S.FAILED
 POSSIBLY_SENT_STATES = *POSSIBLY_QUEUED_STATES, _S.UNREPORTED, _S.REFUSED, _S.REJECTED
 
 _ROWS = (
-    ([_S.NEW], Signal.DECIDED, _S.RESERVED, Effect.RESERVE),
-    ([_S.RESERVED], Signal.DUE, _S.READY, Effect.NONE),
-    (UNWRITTEN_STATES, Signal.WITHDRAWN, _S.CANCELLED, Effect.RELEASE),
-    (UNWRITTEN_STATES, Signal.NEXT_UPLINK, _S.CANCELLED, Effect.RELEASE),
-    (UNWRITTEN_STATES, Signal.TIMED_OUT, _S.CANCELLED, Effect.RELEASE),
-    ([_S.READY], Signal.WRITE_STARTED, _S.WRITING, Effect.NONE),
-    ([_S.READY], Signal.QUEUE_OCCUPIED, _S.CANCELLED, Effect.RELEASE),
-    ([_S.WRITING], Signal.QUEUE_OCCUPIED, _S.READY, Effect.NONE),
-    ([_S.WRITING], Signal.WRITE_ACCEPTED, _S.QUEUED, Effect.NONE),
-    ([_S.WRITING, _S.OVERDUE], Signal.WRITE_UNANSWERED, _S.UNCERTAIN, Effect.NONE),
-    ([_S.WRITING], Signal.WRITE_REFUSED, _S.REFUSED, Effect.NONE),
-    ([_S.READY, _S.OVERDUE], Signal.WRITE_REFUSED, _S.REFUSED, Effect.RELEASE),
-    ([_S.REFUSED], Signal.TIMED_OUT, _S.REFUSED, Effect.RELEASE),
-    (AWAITED_STATES, Signal.TIMED_OUT, _S.OVERDUE, Effect.NONE),
-    (AWAITED_STATES, Signal.TIMED_OUT_UNSENT, _S.OVERDUE, Effect.RELEASE),
-    ([_S.QUEUED, _S.OVERDUE], Signal.NEXT_UPLINK, _S.UNCERTAIN, Effect.NONE),
-    ([_S.QUEUED, _S.OVERDUE], Signal.REJOINED, _S.UNCERTAIN, Effect.NONE),
-    (POSSIBLY_QUEUED_STATES, Signal.QUEUE_CLEARED, _S.UNREPORTED, Effect.NONE),
-    (POSSIBLY_SENT_STATES, Signal.SENT, _S.SENT, Effect.RELEASE | Effect.CHARGE),
-    (POSSIBLY_SENT_STATES, Signal.SENT_UNRESERVED, _S.SENT, Effect.CHARGE),
-    (POSSIBLY_QUEUED_STATES, Signal.FAILED, _S.FAILED, Effect.NONE),
-    (POSSIBLY_QUEUED_STATES, Signal.FAILED_FINALLY, _S.FAILED, Effect.RELEASE),
-    ([_S.READY, *POSSIBLY_QUEUED_STATES], Signal.REJECTED, _S.REJECTED, Effect.RELEASE),
-    (POSSIBLY_QUEUED_STATES, Signal.PROBABLY_REJECTED, _S.REJECTED, Effect.NONE),
+    ([_S.NEW], Signal.DECIDED, _S.RESERVED, Effect(reserves=True)),
+    ([_S.RESERVED], Signal.DUE, _S.READY, Effect()),
+    (UNWRITTEN_STATES, Signal.WITHDRAWN, _S.CANCELLED, Effect(releases=True)),
+    (UNWRITTEN_STATES, Signal.NEXT_UPLINK, _S.CANCELLED, Effect(releases=True)),
+    (UNWRITTEN_STATES, Signal.TIMED_OUT, _S.CANCELLED, Effect(releases=True)),
+    ([_S.READY], Signal.WRITE_STARTED, _S.WRITING, Effect()),
+    ([_S.READY], Signal.QUEUE_OCCUPIED, _S.CANCELLED, Effect(releases=True)),
+    ([_S.WRITING], Signal.QUEUE_OCCUPIED, _S.READY, Effect()),
+    ([_S.WRITING], Signal.WRITE_ACCEPTED, _S.QUEUED, Effect()),
+    ([_S.WRITING, _S.OVERDUE], Signal.WRITE_UNANSWERED, _S.UNCERTAIN, Effect()),
+    ([_S.WRITING], Signal.WRITE_REFUSED, _S.REFUSED, Effect()),
+    ([_S.READY, _S.OVERDUE], Signal.WRITE_REFUSED, _S.REFUSED, Effect(releases=True)),
+    ([_S.REFUSED], Signal.TIMED_OUT, _S.REFUSED, Effect(releases=True)),
+    (AWAITED_STATES, Signal.TIMED_OUT, _S.OVERDUE, Effect()),
+    (AWAITED_STATES, Signal.TIMED_OUT_UNSENT, _S.OVERDUE, Effect(releases=True)),
+    ([_S.QUEUED, _S.OVERDUE], Signal.NEXT_UPLINK, _S.UNCERTAIN, Effect()),
+    ([_S.QUEUED, _S.OVERDUE], Signal.REJOINED, _S.UNCERTAIN, Effect()),
+    (POSSIBLY_QUEUED_STATES, Signal.QUEUE_CLEARED, _S.UNREPORTED, Effect()),
+    (POSSIBLY_SENT_STATES, Signal.SENT, _S.SENT, Effect(releases=True, charges=True)),
+    (POSSIBLY_SENT_STATES, Signal.SENT_UNRESERVED, _S.SENT, Effect(charges=True)),
+    (POSSIBLY_QUEUED_STATES, Signal.FAILED, _S.FAILED, Effect()),
+    (POSSIBLY_QUEUED_STATES, Signal.FAILED_FINALLY, _S.FAILED, Effect(releases=True)),
+    ([_S.READY, *POSSIBLY_QUEUED_STATES], Signal.REJECTED, _S.REJECTED, Effect(releases=True)),
+    (POSSIBLY_QUEUED_STATES, Signal.PROBABLY_REJECTED, _S.REJECTED, Effect()),
 )
 TRANSITIONS = {
     (state, signal): (next_state, effect) for states, signal, next_state, effect in _ROWS for state in states
@@ -123,11 +122,11 @@ class Downlink(Struct, gc=False):
         if transition is None:
             return False
         self.state, effect = transition
-        if self.reservation and Effect.RESERVE in effect:
+        if self.reservation and effect.reserves:
             self.reservation.reserve_capacity(self.decided_at)
-        if self.reservation and Effect.RELEASE in effect:
+        if self.reservation and effect.releases:
             self.reservation.release_capacity()
-        if transmissions and Effect.CHARGE in effect:
+        if transmissions and effect.charges:
             charge_capacity(transmissions)
             self.gateway_id, self.reservation = transmissions[0].gateway.gateway_id, None
         if self.state not in (*UNWRITTEN_STATES, DownlinkState.WRITING):

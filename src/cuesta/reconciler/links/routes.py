@@ -118,9 +118,10 @@ class Router:
         routes = []
         for reception in candidates:
             if route := self._find_route(reception, windows, payload_bytes, now):
-                if route.gateway.schedule.breaks_off_time(route.frame, route.window.gateway_off_time_factor):
+                frame = route.frame
+                if route.gateway.schedule.breaks_off_time(frame, route.window.gateway_off_time_factor):
                     return []  # The server would schedule the frame, and the gateway would drop it.
-                if other := route.gateway.find_interference(route.frame):
+                if other := route.gateway.find_interference(frame):
                     if other.is_multicast:
                         return []
                     route.success_probability *= _INTERFERED_SUCCESS_FACTOR
@@ -177,6 +178,7 @@ class Router:
                     window.predict_success(reception),
                     free_slot_count,
                 )
-                if not gateway.schedule.breaks_off_time(route.frame, window.off_time_factor):
+                factor = window.off_time_factor
+                if not (factor and gateway.schedule.breaks_off_time(route.frame, factor)):
                     return route
         return None
