@@ -56,9 +56,9 @@ CASES = {
     "million-copies": build_million_case([18_000] * 2, 20, is_deduplicated=False),
     "million-large-ranch": build_million_case([18_000] * 2, 20, large_ranch_size=50_000),
     "million-overload": build_million_case(
-        [18_000, *[54_000] * 3, *[18_000] * 4],
-        20,
-        ((disturbances.withhold_half_of_the_cpus, 100, 20), (disturbances.kill_node, 140, 0)),
+        [18_000, *[54_000] * 4, *[18_000] * 4],
+        15,
+        ((disturbances.withhold_half_of_the_cpus, 90, 15), (disturbances.kill_node, 120, 0)),
     ),
     "ramp-2": build_ramp(2),
     "ramp-8": build_ramp(8),
@@ -82,6 +82,7 @@ def run_case(case, dialect, seed=1):
             disturb_cluster=partial(disturbances.run_schedule, case.schedule),
         ),
         large_ranch_size=case.large_ranch_size,
+        warms_up=case.collar_count > Case.collar_count,
     )
     try:
         return uvloop.run(run_bench(options, lambda description, elapsed_s: None))

@@ -44,7 +44,7 @@ def test_a_receipt_displaces_a_report_from_a_full_queue():
     assert queue.take_webhooks(1) == receipts
 
 
-def test_the_timeout_is_short_only_while_webhooks_are_shed():
+def test_the_timeout_is_short_from_the_first_shed_webhook_until_the_node_has_room():
     shed = []
     queue = WebhookQueue(shed.append)
     first = add_webhooks(queue, 1)
@@ -55,9 +55,10 @@ def test_the_timeout_is_short_only_while_webhooks_are_shed():
     queue.shed_late_webhooks(1.05)
     queue.shed_late_webhooks(1.15)
     assert shed == first + second
+    assert [webhook.priority for webhook in queue.take_webhooks(2)] == [Priority.DURABLE]
     add_webhooks(queue, 1, arrived_at=1.7)
     queue.shed_late_webhooks(2.6)
-    assert (shed, queue.length) == (first + second, 2)
+    assert (shed, queue.length) == (first + second, 1)
 
 
 async def test_other_tasks_go_ahead_of_queued_webhooks():

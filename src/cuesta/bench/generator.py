@@ -32,6 +32,7 @@ from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, Queu
 TICK_S = 0.001
 MAX_UPLINKS_PER_TICK = 50  # A generator that is behind must still read responses.
 EXPIRY_INTERVAL_S = 0.25
+WARM_UP_CONCURRENCY = 1000  # Of all generators.
 FINAL_REPORT_ATTEMPTS = 30
 # Of all generators. Opening a connection becomes slow once half of Linux's 28,000 ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
@@ -107,13 +108,18 @@ class Generator:
         await self._farmers.save_pending_edits(self._traffic.pending_fraction)
         self._fleet.start_reports()
 
-    async def announce_gateways(self) -> None:
-        """Send one uplink per herd. A backend in service already knows which ranches share a gateway."""
+    async def send_first_reports(self, is_whole_fleet: bool) -> None:
+        """Let one collar of each herd report, or all of them. A backend in service has heard them before."""
         self._start_measurement(time.monotonic())
-        for device in {device.herd: device for device in self._fleet.devices.values()}.values():
+        devices = list(self._fleet.devices.values())
+        if not is_whole_fleet:
+            devices = list({device.herd: device for device in devices}.values())
+        self._stream.shuffle(devices)
+        for device in devices:
             self._send_uplink(device, time.monotonic())
             device.open_window = None
-            await asyncio.sleep(TICK_S / self._share)
+            while self._pool.unanswered_count > self._share * WARM_UP_CONCURRENCY:  # noqa: ASYNC110
+                await asyncio.sleep(TICK_S)
         await self._wait_for_responses()
 
     async def set_queue_delay(self, delay_s: float) -> None:

@@ -81,8 +81,12 @@ class HttpPool:
         self._connect_tasks: set[asyncio.Task[bool]] = set()
 
     @property
+    def unanswered_count(self) -> int:
+        return len(self._backlog) + len(self._connections) - len(self._idle)
+
+    @property
     def is_idle(self) -> bool:
-        return not self._backlog and len(self._idle) == len(self._connections)
+        return not self.unanswered_count
 
     def post(
         self, path: bytes, body: bytes, scheduled_at: float, on_end: Callable[[int, float], None]

@@ -72,6 +72,9 @@ class BenchOptions:
     setup: LocalSetup | RemoteSetup
     ranches_per_cell: int = RANCHES_PER_CELL
     large_ranch_size: int = 0
+    # Off by default, because a million collars need over a minute. Turn it on to measure a fleet in service:
+    # a collar's first report costs the database twice as much as a later one (journal/ingress.md).
+    warms_up: bool = False
 
 
 async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> BenchReport:
@@ -176,7 +179,7 @@ async def _measure_cluster(
     async with contextlib.aclosing(Operator(target, options.seed)) as operator, asyncio.TaskGroup() as tasks:
         await operator.create_release_ranch()
         if not options.traffic.group_fraction:  # Otherwise the warm-up has announced them.
-            await pool.call_all(Generator.announce_gateways)
+            await pool.call_all(Generator.send_first_reports, options.warms_up)
         await operator.wait_for_placement()
         started_at = time.monotonic() + START_DELAY_S
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))

@@ -97,13 +97,13 @@ class Node:
         )
         self.peers = peers = Peers(peer_settings, self, outcomes, tasks)
         self._directory = Directory(database, ranches, peers, tasks)
-        self.live_view = OwnerView(ownership, ranches, peers, self.get_status, clock)
         self._admission = Admission(self._handle_batch, outcomes, settings.batch_interval_s)
         self.connections = InboundConnections(self._admission, outcomes, tasks, self.get_status)
         self._loop_monitor = LoopMonitor(
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
         self.get_running_duration = self._loop_monitor.get_running_duration
+        self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock

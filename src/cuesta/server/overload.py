@@ -29,7 +29,7 @@ LOOKUP_TIMEOUT_S = CATCH_UP_TIMEOUT_S / 2  # For the database, and again for the
 # A receipt or an escape stays in a queue for as long as it could still be committed in time.
 DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
 # Other webhooks wait out a burst. Once that was not enough, a long queue would only make every fragment late,
-# so the short timeout applies until nothing has been shed for a heartbeat interval.
+# so the short timeout applies until the node has room for all that waits.
 QUEUE_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
 SHEDDING_QUEUE_TIMEOUT_S = 0.02 * WEBHOOK_BUDGET_S
 TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # The resolution of these timeouts.
@@ -47,6 +47,7 @@ MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
 MAX_AWAITED_QUEUE_UPDATES = 64
 MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
+CONTACT_BACKLOG_PAUSE_RATIO = 2  # After an overload, contacts are written for a third of the time.
 DELIVERY_POOL_SIZE = 8  # Database connections. Loads and rollout checks each use at most three.
 
 # The public API.
@@ -78,11 +79,6 @@ def build_overload_error(detail: str) -> HttpError:
 def check_ranch_capacity(ranch_id: str, waiting_count: int) -> None:
     if waiting_count >= MAX_WAITING_WEBHOOKS_PER_RANCH:
         raise build_overload_error(f"ranch {ranch_id!r} has {waiting_count} webhooks in progress")
-
-
-def should_defer_contacts(is_overloaded: bool, deferral_s: float) -> bool:
-    """Writing its contact is the only cost of an idle report that a node can shed."""
-    return is_overloaded and deferral_s <= MAX_CONTACT_DEFERRAL_S
 
 
 def check_worker_capacity(request_count: int, ranch_count: int) -> None:

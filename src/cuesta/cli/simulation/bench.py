@@ -70,6 +70,7 @@ def bench(
         int, typer.Option(min=1, max=100, help="The number of ranches that share a gateway.")
     ] = RANCHES_PER_CELL,
     large_ranch: Annotated[int, typer.Option(min=0, help="Put this many of the collars in one ranch.")] = 0,
+    warm_up: Annotated[bool, typer.Option(help="Let every collar report once before the load.")] = False,
     seed: Annotated[int, typer.Option(min=0, max=0xFFFF, help="Selects ranch sizes, fences and ids.")] = 1,
     as_json: JsonOption = False,
     nodes: Annotated[
@@ -136,7 +137,9 @@ def bench(
         )
         generator_count = min(math.ceil(needed_count), _count_spare_cpus(setup))
     report = _run_with_progress(
-        BenchOptions(collars, seed, generator_count, load, traffic, setup, ranches_per_cell, large_ranch)
+        BenchOptions(
+            collars, seed, generator_count, load, traffic, setup, ranches_per_cell, large_ranch, warm_up
+        )
     )
     if as_json:
         print_json(report)

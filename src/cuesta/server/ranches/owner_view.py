@@ -22,6 +22,7 @@ from cuesta.server.ranches.live_view import (
     RanchView,
 )
 from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.loop_monitor import LoopMonitor
 
 RANCH_VIEW_PROCEDURE = "build_ranch_view"
 SURVEY_PROCEDURE = "build_survey"
@@ -42,9 +43,11 @@ class OwnerView:
         ranches: Ranches,
         peers: Peers,
         get_own_status: Callable[[], NodeStatus],
+        loop_monitor: LoopMonitor,
         clock: Clock,
     ) -> None:
         self._clock = clock
+        self._loop_monitor = loop_monitor
         self._ownership = ownership
         self._ranches = ranches
         self._peers = peers
@@ -111,6 +114,8 @@ class OwnerView:
             return RanchView(
                 self._ownership.own_address, now, {}, [], trace=reconciler.build_trace(query.traced_dev_eui)
             )
+        if self._loop_monitor.is_overloaded and (query.versions or query.proposal):
+            return None  # An estimate costs as much as dozens of webhooks.
         estimates = {
             version: reconciler.estimator.estimate_version(version, now) for version in query.versions
         }

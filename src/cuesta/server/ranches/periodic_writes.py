@@ -6,6 +6,7 @@ backlog during an outage or an overload is bounded by the number of collars.
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from itertools import islice
 
 from cuesta.domain.clock import Clock
@@ -49,18 +50,37 @@ class PeriodicWrites:
         self._checked_ranch_ids: set[str] = set()  # Those with a check in progress.
 
     async def write_contacts_unless_overloaded(self) -> None:
-        deferral_s = time.monotonic() - self._contacts_written_at
-        if not overload.should_defer_contacts(self._loop_monitor.is_overloaded, deferral_s):
-            await self.write_contacts()
+        """Write contacts with a part of the spare capacity, so that their backlog causes no new overload."""
+        await self.write_contacts(self._yield_to_webhooks)
 
-    async def write_contacts(self) -> None:
-        """The contacts of a ranch with locked rows remain for the next call."""
+    async def write_contacts(self, pause: Callable[[float], Awaitable[None]] | None = None) -> None:
+        """The contacts of a ranch with locked rows remain for the next call.
+
+        `pause` is awaited before each ranch, with the time that the previous one took.
+        """
         locked_ranch_ids: set[str] = set()
+        duration_s = 0.0
         for ranch in self._ranches.list_all():
+            if pause:
+                await pause(duration_s)
+            started_at = time.monotonic()
             self._ranches.drain_contacts(ranch)
             await self._write_contact_batches(CONTACT_BATCH_SIZE, locked_ranch_ids)
+            duration_s = time.monotonic() - started_at
         await self._write_contact_batches(1, locked_ranch_ids)
         self._contacts_written_at = time.monotonic()
+
+    async def _yield_to_webhooks(self, write_duration_s: float) -> None:
+        monitor = self._loop_monitor
+        if monitor.disturbed_at > self._contacts_written_at and not self._are_contacts_overdue():
+            await asyncio.sleep(
+                overload.CONTACT_BACKLOG_PAUSE_RATIO * min(write_duration_s, WRITE_INTERVAL_S)
+            )
+        while monitor.is_overloaded and not self._are_contacts_overdue():  # noqa: ASYNC110 - It has no event.
+            await asyncio.sleep(WRITE_INTERVAL_S)
+
+    def _are_contacts_overdue(self) -> bool:
+        return time.monotonic() > self._contacts_written_at + overload.MAX_CONTACT_DEFERRAL_S
 
     async def write_rollout_events(self) -> None:
         times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}

@@ -22,6 +22,7 @@ class WebhookQueue:
         self._shed_webhook = shed_webhook
         self._levels: list[_RanchQueues] = [OrderedDict() for _ in Priority]
         self._shedding_until = -inf
+        self._timeout_s = overload.QUEUE_TIMEOUT_S
 
     def is_shedding(self, now: float) -> bool:
         return now < self._shedding_until
@@ -46,10 +47,12 @@ class WebhookQueue:
                 if ranch_queue:
                     level[ranch_id] = ranch_queue
         self.length -= len(webhooks)
+        if len(webhooks) < max_count:
+            self._timeout_s = overload.QUEUE_TIMEOUT_S
         return webhooks
 
     def shed_late_webhooks(self, now: float) -> None:
-        timeout_s = overload.SHEDDING_QUEUE_TIMEOUT_S if self.is_shedding(now) else overload.QUEUE_TIMEOUT_S
+        timeout_s = self._timeout_s
         for priority, level in enumerate(self._levels):
             cutoff = now - (overload.DURABLE_QUEUE_TIMEOUT_S if priority == Priority.DURABLE else timeout_s)
             for ranch_id, ranch_queue in list(level.items()):
@@ -62,4 +65,5 @@ class WebhookQueue:
             del level[ranch_id]
         self.length -= 1
         self._shedding_until = now + overload.HEARTBEAT_INTERVAL_S
+        self._timeout_s = overload.SHEDDING_QUEUE_TIMEOUT_S
         self._shed_webhook(webhook)
