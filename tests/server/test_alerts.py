@@ -10,13 +10,18 @@ from pathlib import Path
 
 import pytest
 
+from cuesta.checker.model.operations import SaveEdit
 from cuesta.cluster.tasks import wait_until
 from cuesta.protocol.collar import Collar
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.notifications import DestinationRequest
 from cuesta.schema.ranches import RanchRequest
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.simulator.world.messages import QueueResponse
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
+from tests.model import steps
+from tests.model.devices import COLLAR_NAMES
+from tests.model.runner import start_backend
 from tests.support.cluster import connect_database
 from tests.support.fences import CENTER
 from tests.support.node_harness import UPLINK_INTERVAL_S, ScriptedCollar, start_harness
@@ -145,13 +150,12 @@ async def test_alerts_fire_in_a_morning_with_a_dead_gateway(tmp_path):
         assert len(await dead.list_events("move_delayed")) == 1
 
         await dead.report_until("readiness", "ready")
-        query = "sum(cuesta_overdue_animals + cuesta_delayed_herds) == 0"
-        await wait_until("no herd is late after the repair", lambda: prometheus.run_query(query))
+        await prometheus.wait_for_result("sum(cuesta_overdue_animals + cuesta_delayed_herds) == 0")
 
         async with connect_database(harness.cluster.database.url) as connection:
             await suspend_unknown_destinations(connection)
         query = 'ALERTS{alertname="CuestaNotificationsSuspended", alertstate="firing", ranch="dead"}'
-        await wait_until("the suspension is reported", lambda: prometheus.run_query(query))
+        await prometheus.wait_for_result(query)
 
 
 async def test_move_whose_estimate_exceeds_an_hour_is_reported_at_once(tmp_path):
@@ -168,6 +172,25 @@ async def test_move_whose_estimate_exceeds_an_hour_is_reported_at_once(tmp_path)
         assert event.details["estimated_completion_at"] > clock.get_time("large") + 3600
         await harness.wait_for_metric(harness.cluster.nodes[0], ("cuesta_unfenced_animals", "small"), 5)
         assert await small.list_events("move_delayed") == []
+
+
+@requires_prometheus
+async def test_group_delivery_is_counted_and_its_refusal_fires_an_alert(tmp_path):
+    def generate_steps():
+        yield from [steps.InstallFirmware(COLLAR_NAMES, "groups"), steps.FormGroups()]
+        yield from [steps.Operate(SaveEdit("sent", "cows", shape="A")), steps.Converge()]
+        backend.harness.handle_multicast_request = lambda _: QueueResponse(400)
+        yield from [steps.Operate(SaveEdit("refused", "cows", shape="B")), steps.Converge()]
+
+    async with (
+        start_backend(tmp_path) as backend,
+        run_prometheus(backend.harness, tmp_path / "prometheus") as prometheus,
+    ):
+        await prometheus.wait_for_result("cuesta_group_frames_total")
+        assert (await backend.run_steps(generate_steps())).error is None
+        await prometheus.wait_for_result('cuesta_group_frames_total{outcome="sent"} > 0')
+        await prometheus.wait_for_result("cuesta_joined_group_members == cuesta_group_members > 0")
+        await prometheus.wait_for_result('ALERTS{alertname="CuestaGroupFramesRefused", alertstate="firing"}')
 
 
 @requires_prometheus

@@ -55,3 +55,7 @@ async def test_herd_is_listed_until_its_collars_have_reported(database, database
     result = await run_guide(database_url, "")
     assert ["north", "cows", "0", "1"] in [line.split() for line in result.output.splitlines()]
     assert "These steps remain: airtime, fences." in result.output
+
+    async with database.write() as connection:
+        await connection.execute("UPDATE installation SET counter_floor = counter_floor - 3600e6")
+    assert "These steps remain: airtime." in (await run_guide(database_url, "")).output

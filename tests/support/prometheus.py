@@ -34,6 +34,9 @@ class Prometheus:
         samples = [sample["metric"] for sample in await self.run_query('ALERTS{alertstate="firing"}')]
         return {(labels["alertname"], labels.get("ranch") or labels.get("gateway")) for labels in samples}
 
+    async def wait_for_result(self, expression):
+        await wait_until(f"{expression} has a result", lambda: self.run_query(expression))
+
     async def run_query(self, expression):
         response = await self._http.get(f"{self._url}/query").query({"query": expression}).build().send()
         body = await response.json()

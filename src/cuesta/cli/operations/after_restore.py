@@ -19,7 +19,7 @@ from cuesta.storage.maintenance.restored_destinations import (
     reinstate_destinations,
     remove_suspended_destinations,
 )
-from cuesta.storage.maintenance.restored_herds import list_unsettled_herds
+from cuesta.storage.maintenance.restored_herds import is_restore_recent, list_unsettled_herds
 from cuesta.storage.maintenance.restored_tokens import (
     SuspendedToken,
     list_suspended_tokens,
@@ -161,7 +161,9 @@ def _review_herds(database_url: str) -> bool:
         "A collar keeps a fence that was saved after the backup. Ask the farmer of such a herd to save the "
         "fence where the animals are now. Collars normally report within five minutes."
     )
-    return False
+    # A dead collar never reports, and must not keep the step open for ever.
+    awaits_reports = run_operation(database_url, "Reading herds", is_restore_recent)
+    return not (awaits_reports or any(herd.ahead_count for herd in herds))
 
 
 def _select_valid_ids(

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from cuesta.domain.status import SILENCE_S
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import read_database_time
 from cuesta.storage.plans.herd_states import fetch_herds
@@ -13,6 +14,12 @@ class UnsettledHerd(NamedTuple):
     herd_id: str
     ahead_count: int  # Collars that report a version which the restore has lost.
     unreported_count: int  # Collars that have not reported since the restore.
+
+
+async def is_restore_recent(database: Database) -> bool:
+    """Return whether a working collar may still be about to report for the first time since the restore."""
+    [(restored_at,)] = await database.fetch("SELECT counter_floor / 1e6::float8 FROM installation")
+    return bool(await read_database_time(database) < restored_at + SILENCE_S)
 
 
 async def list_unsettled_herds(database: Database) -> list[UnsettledHerd]:
