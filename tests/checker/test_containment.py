@@ -112,12 +112,13 @@ def test_return_from_a_cancelled_move_needs_a_handover_where_one_is_possible(sup
     assert ranch.observe_animal("B", "not_entered", "A") == expected
 
 
-def test_missed_moves_count_as_unannounced_time_although_no_operation_could_warn():
+@pytest.mark.parametrize("warnings", [[], [RiskWarning("unfenced_walk", "cows", move_times_s=(410,))]])
+def test_walk_after_a_missed_move_is_announced_only_if_that_move_had_a_warning(warnings):
     ranch = Ranch()
-    ranch.move_herd("B", activate_at_s=410)
+    ranch.move_herd("B", *warnings, activate_at_s=410)
     ranch.move_herd("C", activate_at_s=420)
     assert ranch.observe_animal("A", "not_entered", "C") == []
-    assert ranch.judge.has_unannounced_gap("c0")
+    assert ranch.judge.has_unannounced_gap("c0") == (not warnings)
 
 
 @pytest.mark.parametrize(

@@ -93,10 +93,27 @@ class Announcements:
 
     def is_foreseeable(self, origin: Geometry, destination: Geometry) -> bool:
         """Return whether an operation could know that the collar would go from `origin` to `destination`."""
-        return any(
-            origin in transition.held_origins
-            or any(is_fence(origin, fence, self._shapes) for fence in transition.planned_origins)
-            for transition in self.list_transitions(destination)
+        return any(self._may_start_from(each, origin) for each in self.list_transitions(destination))
+
+    def has_missed_announced_walk(self, origin: Geometry, destination: Geometry) -> bool:
+        """Return whether the plan led from `origin` to `destination` through an announced unfenced walk."""
+        route = self.list_transitions(destination)
+        for later in route:  # The loop also visits the elements that it appends.
+            if later.codes & {*UNFENCED_CODES, "fence_removed"}:
+                return True
+            if not self._may_start_from(later, origin):
+                route.extend(
+                    each
+                    for each in self._transitions.values()
+                    if each.time_s < later.time_s
+                    and each.fence in later.planned_origins
+                    and each not in route
+                )
+        return False
+
+    def _may_start_from(self, transition: Transition, origin: Geometry) -> bool:
+        return origin in transition.held_origins or any(
+            is_fence(origin, fence, self._shapes) for fence in transition.planned_origins
         )
 
     def _get_transition(self, move: Move) -> Transition:

@@ -123,9 +123,12 @@ class ContainmentJudge:
             if not any(transition.is_firmware_known for transition in transitions):
                 return []
         # This warning says that the collar may make a dropped move, from which it then has to return.
-        animal.gap.is_announced = "may_still_switch" in codes
-        if not animal.gap.is_announced and animal.announcements.is_foreseeable(origin, destination):
+        if "may_still_switch" in codes:
+            animal.gap.is_announced = True
+        elif animal.announcements.is_foreseeable(origin, destination):
             return [Finding("unannounced unfenced walk", "is unfenced, and no operation warned of that")]
+        else:
+            animal.gap.is_announced = animal.announcements.has_missed_announced_walk(origin, destination)
         return []
 
     def _check_hazards(self, animal: _Animal, observation: Observation) -> Iterator[Finding]:
