@@ -30,7 +30,7 @@ from tests.downlinks.virtual_time import run_in_virtual_time
 from tests.support.fences import CENTER, KEY, create_paddock
 
 _FAULT_DURATION_S = 400
-_MAX_RECOVERY_S = 3 * 3600  # Lost results can keep a whole allowance reserved for 82 minutes.
+_MAX_RECOVERY_S = 6 * 3600  # At SF12 the collars can need 28 fragments, and an hour may allow only 10.
 _FENCES = [create_paddock(seed) for seed in range(3)]
 _RECEPTIONS = Reception("hill", -90, 9), Reception("barn", -100, 6), Reception("hill", -117, -11)
 
@@ -74,6 +74,7 @@ class World:
         self.store = Store(self.network)
         self._collars = {dev_eui: Collar(dev_eui, KEY) for dev_eui in (f"{index:016X}" for index in range(4))}
         self._spreading_factors = stream.choice([[7], [7, 9], [9, 12]])
+        self._last_frames = {}  # By queue item.
         self._charges = defaultdict(list)
         self._other_payloads = defaultdict(list)  # Pushed by the other service, and not yet sent.
         self._nodes = []  # The first is the owner.
@@ -118,14 +119,18 @@ class World:
             del self._other_payloads[dev_eui][:1]
             return
         if self.settings.must_enforce_duty_cycle:
-            self.record_frame(gateway_id, channel, item.payload, time.time() + 1)
+            self.record_frame(gateway_id, channel, item.payload, time.time() + 1, item)
         if self.stream.random() < 0.9:
             self._collars[dev_eui].receive_downlink(item.payload, time.time())
 
-    def record_frame(self, gateway_id, channel, payload, sent_at):
+    def record_frame(self, gateway_id, channel, payload, sent_at, item=None):
         self.counts["charged frames"] += 1
         airtime_s = compute_downlink_airtime_s(len(payload), channel.data_rate)
         self.frames.append(Frame(gateway_id, EU868.get_sub_band(channel.frequency_hz), sent_at, airtime_s))
+        # ChirpStack repeats an item whose acknowledgement was lost, and nothing reports the earlier frame. It
+        # need not have a charge of its own, but it still counts against the leases and the allowance.
+        self.counts["repetitions by the server"] += item in self._last_frames
+        self._last_frames[item or len(self.frames)] = self.frames[-1]
         self._check_charges(gateway_id, self.frames[-1].sub_band)
 
     def _check_charges(self, gateway_id, sub_band):
@@ -134,7 +139,8 @@ class World:
             for each in self.frames
             if each[:2] == (gateway_id, sub_band) and each.sent_at > time.time() - 3600
         ]
-        if frame := find_uncharged_frame(frames, self._charges[gateway_id, sub_band]):
+        last_frames = [each for each in frames if each in self._last_frames.values()]
+        if frame := find_uncharged_frame(last_frames, self._charges[gateway_id, sub_band]):
             self.violations.append(f"uncharged at {time.time():.1f}: {frame}")
         if frames and self.settings.must_enforce_duty_cycle and not is_durably_charged(frames, self.store):
             self.violations.append(f"uncharged in the store, or beyond the allowance: {frames[-1]}")

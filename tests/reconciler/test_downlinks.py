@@ -175,3 +175,15 @@ def test_trace_is_bounded_and_shows_the_held_fragments():
     assert (trace.waiting_reason, trace.held_fragment_indices, trace.fragment_count) == ("no_airtime", [0], 2)
     assert [uplink.frame_counter for uplink in trace.uplinks] == list(range(14, 6, -1))
     assert [(each.state, each.fragment_index) for each in trace.downlinks] == [("sent", 1)] * 8
+
+
+def test_item_that_the_server_repeats_after_a_lost_acknowledgement_is_charged_twice():
+    ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=1)
+    collar = ranch.add_collar(FIRST)
+    updates = [ranch.handle_event(ranch.build_uplink(collar, after_s=70)).queue_update for _ in range(4)]
+    assert updates[-1].expires_at > ranch.now + 600
+    collar.receive_downlink(updates[-1].payload, ranch.now)
+    assert not ranch.request_payload(collar)
+    charged_s = sum_charges_s(ranch)
+    ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 0.3, "near", 868_100_000, 7, 125_000))
+    assert sum_charges_s(ranch) > charged_s

@@ -149,6 +149,8 @@ class Dispatcher:
         fragment, hint = FragmentKey(transfer, missing_indices[0]), NO_HINT
         if queue.carried_over and queue.carried_over.fragment == fragment:
             return WaitingReason.DOWNLINK_QUEUED
+        if queue.carried_over:
+            queue.carried_over.is_superseded = True
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
         if answer.windows and answer.receptions:
             if delivery.condition is None:
