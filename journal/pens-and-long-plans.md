@@ -14,7 +14,7 @@ exceeded the transaction's timeout.
 | Reissue the plan for the whole herd with each pen | Rejected unbuilt: one pen would cost downlinks to every collar |
 | Share one set of later versions between pens | Impossible: each later pen has a higher version than that set |
 | Give such cohorts versions for the next 32 moves, and extend them as moves become due | 731 pens made 24,489 rows. The plan took 5.3 to 7.5 s, with a timeout of 7.4 s |
-| The same, with a budget of 2,048 versions per herd and at least 4 per cohort | Chosen. RESULT |
+| The same, with a budget of 2,048 versions per herd and at least 4 per cohort | Chosen. 731 pens made 8,026 rows, and the plan took 2.6 to 3.0 s |
 
 The figures are from `benchmarks.many_pens` on a machine of 8 virtual cores.
 

@@ -7,7 +7,8 @@ that did not have them, so the moves that it leaves unchanged cost almost nothin
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
-from itertools import pairwise
+from itertools import pairwise, takewhile
+from math import inf
 from typing import Literal, NamedTuple
 
 from msgspec import structs
@@ -40,22 +41,23 @@ class Exposure(NamedTuple):
         return self.kind, self.step.starts_at, self.step.move.key, self.previous_move.fence_digest
 
 
-def list_exposures(plans: PlanState, contents: Contents) -> list[Exposure]:
+def list_exposures(plans: PlanState, contents: Contents, until: float = inf) -> list[Exposure]:
+    """Return all exposures, except those of the herds' own moves after `until`."""
     cohorts: defaultdict[str, list[Cohort]] = defaultdict(list)
     for cohort in plans.cohorts:
         cohorts[cohort.herd_key].append(cohort)
-    return [
-        each
-        for key, herd in plans.herds.items()
-        for each in _list_herd_exposures(plans, herd, cohorts[key], contents)
-    ]
+    exposures: list[Exposure] = []
+    for key, herd in plans.herds.items():
+        exposures += _list_herd_exposures(plans, herd, cohorts[key], contents, until)
+    return exposures
 
 
 def list_new_exposures(before: PlanState, after: PlanState, contents: Contents) -> list[Exposure]:
     """Return the exposures of `after`, each reduced to the collars that did not have it in `before`."""
+    until = _find_last_affected_time(before, after)
     earlier_collars: defaultdict[object, set[frozenset[str]]] = defaultdict(set)
     earlier_herd_keys: defaultdict[object, set[str]] = defaultdict(set)
-    for exposure in list_exposures(before, contents):
+    for exposure in list_exposures(before, contents, until):
         earlier_collars[exposure.identity].add(exposure.dev_euis)
         if exposure.is_whole_herd:
             earlier_herd_keys[exposure.identity].add(exposure.herd.key)
@@ -63,7 +65,7 @@ def list_new_exposures(before: PlanState, after: PlanState, contents: Contents) 
     subtract_collars = cache(frozenset.difference)
     unite_collars = cache(lambda identity: _unite_sets(list(earlier_collars[identity])))
     exposures = []
-    for exposure in list_exposures(after, contents):
+    for exposure in list_exposures(after, contents, until):
         herd, identity = exposure.herd, exposure.identity
         timeline_keys = [herd.key] if herd.key in before.herds else herd.source_keys[:1]
         if exposure.is_whole_herd and earlier_herd_keys[identity].isdisjoint(timeline_keys):
@@ -73,12 +75,33 @@ def list_new_exposures(before: PlanState, after: PlanState, contents: Contents) 
     return exposures
 
 
+def _find_last_affected_time(before: PlanState, after: PlanState) -> float:
+    """Return a time after which the herds' own moves have the same exposures in both states."""
+
+    def list_members(plans: PlanState) -> list[object]:
+        return [(each.herd_key, each.dev_euis, each.individual_moves) for each in plans.cohorts]
+
+    if before.herds.keys() != after.herds.keys() or list_members(before) != list_members(after):
+        return inf
+    times = [after.now]
+    for key, herd in after.herds.items():
+        pairs = zip(
+            reversed(before.list_herd_steps(before.herds[key])),
+            reversed(after.list_herd_steps(herd)),
+            strict=False,
+        )
+        common_steps = [step for step, _ in takewhile(lambda pair: pair[0] == pair[1], pairs)]
+        # An exposure depends on at most MOVE_HORIZON earlier steps.
+        times.append(common_steps[-MOVE_HORIZON - 1].starts_at if len(common_steps) > MOVE_HORIZON else inf)
+    return max(times)
+
+
 def _unite_sets(sets: Sequence[frozenset[str]]) -> frozenset[str]:
     return sets[0] if len(sets) == 1 else frozenset().union(*sets)
 
 
 def _list_herd_exposures(
-    plans: PlanState, herd: Herd, cohorts: Sequence[Cohort], contents: Contents
+    plans: PlanState, herd: Herd, cohorts: Sequence[Cohort], contents: Contents, until: float
 ) -> Iterator[Exposure]:
     # The collars that follow the herd's timeline from each time on.
     followers: defaultdict[float, list[frozenset[str]]] = defaultdict(list)
@@ -97,6 +120,8 @@ def _list_herd_exposures(
     dev_euis: frozenset[str] = frozenset()
     steps = plans.list_herd_steps(herd)
     for index, step in enumerate(steps):
+        if step.starts_at > until:
+            break
         if joining := followers.get(step.starts_at):
             dev_euis = dev_euis.union(*joining)
         for kind, previous_move in _list_step_exposures(steps, index, contents):

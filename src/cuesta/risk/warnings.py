@@ -76,6 +76,7 @@ _SEVERITY_RANKS = {severity: rank for rank, severity in enumerate(get_args(Sever
 _MOVE_COUNT_CODES = ("drops_moves", "drops_suspended_moves")  # The `count` of all others is of collars.
 _DROPPED_MOVE_CODES = (*_MOVE_COUNT_CODES, "may_still_switch")
 _MAX_LOCATION_COUNT = 100
+_MAX_MARK_LOCATION_COUNT = 5
 
 # The codes that announce animals without an enforced fence.
 UNFENCED_CODES = frozenset({"unfenced_walk", "no_handover", "animals_outside", "fence_removed"})
@@ -142,7 +143,14 @@ def sort_warnings(warnings: Iterable[RiskWarning]) -> list[RiskWarning]:
 def build_marks(findings: Iterable[Finding]) -> list[RiskWarning]:
     """Return the warnings of one move. They omit the DevEUIs, which keeps long plans small."""
     findings = [each for each in findings if each.risk.code not in _DROPPED_MOVE_CODES]
-    return [structs.replace(each, dev_euis=[]) for each in build_warnings(findings)] if findings else []
+    return (
+        [
+            structs.replace(each, dev_euis=[], locations=each.locations[:_MAX_MARK_LOCATION_COUNT])
+            for each in build_warnings(findings)
+        ]
+        if findings
+        else []
+    )
 
 
 def _rank_warning(warning: RiskWarning) -> tuple[int, int, float, str]:

@@ -24,7 +24,7 @@ _SELECT_REPORTS = f"""
             AS oldest_version,
         open_count, CASE
             -- Only a body without a handover is certain to replace a stored move that a restore has lost.
-            WHEN reported_stored_version > greatest(active_version, stored_version)
+            WHEN coalesce(reported_stored_version, 0) > greatest(active_version, stored_version)
                 AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version)) THEN 0
             WHEN seen_at IS NOT NULL THEN coalesce(capabilities, 0)
         END AS capabilities,
@@ -33,7 +33,7 @@ _SELECT_REPORTS = f"""
                 AND position_at = seen_at
         )) IS NOT TRUE AS has_entered
     FROM collars c LEFT JOIN contacts USING (dev_eui), LATERAL (
-        SELECT CASE WHEN reported_version > confirmed_version
+        SELECT CASE WHEN coalesce(reported_version, 0) > confirmed_version
             AND EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version))
             THEN reported_version ELSE confirmed_version END AS active_version OFFSET 0
     ) AS active, LATERAL (

@@ -16,7 +16,7 @@ from cuesta.risk.assessment import assess_change, assess_features, assess_plans
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
 from cuesta.risk.warnings import Finding, MoveReference
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.edits.edit_records import Edit, fetch_edits
+from cuesta.storage.edits.edit_records import Edit, decode_fence
 from cuesta.storage.plans.change_records import fetch_patches
 from cuesta.storage.plans.holdings import CollarHolding, fetch_holdings
 from cuesta.storage.plans.loading import load_plans
@@ -135,8 +135,15 @@ async def _fetch_contents(ranch: RanchSnapshot, edit_ids: Collection[str]) -> di
     """An id without an edit, such as the empty one of a herd that never had a fence, gets no fence."""
     contents = {edit_id: _contents.get(edit_id) for edit_id in edit_ids}
     missing_ids = [edit_id for edit_id, content in contents.items() if content is None and edit_id]
-    for edit_id, edit in (await fetch_edits(ranch, missing_ids)).items():
-        contents[edit_id] = _contents[edit_id] = _convert_edit(edit)
+    query = """
+        SELECT edit_id, fence, handover, urgent, paddock_name, paddock_id FROM edits WHERE edit_id = ANY ($1)
+    """
+    rows = await ranch.connection.fetch(query, missing_ids) if missing_ids else []
+    for edit_id, fence, handover, urgent, paddock_name, paddock_id in rows:
+        content = MoveContent(
+            decode_fence(fence), is_handover_requested(handover, urgent), paddock_name, paddock_id
+        )
+        contents[edit_id] = _contents[edit_id] = content
     return {edit_id: content or MoveContent() for edit_id, content in contents.items()}
 
 
