@@ -26,7 +26,7 @@ from cuesta.reconciler.downlinks.machine import Signal
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker, Wakeup
 from cuesta.reconciler.ranch import RanchReconciler
 from cuesta.reconciler.settings import DeliverySettings
-from cuesta.simulator.scenario import Scenario
+from cuesta.simulator.scenario import SPLIT_LEAD_TIME_S, Scenario
 from cuesta.simulator.world.cell import Cell
 from cuesta.simulator.world.edit_plan import PlannedEdit
 from cuesta.simulator.world.layout import CellLayout, CollarLayout
@@ -64,12 +64,25 @@ class CellRun:
             for ranch in layout.ranches
             for herd in ranch.herds
         }
-        for (ranch_id, _), records in self._initial_records.items():
-            for record in records:
-                self.reconcilers[ranch_id].update_collar(record)
+        self._unsplit_records: list[tuple[RanchReconciler, CollarRecord]] = []
+        for ranch in layout.ranches:
+            reconciler = self.reconcilers[ranch.ranch_id]
+            for herd in ranch.herds:
+                for record in self._initial_records[ranch.ranch_id, herd.herd_id]:
+                    reconciler.update_collar(structs.replace(record, herd_id=herd.parent_id or herd.herd_id))
+                    if herd.parent_id:
+                        self._unsplit_records.append((reconciler, record))
 
     def advance(self, until_s: float) -> None:
         """Run to `until_s`, or until the cell has converged."""
+        if self._unsplit_records and until_s >= -SPLIT_LEAD_TIME_S:
+            self._run_events(-SPLIT_LEAD_TIME_S)
+            for reconciler, record in self._unsplit_records:
+                reconciler.update_collar(record)
+            self._unsplit_records.clear()
+        self._run_events(until_s)
+
+    def _run_events(self, until_s: float) -> None:
         cell, updates = self.cell, self._delayed_updates
         while cell.time_s < until_s and not cell.is_converged() and cell.get_next_event_time() < inf:
             groups_s = min(each.groups.wakeup_at for each in self.reconcilers.values()) - EPOCH

@@ -73,3 +73,21 @@ def test_custom_cell_has_a_gateway_near_each_herd():
         snap_point(179.999, -17.0),
         snap_point(179.9, -17.0),
     ]
+
+
+def test_split_herds_have_the_same_collars_and_their_own_replacements():
+    overrides = ["warmup_s=60", "collar.replaced_fraction=0.2"]
+    [whole], [split] = (
+        build_layout(load_scenario("interop", [*overrides, f"fleet.split_herds={value}"]))[0].ranches
+        for value in ("false", "true")
+    )
+    first_half, second_half = split.herds[:2]
+    assert (first_half.parent_id, second_half.parent_id) == (None, first_half.herd_id)
+    assert (first_half.collars, second_half.collars) == (
+        whole.herds[0].collars[::2],
+        whole.herds[0].collars[1::2],
+    )
+    herd_ids = {collar.dev_eui: herd.herd_id for herd in split.herds for collar in herd.collars}
+    assert [each.herd_id for each in split.replacements] == [
+        herd_ids[each.old_dev_eui] for each in whole.replacements
+    ]

@@ -19,8 +19,9 @@ from cuesta.schema.edits import EditRequest, SavedEdit
 from cuesta.schema.ranches import Ranch, RanchRequest
 from cuesta.simulator.operations.translation import parse_warnings
 from cuesta.simulator.run.recorder import Recorder
+from cuesta.simulator.scenario import SPLIT_LEAD_TIME_S
 from cuesta.simulator.world.edit_plan import PlannedEdit
-from cuesta.simulator.world.layout import CollarLayout, RanchLayout, Replacement
+from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout, Replacement
 from cuesta.simulator.world.results import PredictedTimes
 from cuesta.simulator.world.rollout import RolloutTracker
 
@@ -39,7 +40,9 @@ class Clock(Protocol):
 async def register_ranch(client: RanchClient, ranch: RanchLayout, queue_limit: int | None) -> Ranch:
     await client.put_ranch(RanchRequest(name=ranch.name, queue_limit=queue_limit))
     await client.register_collars(
-        _build_registration(herd.herd_id, collar) for herd in ranch.herds for collar in herd.collars
+        _build_registration(herd.parent_id or herd.herd_id, collar)
+        for herd in ranch.herds
+        for collar in herd.collars
     )
     return await client.get_ranch()
 
@@ -81,6 +84,7 @@ class Farmer:
             for herd in self._ranch.herds
         ]
         tasks.append(self._perform_releases([edit for edit in edits if edit.is_release]))
+        tasks += [self._split_herd(herd) for herd in self._ranch.herds if herd.parent_id]
         self.unfinished_task_count = len(tasks)
         return tasks
 
@@ -91,6 +95,19 @@ class Farmer:
                 await self._save_edit([action])
             else:
                 await self._replace_collar(action)
+        self.unfinished_task_count -= 1
+
+    async def _split_herd(self, new_herd: HerdLayout) -> None:
+        """No fence exists yet, so the history lists these collars under `new_herd` from its start."""
+        await self._clock.sleep_until(-SPLIT_LEAD_TIME_S)
+        while True:
+            try:
+                await self._client.register_collars(
+                    _build_registration(new_herd.herd_id, collar) for collar in new_herd.collars
+                )
+                break
+            except UnavailableError as error:
+                await wait_for_retry(self._clock, error)
         self.unfinished_task_count -= 1
 
     async def _perform_releases(self, edits: list[PlannedEdit]) -> None:

@@ -10,7 +10,7 @@ from math import cos, dist, inf, sin, sqrt, tau
 from random import Random
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import snap_point
@@ -66,6 +66,7 @@ class HerdLayout(Struct, frozen=True):
     herd_id: str
     center: Position
     collars: list[CollarLayout]
+    parent_id: str | None = None  # The herd that has these collars until shortly before time 0.
 
 
 class GatewayLayout(Struct, frozen=True):
@@ -227,8 +228,20 @@ class _RanchBuilder:
             for serial in range(self._fleet.unregistered_devices_per_ranch)
         ]
         gateways = self._build_gateways(west_m, herds, projection)
+        if self._fleet.split_herds:
+            herds = [half for herd in herds for half in self._split_herd(herd)]
         name = f"{area_name} {self._number}"
         return RanchLayout(self._ranch_id, name, herds, gateways, self._replacements, unregistered_devices)
+
+    def _split_herd(self, herd: HerdLayout) -> list[HerdLayout]:
+        """Move every second collar to a new herd at the same position."""
+        new_herd = HerdLayout(f"{herd.herd_id}b", herd.center, herd.collars[1::2], parent_id=herd.herd_id)
+        moved_dev_euis = {collar.dev_eui for collar in new_herd.collars}
+        self._replacements = [
+            structs.replace(each, herd_id=new_herd.herd_id) if each.old_dev_eui in moved_dev_euis else each
+            for each in self._replacements
+        ]
+        return [structs.replace(herd, collars=herd.collars[::2]), new_herd] if moved_dev_euis else [herd]
 
     def _build_collar(self, serial: int, herd_id: str, center: Position) -> CollarLayout:
         stream, defect = self._stream, self._defects[serial]
