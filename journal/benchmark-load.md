@@ -27,3 +27,23 @@ With the limit, runs have 0.09 to 0.18 enqueues per uplink, depending on the pha
 
 The price is that two commits do not make exactly the same enqueues, so the reports show them. The warm-up was removed: reports
 that are spread over 300 s stagger the gateways by themselves.
+
+## Group traffic
+
+The usual load compresses the fleet's clock to reach a rate. That would shrink the 1.5 s that a node has for a group frame by the same
+factor, and Poisson arrivals would erase the bursts. So with groups the load runs in real time. Forming the groups took 90 minutes of the fleet's time
+behind The Things Stack, so the warm-up runs in steps of 0.5 s that each wait for all webhooks and timers. For 60,000 collars that takes 9 to 14 minutes.
+
+One run each of 600 s with 60,000 collars, at commit dcb59a5, with the cluster on 6 cores. Unicast ran at `--rate 240`, and on another machine than groups.
+
+| | Uplinks | Confirmations | Node CPU per uplink | Webhook p99 | Bytes per collar |
+|---|---|---|---|---|---|
+| The Things Stack, unicast | 144,467 | 6,543 | 1.79 ms | 12 ms | 4,770 |
+| The Things Stack, groups | 147,236 | 12,956 | 1.60 ms | 27 ms | 6,613 |
+| ChirpStack, unicast | 143,538 | 4,312 | 2.35 ms | 15 ms | 4,993 |
+| ChirpStack, groups | 144,604 | 11,562 | 2.53 ms | 26 ms | 7,027 |
+
+At so low a rate, the CPU per uplink includes a large share of fixed costs, such as the benchmark's emergency release every second. Bursts double the
+webhook p99. The memory figures are not like for like, because only the runs with groups had a warm-up. In a 120 s profile of one node behind The Things Stack,
+the code of groups had 66 of 1,311 samples. That is roughly 4 ms for each group frame, its share of the uplinks included, so nothing was optimized.
+The saturation point with groups was not measured.
