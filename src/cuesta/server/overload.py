@@ -52,7 +52,9 @@ DELIVERY_POOL_SIZE = 8  # Database connections. Loads and rollout checks each us
 
 # The public API.
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one at a time.
-BULK_WORKER_NICENESS = 5
+# Without spare CPU time, receipts and urgent requests go ahead of the other workers.
+INTERACTIVE_WORKER_NICENESS = 5
+BULK_WORKER_NICENESS = 10
 WORKER_POOL_SIZE = 4  # Database connections.
 MAX_REQUESTS_PER_WORKER = 6144  # Event streams included.
 MAX_REQUESTS_PER_RANCH = 4096

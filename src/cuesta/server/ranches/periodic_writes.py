@@ -102,6 +102,7 @@ class PeriodicWrites:
         ranches = self._ranches.list_owned()
         for ranch in ranches:
             await asyncio.sleep(CONDITION_PASS_DURATION_S / len(ranches))
+            await self._yield_to_webhooks(0.0)
             if not ranch.is_active:
                 continue
             now = self._clock.get_time(ranch.ranch_id)
