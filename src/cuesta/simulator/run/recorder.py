@@ -118,7 +118,7 @@ class Recorder(SegmentWriter):
     def record_webhook_response(self, webhook: Webhook, status: int | None) -> None:
         if self._retains_webhooks and is_success(status):
             self.retained_webhooks.append(webhook)
-        if webhook.report and is_success(status):
+        if webhook.report and not webhook.report.is_faulty and is_success(status):
             self._record_containment(webhook.ranch_id, webhook.dev_eui, webhook.report, is_accepted=True)
         version = webhook.report.confirmed_version if webhook.report else 0
         self.write_event(

@@ -3,9 +3,10 @@
 from typing import get_args
 
 from cuesta.checker.containment import observations
+from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fence import Point
-from cuesta.protocol.report import Containment, Report
+from cuesta.protocol.report import Containment, Report, decode_report
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.messages import AnimalObserved, ReportedState
 
@@ -38,6 +39,17 @@ class ReportReader:
         self._containment = containment
         confirmed_version = active.receipt.version if active.receipt.tag else 0
         return ReportedState(confirmed_version, stored_version, containment, self._run_number)
+
+    def read_faulty_payload(self, payload: bytes) -> ReportedState | None:
+        """Return the containment that a forged or random `payload` claims, in a run of its own."""
+        try:
+            active = decode_report(payload).active
+        except DecodeError:
+            return None
+        if active is None:
+            return None
+        self._containment, self._run_number = None, self._run_number + 1
+        return ReportedState(0, 0, CONTAINMENT_NAMES[active.containment], self._run_number, is_faulty=True)
 
 
 class AnimalMonitor:

@@ -83,6 +83,8 @@ class CollarApplication:
             return None
         unconfirmed_version = max(self._last_fragment_version, collar.flash.active.version + 1)
         if faulty_payload := draw_faulty_payload(settings, unconfirmed_version, self._stream):
+            if faulty_payload.port == PORT:
+                self._reported_state = self._report_reader.read_faulty_payload(faulty_payload.data)
             return faulty_payload
         data = collar.build_report(self._gps.draw_fix(), self._battery_percent, max_payload_bytes)
         self._observe_enforcement()

@@ -24,6 +24,7 @@ class ReportedState(NamedTuple):
     stored_version: int
     containment: Containment | None = None  # None if the report has no active version.
     run_number: int = 0  # Rises with each change of the reported containment.
+    is_faulty: bool = False  # The payload is forged or random, so the backend may believe or discard it.
 
 
 class Webhook(Struct, frozen=True, gc=False):
