@@ -71,3 +71,22 @@ crop fields are corners around centre pivots, joined by very narrow necks, and f
   opened part of a tangled hole. Holes are now every face of their noded edges; 3,000 random polygons then passed.
 - Keeping the tiny inner loops of a noisy 50,000-point track as holes raised its import from 2 s to 13 s. Thinning the
   polygon before merging them gained nothing, so a line's loops of under 25 m² are dropped.
+
+## Maps with many holes
+
+A map of 200 pastures with 25 holes each exceeded the 20 s limit: each pasture took ten corner reductions, one per number of
+holes. These are means over eight of them, in CPU time on a machine at four times its capacity, so times vary by a third.
+
+| Option | Time | Lost area |
+|---|---|---|
+| Release 0.2.0 | 325 ms | 34.5% |
+| Rank the candidates by a Douglas-Peucker estimate, and price a merger without an overlay | 163 ms | 38.1% |
+| Then only 3 passes of expansion | 64 ms | 48.3% |
+| Instead cheaper validation in the expansion, larger merge batches, and no pass for a settled ring | 116 ms | 35.3% |
+| Chosen: no estimate, and a search from no holes upwards; the cheaper mergers and validation; the first reductions validated together; expansion that stops relative to the loss | 107 ms | 35.7% |
+
+The estimate was the wrong guess: it was off by up to 120 points, and ranked the candidates almost at random. Larger batches and
+settled rings failed the tests of lost area. Mitred instead of bevelled corners gained nothing measurable.
+
+No option fits 200 such pastures into 20 s with slack, so the worker also repairs on up to 8 cores. An effort that depends on the
+file's size or on the clock was rejected, because the save must reproduce the preview, and a paddock must get the same fence in any file.

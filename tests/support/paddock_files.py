@@ -9,11 +9,19 @@ import numpy as np
 import openpyxl
 import pyogrio
 import pyproj
+import pytest
 import shapely
 
 
 def read_input(filename):
     return (Path(__file__).parents[1] / "inputs" / filename).read_bytes()
+
+
+def read_shared_input(filename):
+    path = Path(__file__).parents[3] / "shared" / "inputs" / filename
+    if not path.exists():
+        pytest.skip(f"needs {filename} in ../shared/inputs")
+    return path.read_bytes()
 
 
 def make_workbook(rows_by_sheet):

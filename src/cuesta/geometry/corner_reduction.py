@@ -20,7 +20,7 @@ import numpy as np
 import shapely
 from shapely import Polygon
 
-from cuesta.geometry.polygons import extract_rings
+from cuesta.geometry.polygons import ROUNDING_AREA_M2, extract_rings
 from cuesta.protocol.fence import MIN_RING_CORNERS
 
 _Corners: TypeAlias = list[complex]
@@ -45,8 +45,20 @@ def reduce_corners(
 
     Outward reduction changes only the outer ring, because it must not shrink an exclusion zone.
     """
-    reduction = _Reduction(shapely.orient_polygons(polygon, exterior_cw=direction == "outward"))
-    movable_count = len(reduction.rings) if direction == "inward" else 1
+    oriented = shapely.orient_polygons(polygon, exterior_cw=direction == "outward")
+    if direction == "outward":
+        return _apply_moves(_Reduction(oriented), 1, max_corner_count)
+    ring_count = 1 + len(polygon.interiors)
+    # Validation is half of a move's cost, and the first moves are small, so they are validated together.
+    draft = _apply_moves(_UncheckedReduction(oriented), ring_count, 2 * max_corner_count)
+    if draft and draft.is_valid and (draft - oriented).area < ROUNDING_AREA_M2:
+        oriented = shapely.orient_polygons(draft)
+    return _apply_moves(_Reduction(oriented), ring_count, max_corner_count)
+
+
+def _apply_moves(
+    reduction: "_UncheckedReduction", movable_count: int, max_corner_count: int
+) -> Polygon | None:
     # A refused move can become valid after others, so the heap is rebuilt for as long as that helps.
     while (initial_count := reduction.corner_count) > max_corner_count:
         heap = sorted(
@@ -62,15 +74,12 @@ def reduce_corners(
                     heapq.heappush(heap, new_move)
         if reduction.corner_count == initial_count:
             return None
-    return reduction.polygon
+    return reduction.build_polygon()
 
 
-class _Reduction:
+class _UncheckedReduction:
     def __init__(self, polygon: Polygon) -> None:
-        self.polygon = polygon
         self.rings: list[_Corners] = [(ring @ [1, 1j]).tolist() for ring in extract_rings(polygon)]
-        self._outlines: list[Any] = list(shapely.get_rings(polygon))
-        self._windings = [outline.is_ccw for outline in self._outlines]
 
     @property
     def corner_count(self) -> int:
@@ -86,14 +95,40 @@ class _Reduction:
         if ring[: len(move.corners)] != move.corners:
             return False
         ring[1 : len(move.corners) - 1] = move.replacement
-        outlines = self._outlines.copy()
-        outlines[move.ring_index] = shapely.linearrings(np.array(ring, complex).view(float).reshape(-1, 2))
-        # These functions skip the argument conversions of the classes, which cost more than the validation.
-        polygon = shapely.polygons(outlines[0], outlines[1:] or None)
-        if outlines[move.ring_index].is_ccw != self._windings[move.ring_index] or not polygon.is_valid:
+        if not self._accept_ring(move.ring_index, ring):
             return False
-        self.polygon, self._outlines, self.rings[move.ring_index] = polygon, outlines, ring[:-1]
+        self.rings[move.ring_index] = ring[:-1]
         return True
+
+    def build_polygon(self) -> Polygon:
+        shell, *holes = map(_create_outline, self.rings)
+        return Polygon(shell, holes)
+
+    def _accept_ring(self, ring_index: int, ring: _Corners) -> bool:
+        return True
+
+
+class _Reduction(_UncheckedReduction):
+    """Refuses a move that would make the polygon invalid."""
+
+    def __init__(self, polygon: Polygon) -> None:
+        super().__init__(polygon)
+        self._outlines: list[Any] = list(shapely.get_rings(polygon))
+        self._windings = [outline.is_ccw for outline in self._outlines]
+
+    def _accept_ring(self, ring_index: int, ring: _Corners) -> bool:
+        outlines = self._outlines.copy()
+        outlines[ring_index] = _create_outline(ring)
+        # This function skips the argument conversions of the class, which cost more than the validation.
+        polygon = shapely.polygons(outlines[0], outlines[1:] or None)
+        if outlines[ring_index].is_ccw != self._windings[ring_index] or not polygon.is_valid:
+            return False
+        self._outlines = outlines
+        return True
+
+
+def _create_outline(ring: _Corners) -> Any:
+    return shapely.linearrings(np.array(ring, complex).view(float).reshape(-1, 2))
 
 
 def _compute_cross_product(left: complex, right: complex) -> float:

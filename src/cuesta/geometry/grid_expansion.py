@@ -5,6 +5,7 @@ dynamic programming finds the best combination in which the boundary covers ever
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 import shapely
@@ -13,7 +14,7 @@ from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.errors import InputError
 from cuesta.geometry.measurements import compute_cross_products
-from cuesta.geometry.polygons import build_fence_polygon, build_polygon, extract_rings, snap_polygon
+from cuesta.geometry.polygons import build_fence_polygon, extract_rings, snap_polygon
 from cuesta.geometry.projection import Coordinates
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence
 
@@ -21,11 +22,14 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Fence
 _OFFSETS = np.array([(x, y) for x in (0, -1, 1) for y in (0, -1, 1)], float)
 MAX_PASS_COUNT = 16
 OUTLINE_MARGIN_DEG = 1e-10
-# The first step, as a multiple of the mean gap between the fence and the boundary.
-INITIAL_STEP_RATIO = 2
+# The first and last step, as multiples of the mean gap between the fence and the boundary.
+INITIAL_STEP_RATIO = 1
+FINAL_STEP_RATIO = 0.1
 STEP_DECAY = 0.5
 # A pass that gains less than this fraction of the boundary's area is the last one at its step size.
 MIN_GAIN_FRACTION = 0.003
+# So is one that regains less than this fraction of the lost area.
+MIN_LOSS_REDUCTION = 0.02
 # Further passes could regain no more than this fraction.
 ACCEPTABLE_LOSS_FRACTION = 0.01
 
@@ -42,22 +46,38 @@ def expand_fence(fence: Fence, boundary: Polygon) -> Fence:
     mean_gap = (boundary.area - degrees.area) / degrees.length * GRID_UNITS_PER_DEGREE
     step = max(2, round(INITIAL_STEP_RATIO * mean_gap))
     area = _measure_valid_area(rings, boundary)
+    perimeter = degrees.length * GRID_UNITS_PER_DEGREE
     for _ in range(MAX_PASS_COUNT):
         previous_area = area
         for ring_index in range(len(rings)):
             rings, area = _expand_ring(rings, area, ring_index, step, boundary, outline)
-        if area - previous_area < MIN_GAIN_FRACTION * boundary_area:
+        loss = boundary_area - area
+        if area - previous_area < max(MIN_GAIN_FRACTION * boundary_area, MIN_LOSS_REDUCTION * loss):
             step = int(step * STEP_DECAY)
-        if step == 0 or area > (1 - ACCEPTABLE_LOSS_FRACTION) * boundary_area:
+        if step * perimeter <= FINAL_STEP_RATIO * loss or loss < ACCEPTABLE_LOSS_FRACTION * boundary_area:
             break
     # Corners that are collinear on the grid need not be so in floating-point degrees.
     pruned = extract_rings(Polygon(rings[0], rings[1:]).simplify(0))
-    return snap_polygon(_convert_to_degrees(pruned if _measure_valid_area(pruned, boundary) else rings))
+    try:
+        return snap_polygon(_convert_to_degrees(pruned if _measure_valid_area(pruned, boundary) else rings))
+    except InputError:  # An exclusion zone has become too thin for the grid.
+        return fence
 
 
 def _convert_to_degrees(rings: Sequence[Coordinates]) -> Polygon:
-    shell, *holes = (ring / GRID_UNITS_PER_DEGREE for ring in rings)
-    return Polygon(shell, holes)
+    return _create_polygon([ring / GRID_UNITS_PER_DEGREE for ring in rings])
+
+
+def _create_polygon(rings: Sequence[Coordinates]) -> Polygon:
+    """These functions skip the argument conversions of the class, which cost more than a validation."""
+    outlines: list[Any] = list(map(shapely.linearrings, rings))
+    polygon: Polygon = shapely.polygons(outlines[0], outlines[1:] or None)
+    return polygon
+
+
+def _measure_signed_area(ring: Coordinates) -> float:
+    offsets = ring - ring[0]
+    return float(compute_cross_products(offsets[:-1], offsets[1:]).sum() / 2)
 
 
 def _expand_ring(
@@ -70,6 +90,8 @@ def _expand_ring(
 ) -> tuple[list[Coordinates], float]:
     def accept_ring(ring: Coordinates) -> bool:
         nonlocal rings, area
+        if _measure_signed_area(ring) <= _measure_signed_area(rings[ring_index]):
+            return False
         candidate = [*rings[:ring_index], ring, *rings[ring_index + 1 :]]
         if (candidate_area := _measure_valid_area(candidate, boundary)) <= area:
             return False
@@ -89,13 +111,11 @@ def _expand_ring(
 
 def _measure_valid_area(rings: Sequence[Coordinates], boundary: Polygon) -> float:
     """Return the area in square grid units, or 0 unless `rings` are a valid fence inside `boundary`."""
+    polygon = _create_polygon(rings)
+    if not polygon.is_valid:
+        return 0
     degrees = _convert_to_degrees(rings)
-    if not (degrees.is_valid and boundary.covers(degrees)):
-        return 0
-    try:
-        return build_polygon(rings, GRID_UNITS_PER_DEGREE).area
-    except InputError:
-        return 0
+    return polygon.area if degrees.is_valid and boundary.covers(degrees) else 0
 
 
 def _find_best_ring(ring: Coordinates, step: int, boundary: Polygon, outline: BaseGeometry) -> Coordinates:

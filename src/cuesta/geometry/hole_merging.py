@@ -15,12 +15,13 @@ def merge_holes(polygon: Polygon, merge_count: int) -> Polygon | None:
 
     `polygon` is in metres and has a hole. The result lies inside it, and is None if nothing remains.
     """
-    holes = np.array([Polygon(ring) for ring in polygon.interiors])
+    holes = np.asarray(shapely.polygons(shapely.get_rings(polygon)[1:]))
     exits = shapely.get_point(shapely.shortest_line(holes, polygon.exterior), 1)
-    groups = shapely.union(holes, shapely.buffer(exits, LINK_OVERLAP_M, quad_segs=1))
+    links = shapely.buffer(exits, LINK_OVERLAP_M, quad_segs=1)
     neighbours = shapely.STRtree(holes).query_nearest(holes, exclusive=True, all_matches=False)
-    first, second = np.unique(np.sort(neighbours, axis=0), axis=1)
-    hulls = shapely.convex_hull(np.concatenate([groups, shapely.union(holes[first], holes[second])]))
-    costs = shapely.area(shapely.intersection(hulls, polygon))
+    hole_pairs = holes[np.unique(np.sort(neighbours, axis=0), axis=1).T]
+    pairs = shapely.geometrycollections(np.concatenate([np.column_stack([holes, links]), hole_pairs]))
+    hulls = np.asarray(shapely.convex_hull(pairs))
+    costs = shapely.area(hulls) - shapely.area(pairs)
     cheapest = hulls[np.argsort(costs, kind="stable")[:merge_count]]
     return select_largest_polygon(polygon - shapely.union_all(cheapest))

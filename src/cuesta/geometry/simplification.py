@@ -31,14 +31,27 @@ def simplify_inward(polygon: Polygon) -> Fence:
     check_extent(polygon)
     projection = LocalProjection(polygon)
     original = projection.project_geometry(polygon)
-    best_fence, best_area = None, 0.0
-    for candidate in _iterate_hole_mergers(original):
-        if candidate.area <= best_area:
-            break
+
+    def fit_fence(candidate: Polygon) -> tuple[Fence | None, float]:
         if fence := _reduce_to_fence(candidate, projection):
             fenced = projection.project_geometry(build_fence_polygon(fence))
-            if fenced.area > best_area and original.covers(fenced):
-                best_fence, best_area = fence, fenced.area
+            if original.covers(fenced):
+                return fence, fenced.area
+        return None, 0.0
+
+    # A polygon with more holes than a fence can have is best served by few. That search starts with none,
+    # and ends at the first candidate that brings no gain.
+    has_excess_holes = len(original.interiors) > MAX_HOLE_COUNT
+    candidates = _iterate_hole_mergers(original)
+    best_fence, best_area = None, 0.0
+    for candidate in reversed(list(candidates)) if has_excess_holes else candidates:
+        if candidate.area <= best_area:
+            break
+        fence, area = fit_fence(candidate)
+        if area > best_area:
+            best_fence, best_area = fence, area
+        elif best_fence and has_excess_holes:
+            break
     if best_fence is None:
         raise InputError(
             "cannot_simplify",

@@ -43,11 +43,11 @@ def cut_strips(paddock: Fence, count: int, bearing_deg: float, has_back_fence: b
     previous = Polygon()
     for number, (start_m2, end_m2) in enumerate(pairwise(areas_m2), 1):
         land = _select_connected_land(sweep, start_m2 if has_back_fence else 0, end_m2, previous)
-        strip = select_largest_polygon(land)
+        strip = select_largest_polygon(land.simplify(_COLLINEAR_TOLERANCE_M))
         if strip is None:
             message = f"strip {number} would be too narrow for a fence; choose fewer strips"
             raise InputError("no_strips", message, number=number)
-        outline = affinity.rotate(strip.simplify(_COLLINEAR_TOLERANCE_M), -bearing_deg, origin=(0, 0))
+        outline = affinity.rotate(strip, -bearing_deg, origin=(0, 0))
         with prefix_errors(f"strip {number}"):
             fences.append(_fit_fence(projection.unproject_geometry(outline)))
         previous = strip
@@ -92,7 +92,7 @@ def _list_cores(land: BaseGeometry, clearance_m: float) -> list[Polygon]:
     return list_polygons(land.buffer(-clearance_m))
 
 
-def _remove_slivers(land: BaseGeometry) -> BaseGeometry:
+def _remove_slivers(land: BaseGeometry) -> shapely.MultiPolygon:
     land = shapely.set_precision(land, 0).simplify(_COLLINEAR_TOLERANCE_M / 10)
     core = land.buffer(-_SLIVER_WIDTH_M / 2, join_style="mitre")
     parts = list_polygons(land & core.buffer(_SLIVER_WIDTH_M, join_style="mitre"))

@@ -6,7 +6,7 @@ it first opens a passage, then sweeps that branch from its mouth, and then conti
 
 import heapq
 from collections.abc import Iterator
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -50,7 +50,7 @@ def _split_polygon(polygon: Polygon) -> list[Polygon]:
     snapped = shapely.set_precision(polygon.buffer(0), _GRID_SIZE_M)
     northings = np.unique(shapely.get_coordinates(snapped)[:, 1:] + (-PASSAGE_WIDTH_M, 0, PASSAGE_WIDTH_M))
     west, _, east, _ = snapped.bounds
-    bands = shapely.intersection(snapped, shapely.box(west - 1, northings[:-1], east + 1, northings[1:]))
+    bands = (snapped & shapely.box(west - 1, south, east + 1, north) for south, north in pairwise(northings))
     return [cell for band in bands for cell in list_polygons(shapely.set_precision(band, _GRID_SIZE_M))]
 
 

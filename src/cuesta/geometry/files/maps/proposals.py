@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from typing import NamedTuple
 
 import shapely
 from shapely import Polygon
@@ -9,8 +10,9 @@ from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.errors import InputError, quote_value
 from cuesta.geometry.files.maps.items import MapItem, Simplification
+from cuesta.geometry.files.maps.parallel import simplify_polygons
 from cuesta.geometry.files.maps.parts import Part, create_repair_note, enclose_area
-from cuesta.geometry.files.notes import convert_error, create_note
+from cuesta.geometry.files.notes import Note, convert_error, create_note
 from cuesta.geometry.geojson import MAX_INPUT_POSITION_COUNT, format_geometry, measure_area_ha
 from cuesta.geometry.landmarks import parse_landmark_geometry
 from cuesta.geometry.polygons import (
@@ -22,11 +24,20 @@ from cuesta.geometry.polygons import (
     snap_rings,
 )
 from cuesta.geometry.projection import LocalProjection
-from cuesta.geometry.simplification import simplify_inward, thin_geometry
+from cuesta.geometry.simplification import thin_geometry
 from cuesta.protocol.fence import MAX_CORNERS, Fence
 
 LARGE_LOSS_FRACTION = 0.05
 SLIVER_CODES = ("zero_area", "cannot_simplify")
+
+
+class _Repair(NamedTuple):
+    """A paddock whose own corners make no fence."""
+
+    item: MapItem
+    part: Part
+    area: BaseGeometry
+    polygon: Polygon  # The largest part of `area`.
 
 
 def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
@@ -37,12 +48,16 @@ def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
         if item.kind == "exclusion_zone":
             with _capture_errors(item):
                 zones.append((item, enclose_area(part)))
+    repairs = []
     for item, part in pairs:
         with _capture_errors(item):
             if item.kind == "paddock":
-                _propose_paddock(item, part, _subtract_zones(item, enclose_area(part), zones))
+                if repair := _propose_paddock(item, part, _subtract_zones(item, enclose_area(part), zones)):
+                    repairs.append(repair)
             elif item.kind in ("hazard", "water_point") and part.shape is not None:
                 _propose_landmark(item, part, part.shape)
+    _complete_repairs(repairs)
+    for item, part in pairs:
         item.notes += part.notes
         if item.geometry is None and part.shape is not None:
             item.geometry = format_geometry(part.shape)
@@ -74,7 +89,7 @@ def _subtract_zones(
     return area
 
 
-def _propose_paddock(item: MapItem, part: Part, area: BaseGeometry) -> None:
+def _propose_paddock(item: MapItem, part: Part, area: BaseGeometry) -> _Repair | None:
     largest = select_largest_polygon(area)
     if largest is None:
         raise InputError("zero_area", "its exclusion zones cover all of it")
@@ -83,14 +98,32 @@ def _propose_paddock(item: MapItem, part: Part, area: BaseGeometry) -> None:
     check_extent(polygon)
     fence = _snap_unchanged(item, polygon)
     if fence is None or part.original or not isinstance(area, Polygon):
-        fence = simplify_inward(polygon)
-        area_ha = measure_polygon_area_ha(area)
-        lost_fraction = max(0.0, 1 - build_fence_polygon(fence).area / area.area)
-        original = part.original or (part.shape if isinstance(part.shape, Polygon) else polygon)
-        _mark_repaired(item, original, sum(map(len, snap_rings(original))), round(lost_fraction * area_ha, 4))
-        if lost_fraction > LARGE_LOSS_FRACTION:
-            message = f"the proposal loses {lost_fraction:.1%} of the area; consider dividing the paddock"
-            item.notes.insert(0, create_note("large_loss", message, fraction=round(lost_fraction, 4)))
+        return _Repair(item, part, area, polygon)
+    _set_fence(item, fence)
+    return None
+
+
+def _complete_repairs(repairs: Sequence[_Repair]) -> None:
+    for repair, result in zip(repairs, simplify_polygons([each.polygon for each in repairs]), strict=True):
+        if isinstance(result, Note):
+            repair.item.leave_out("unusable", result)
+        else:
+            _complete_repair(repair, result)
+
+
+def _complete_repair(repair: _Repair, fence: Fence) -> None:
+    item, part, area, polygon = repair
+    area_ha = measure_polygon_area_ha(area)
+    lost_fraction = max(0.0, 1 - build_fence_polygon(fence).area / area.area)
+    original = part.original or (part.shape if isinstance(part.shape, Polygon) else polygon)
+    _mark_repaired(item, original, sum(map(len, snap_rings(original))), round(lost_fraction * area_ha, 4))
+    if lost_fraction > LARGE_LOSS_FRACTION:
+        message = f"the proposal loses {lost_fraction:.1%} of the area; consider dividing the paddock"
+        item.notes.insert(0, create_note("large_loss", message, fraction=round(lost_fraction, 4)))
+    _set_fence(item, fence)
+
+
+def _set_fence(item: MapItem, fence: Fence) -> None:
     item.geometry, item.area_ha = format_geometry(build_fence_polygon(fence)), measure_area_ha(fence)
 
 
