@@ -9,7 +9,7 @@ import statistics
 import timeit
 from functools import partial
 
-from cuesta.geometry.files.collars.items import import_collar_list
+from cuesta.geometry.files.collars.items import CollarOptions, import_collar_list
 from cuesta.geometry.files.maps.items import MapOptions, import_map
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.hazards import HazardIndex
@@ -62,7 +62,10 @@ def list_cases(generator):
         partial(import_map, make_gpx("Walk", track), MapOptions("walk.gpx")),
     )
     rows = "".join(f"{index:016X},herd-{index % 500},{index}\n" for index in range(60_000))
-    yield "CSV, 60,000 collars", partial(import_collar_list, f"dev_eui,herd,tag\n{rows}".encode(), {})
+    yield (
+        "CSV, 60,000 collars",
+        partial(import_collar_list, f"dev_eui,herd,tag\n{rows}".encode(), CollarOptions()),
+    )
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
-"""Times the preview and the save of small and large files, through the API and the command line.
+"""Times the preview and the save of small and large files, through the API, the command line and the console.
 
-Each save goes into a new ranch. Usage, in the repository root: python -m benchmarks.imports
+Each save goes into a new ranch. Usage, in the repository root, with chromium on PATH:
+python -m benchmarks.imports
 """
 
 import asyncio
@@ -16,6 +17,9 @@ from benchmarks.geometry import make_farm_kml
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.schema.ranches import RanchRequest
+from tests.support.browser import DESKTOP, click_button, launch_browser, open_page
+from tests.support.paddock_files import make_geojson
+from tests.support.shapes import make_polygon, make_star
 
 HERD_SIZE = 100
 
@@ -35,10 +39,23 @@ def make_map(paddock_count, corner_count, seed):
     return make_farm_kml(random.Random(seed), paddock_count, corner_count)
 
 
+def make_map_with_holes(paddock_count, seed):
+    generator, offsets = random.Random(seed), range(-500, 501, 250)
+    geometries = {}
+    for index in range(paddock_count):
+        east, north = index % 20 * 2100, index // 20 * 2100
+        holes = [make_star(generator, 5, 30, 0, (east + x, north + y)) for x in offsets for y in offsets]
+        geometries[f"Pasture {index}"] = make_polygon(
+            make_star(generator, 60, 950, 0.03, (east, north)), *holes
+        )
+    return make_geojson(geometries)
+
+
 CASES = {
     "10 paddocks": ("paddocks import", partial(make_map, 10, 32)),
     "2,000 paddocks": ("paddocks import", partial(make_map, 2000, 32)),
     "100 paddocks of 500 corners": ("paddocks import", partial(make_map, 100, 500)),
+    "200 paddocks of 25 holes": ("paddocks import", partial(make_map_with_holes, 200)),
     "100 collars": ("collars import", partial(make_collar_csv, 100, 1)),
     "5,000 collars": ("collars import", partial(make_collar_csv, 5000, 1)),
     "60,000 collars, 140 new ranches": (
@@ -54,10 +71,30 @@ async def create_ranch(client, make_file):
     return f"r{number}", make_file(number)
 
 
-async def measure_case(client, directory, command, make_file):
+def time_console(cluster, ranch_id, path):
+    """Return the seconds from the click on Preview until the page that lists what was saved."""
+    route, result_route = (
+        ("collar-import", "animals") if path.suffix == ".csv" else ("paddock-import", "paddocks")
+    )
+    with launch_browser() as browser, open_page(browser, DESKTOP) as page:
+        page.add_init_script(f"localStorage.setItem('cuesta.token', '{cluster.secrets.admin_token}')")
+        page.goto(f"{cluster.url}/console/#/ranches/{ranch_id}/{route}")
+        page.locator("[type=file]").set_input_files(path)
+        started_at = time.monotonic()
+        click_button(page, "Preview")
+        page.get_by_role("button", name="Other file").wait_for()
+        for approval in page.locator("[type=checkbox][required]").all():
+            approval.check()
+        click_button(page, "Save")
+        page.wait_for_url(f"**/{result_route}")
+        return time.monotonic() - started_at
+
+
+async def measure_case(cluster, client, directory, command, make_file):
     ranch_id, content = await create_ranch(client, make_file)
+    filename = {b"<": "farm.kml", b"{": "farm.geojson"}.get(content[:1], "list.csv")
     target = client if "--all-ranches" in command else client.select_ranch(ranch_id)
-    upload_file = target.import_collars if "collars" in command else partial(target.import_paddocks, "a.kml")
+    upload_file = target.import_collars if "collars" in command else partial(target.import_paddocks, filename)
     if target is client:
         upload_file = partial(upload_file, time_zone="UTC")
     started_at = time.monotonic()
@@ -67,12 +104,18 @@ async def measure_case(client, directory, command, make_file):
     saved_at = time.monotonic()
 
     ranch_id, content = await create_ranch(client, make_file)
-    filename = "list.csv" if "collars" in command else "farm.kml"
     (directory / filename).write_bytes(content)
     command_line = f"{command} {filename} --yes --ranch {ranch_id} --data-dir data"
     command_s = await asyncio.to_thread(time_command, directory, command_line)
     preview_s, save_s = previewed_at - started_at, saved_at - previewed_at
-    return f"API preview {preview_s:.2f} s, API save {save_s:.2f} s, command with both {command_s:.2f} s"
+    result = f"API preview {preview_s:.2f} s, API save {save_s:.2f} s, command with both {command_s:.2f} s"
+    if target is client:  # The console imports into one ranch.
+        return result
+
+    ranch_id, content = await create_ranch(client, make_file)
+    (directory / filename).write_bytes(content)
+    console_s = await asyncio.to_thread(time_console, cluster, ranch_id, directory / filename)
+    return f"{result}, console with both {console_s:.2f} s"
 
 
 async def main(directory):
@@ -81,7 +124,7 @@ async def main(directory):
         CuestaClient(cluster.url, cluster.secrets.admin_token) as client,
     ):
         for name, (command, make_file) in CASES.items():
-            print(f"{name}: {await measure_case(client, directory, command, make_file)}", flush=True)
+            print(f"{name}: {await measure_case(cluster, client, directory, command, make_file)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -209,3 +209,35 @@ async def test_a_failed_formula_is_not_an_ear_tag(ranch):
     content = make_csv("dev_eui,tag", *zip(allocate_dev_euis(3), ["#N/A", "#¡VALOR!", "#12"], strict=True))
     result = await ranch.client.import_collars(content, herd_id=HERD_ID, dry_run=True)
     assert summarize_rows(result) == [("unusable", "formula_error")] * 2 + [("new",)]
+
+
+@pytest.mark.parametrize("column", ["EID", "Electronic ID", "RFID"])
+async def test_electronic_id_is_the_ear_tag_where_the_visual_one_is_empty(ranch, column):
+    first, second = allocate_dev_euis(2)
+    rows = [["982000000000001", "", first], ["982000000000002", "7", second]]
+    content = make_csv(f"{column},VID,DevEUI", *rows)
+    visual_only = await ranch.client.import_collars(
+        content, herd_id=HERD_ID, ear_tag_column="VID", dry_run=True
+    )
+    assert [row.animal_id for row in visual_only.rows] == [None, "7"]
+    await ranch.client.import_collars(content, herd_id=HERD_ID)
+    assert (await list_animals(ranch.client))[3:] == [(HERD_ID, "982000000000001"), (HERD_ID, "7")]
+
+
+async def test_list_without_a_known_ear_tag_column_gets_a_note(ranch):
+    content = make_csv("Ohrmarke,DevEUI", ["12", *allocate_dev_euis(1)])
+    result = await ranch.client.import_collars(content, herd_id=HERD_ID)
+    assert [note.code for note in result.file_notes] == ["no_ear_tag_column"]
+
+
+async def test_scan_regroups_animals_by_either_tag(ranch):
+    for dev_eui, animal_id in zip(ranch.dev_euis, ["982000000000001", "8", "9"], strict=True):
+        await ranch.client.update_collar(dev_eui, CollarUpdate(animal_id=animal_id))
+    rows = [["07:15", "982 000000000001", "7"], *2 * [["07:16", "982 000000000002", "8"]]]
+    content = make_csv("Time,Electronic ID,Visual ID", *rows)
+    preview = await approve_import(ranch.client, content, herd_id="dry")
+    assert [row.status for row in preview.rows] == ["changed", "changed", "skipped"]
+    assert await list_animals(ranch.client) == [("dry", "982000000000001"), ("dry", "8"), (HERD_ID, "9")]
+    two_animals = make_csv("EID,VID", ["982000000000001", "9"])
+    result = await ranch.client.import_collars(two_animals, herd_id="dry", dry_run=True)
+    assert summarize_rows(result) == [("unusable", "unknown_ear_tag")]

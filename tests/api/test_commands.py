@@ -215,3 +215,18 @@ async def test_a_gateway_event_names_its_gateway(run_as_farmer, ranch):
             connection, [NewEvent(ranch.id, "gateway_silent", 0, details={"gateway_id": "g7"})]
         )
     assert "gateway_silent  g7" in await run_as_farmer("events")
+
+
+async def test_herd_cannot_differ_from_another_only_in_case_or_accents(run_as_farmer):
+    await run_as_farmer("herds create cows")
+    for command_line in ("herds create Heifers", "herds split héifers nz-0", "herds rename cows HEIFERS"):
+        assert "herd 'heifers' already exists" in await run_as_farmer(command_line, 2)
+    assert "Renamed" in await run_as_farmer("herds rename heifers Heifers")
+
+
+async def test_names_are_escaped_for_an_ascii_standard_output(run_as_farmer, admin_options, monkeypatch):
+    await run_as_farmer("herds create añojos")
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    command = [Path(sys.executable).with_name("cuesta"), "herds", *admin_options.split()]
+    assert rb"a\xf1ojos" in await asyncio.to_thread(subprocess.check_output, command)
+    assert "añojos" in str(json.loads(await asyncio.to_thread(subprocess.check_output, [*command, "--json"])))

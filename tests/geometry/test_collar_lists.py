@@ -6,6 +6,7 @@ import openpyxl
 import pytest
 
 from cuesta.geometry.errors import InputError
+from cuesta.geometry.files.collars.items import CollarOptions
 from cuesta.geometry.files.collars.worker import read_collar_list
 from cuesta.geometry.files.export import export_csv
 from tests.support.paddock_files import make_workbook, make_zip
@@ -24,7 +25,7 @@ WORKBOOK = make_workbook(
 
 def read_rows(content):
     """Return the file's rows, or raise the cause of the first unusable one."""
-    rows = read_collar_list(content, {}).rows
+    rows = read_collar_list(content, CollarOptions()).rows
     for row in rows:
         if row.status == "unusable":
             raise InputError(row.notes[0].code, f"line {row.line_number}: {row.notes[0].message}")
@@ -119,3 +120,9 @@ def test_exported_formulas_are_text_and_numbers_keep_their_sign():
     content = export_csv(["value"], [[*formulas, -43.5, None, 'a,"b";=1\nc']])
     _, row = csv.reader(io.StringIO(content.decode("utf-8-sig")))
     assert row == [*(f"'{formula}" for formula in formulas), "-43.5", "", 'a,"b";=1\nc']
+
+
+@pytest.mark.parametrize("cell", ["982000000410021.0", "982,000,000,410,021", "982.000.000.410.021,00"])
+def test_electronic_id_loses_its_number_format(cell):
+    [row] = read_rows(f"herd;EID\ncows;{cell}".encode())
+    assert (row.animal_id, row.notes) == ("982000000410021", ())

@@ -90,7 +90,7 @@ def test_name_column_is_recognised_in_spanish_or_chosen():
     assert [item.name for item in read_items("name-spanish.geojson")] == ["La Vega", "El Alto"]
     content = read_input("name-spanish.geojson").replace(b"nombre", b"paraje")
     assert [(each.name, each.field) for each in read_map(content, MapOptions("a.json")).columns] == [
-        ("paraje", None)
+        ("paraje", "name")
     ]
     assert read_map(content, MapOptions("a.json", {"name": "Paraje"})).items[0].name == "La Vega"
     with pytest.raises(InputError, match="'sitio'; the columns are 'paraje'"):

@@ -5,6 +5,7 @@ for the imports of the server and the simulator.
 """
 
 import importlib
+import io
 import sys
 from collections.abc import Callable
 from typing import Annotated, NamedTuple
@@ -119,6 +120,8 @@ def build_app(invoked_name: str | None) -> typer.Typer:
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # Its encoding may lack a character of a name.
     invoked_name = sys.argv[1] if len(sys.argv) > 1 else None
     try:
         command = typer.main.get_group(build_app(invoked_name))

@@ -91,6 +91,20 @@ class CollarTransfer(RemovalConsent):
     herd_id: ResourceId
 
 
+class FormerAnimal(ResponseModel):
+    """An ear tag that no active collar has, with its last collar and herd."""
+
+    animal_id: str
+    dev_eui: str
+    herd_id: str
+    ended_at: datetime
+
+
+class FormerAnimals(ResponseModel):
+    items: list[FormerAnimal]
+    has_more: bool
+
+
 class Position(ResponseModel):
     longitude: float
     latitude: float

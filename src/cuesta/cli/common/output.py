@@ -3,6 +3,8 @@
 Rich markup is disabled, so that text from users is printed literally.
 """
 
+import codecs
+import sys
 from collections.abc import Iterable, Sequence
 from typing import Annotated
 
@@ -20,7 +22,13 @@ stderr = Console(markup=False, emoji=False, highlight=False, stderr=True)
 
 def print_json(value: object) -> None:
     """Print models, dataclasses and built-in values as indented JSON."""
-    print(to_json(value, indent=2).decode())
+    print(format_json(value, indent=2))
+
+
+def format_json(value: object, indent: int | None = None) -> str:
+    """JSON is UTF-8, so for a standard output with another encoding it has only ASCII characters."""
+    is_utf8 = codecs.lookup(sys.stdout.encoding or "utf-8").name == "utf-8"
+    return to_json(value, indent=indent, ensure_ascii=not is_utf8).decode()
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -8,7 +8,7 @@ from zoneinfo import ZoneInfo
 import typer
 
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
-from cuesta.cli.common.output import print_json, print_table, print_warning
+from cuesta.cli.common.output import format_json, print_json, print_table, print_warning
 from cuesta.cli.common.session import Columns, Session, api_command, format_value, parse_time
 from cuesta.cli.ranch.settings import GATEWAY_COLUMNS
 from cuesta.client.ranch import POLL_INTERVAL_S
@@ -119,7 +119,7 @@ async def print_events(
     while True:
         async for event in session.client.list_events(selection, after or 0):
             after = event.stream_sequence
-            print(event.model_dump_json() if session.as_json else _format_event(event), flush=True)
+            print(format_json(event) if session.as_json else _format_event(event), flush=True)
         if not follow:
             return
         await asyncio.sleep(POLL_INTERVAL_S)

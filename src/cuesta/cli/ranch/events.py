@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from cuesta.cli.common.output import format_json
 from cuesta.cli.common.session import Session, api_command, format_value, get_time_zone
 from cuesta.client.ranch import POLL_INTERVAL_S
 
@@ -24,7 +25,7 @@ async def print_events(
             occurred_at = format_value(event.occurred_at, time_zone)
             subject = event.dev_eui or event.edit_id or event.details.get("gateway_id")
             line = f"{event.sequence}  {occurred_at}  {event.type}  {subject}"
-            print(event.model_dump_json() if session.as_json else line, flush=True)
+            print(format_json(event) if session.as_json else line, flush=True)
         if not follow:
             return
         await asyncio.sleep(POLL_INTERVAL_S)

@@ -21,7 +21,9 @@ def expand_archive(content: bytes) -> dict[PurePosixPath, bytes]:
             nested = _read_members(members.pop(path), MAX_EXPANDED_BYTES - sum(map(len, members.values())))
             if any(nested_path.suffix in ARCHIVE_SUFFIXES for nested_path in nested):
                 raise InputError(
-                    "malformed_file", "archives are nested three deep; upload this one by itself"
+                    "malformed_file",
+                    "archives are nested three deep; upload this one by itself",
+                    reason="nested_archives",
                 )
         members |= {path / nested_path: member for nested_path, member in nested.items()}
         check_count(len(members), MAX_ARCHIVE_MEMBER_COUNT, "archive members")
@@ -54,15 +56,22 @@ def _list_members(archive: ZipFile, max_bytes: int) -> dict[PurePosixPath, ZipIn
         if member.is_dir() or "__macosx" in path.parts or path.name.startswith("._"):
             continue
         if members.setdefault(path, member).CRC != member.CRC:
-            raise InputError("malformed_file", f"the archive has two members named {quote_value(str(path))}")
+            raise InputError(
+                "malformed_file",
+                f"the archive has two members named {quote_value(str(path))}",
+                reason="duplicate_member",
+                name=str(path),
+            )
     return members
 
 
 def _read_member(archive: ZipFile, member: ZipInfo) -> bytes:
     if member.flag_bits & ENCRYPTED_FLAG:
-        raise InputError("malformed_file", "the archive is protected by a password")
+        raise InputError("malformed_file", "the archive is protected by a password", reason="password")
     # zipfile bounds the output of a sized read only for these two methods.
     if member.compress_type not in (ZIP_STORED, ZIP_DEFLATED):
-        raise InputError("malformed_file", "the compression method is not supported; use Deflate")
+        raise InputError(
+            "malformed_file", "the compression method is not supported; use Deflate", reason="compression"
+        )
     with archive.open(member) as stream:
         return stream.read(member.file_size)

@@ -1,14 +1,10 @@
 """What a preview tells the user about a file, a feature or a row."""
 
-import re
-import unicodedata
 from typing import Any
 
 from msgspec import Struct
 
 from cuesta.geometry.errors import InputError
-
-_ACCENT = re.compile("[\u0300-\u036f]")
 
 
 class Note(Struct, frozen=True):
@@ -31,8 +27,3 @@ def create_note(code: str, message: str, **parameters: object) -> Note:
 
 def convert_error(error: InputError) -> Note:
     return Note(error.code, str(error), error.parameters)
-
-
-def fold_name(name: str) -> str:
-    """Return a key that is equal for names that differ only in case, accents or white space."""
-    return " ".join(_ACCENT.sub("", unicodedata.normalize("NFKD", name)).casefold().split())

@@ -7,7 +7,7 @@ from fastapi import Query
 
 from cuesta.domain.timelines import Step
 from cuesta.schema.base import DEFAULT_PAGE_SIZE, CollarName, Name, Page, RanchId, ResourceId
-from cuesta.schema.collars import Collar, CollarKey
+from cuesta.schema.collars import Collar, CollarKey, FormerAnimals
 from cuesta.schema.herds import CollarMove, CollarPlan
 from cuesta.server.api.access import ADMINISTRATOR_ONLY, Caller
 from cuesta.server.api.collar_views import convert_collar
@@ -17,6 +17,7 @@ from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.collars import collar_states, keys
 from cuesta.storage.collars.ear_tags import resolve_collar
+from cuesta.storage.collars.search import search_former_animals
 from cuesta.storage.edits.edit_records import Edit, fetch_edits
 from cuesta.storage.people.access_log import NewEntry, append_entries
 from cuesta.storage.plans.loading import load_collar_plans, load_plans
@@ -53,6 +54,19 @@ async def list_collars(
             (await load_plans(ranch, [herd_id], with_collars=False)).get_herd(herd_id)
     items = await asyncio.to_thread(lambda: [convert_collar(record) for record in records])
     return build_page(items, limit, lambda collar: collar.dev_eui)
+
+
+@router.get("/former-animals")
+async def list_former_animals(
+    context: Context,
+    ranch_id: RanchId,
+    search: Annotated[Name | None, Query(description="Part of an ear tag or a DevEUI, in any case.")] = None,
+    limit: Limit = DEFAULT_PAGE_SIZE,
+) -> FormerAnimals:
+    """Find animals whose collar is retired or on another animal. Their proofs remain available."""
+    async with context.read_ranch(ranch_id) as ranch:
+        rows = await search_former_animals(ranch, search or "", limit + 1)
+    return FormerAnimals.model_validate({"items": rows[:limit], "has_more": len(rows) > limit})
 
 
 @router.get("/collars/{dev_eui}")

@@ -18,7 +18,7 @@ router = create_router("map")
 async def cut_paddock(
     context: Context, ranch_id: RanchId, feature_id: ResourceId, request: StripRequest
 ) -> Strips:
-    """Return strips of equal area, in grazing order. Nothing is saved."""
+    """Return strips that each open an equal area, in grazing order. Nothing is saved."""
     paddock = await get_feature(context.database, ranch_id, "paddock", feature_id)
 
     def build_strips() -> list[Strip]:

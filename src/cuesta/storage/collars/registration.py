@@ -109,7 +109,7 @@ async def replace_collar(
     """Retire a collar. `new_dev_eui` takes over its herd, ear tag and individual moves."""
     dev_eui = await resolve_collar(ranch, name, include_retired=True)
     if new_dev_eui == dev_eui:
-        raise InvalidInputError(f"collar {dev_eui} cannot replace itself")
+        raise InvalidInputError(f"collar {dev_eui} cannot replace itself", "same_collar")
     rows = await lock_rows(ranch, [dev_eui, new_dev_eui])
     old, new = rows[dev_eui], rows.get(new_dev_eui)
     before = after = await load_collar_plans(ranch, list(rows))

@@ -74,7 +74,9 @@ async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration])
         if len(rows) < len(batch):
             dev_eui = min(set(columns[0]) - {row["dev_eui"] for row in rows})
             raise ConflictError(
-                f"collar {dev_eui} belongs to another ranch; an administrator can transfer it"
+                f"collar {dev_eui} belongs to another ranch; an administrator can transfer it",
+                "other_ranch",
+                dev_eui=dev_eui,
             )
 
 

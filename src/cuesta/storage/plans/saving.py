@@ -27,6 +27,7 @@ from cuesta.storage.plans.change_records import (
 )
 from cuesta.storage.plans.edit_warnings import attach_warnings, list_draft_findings, list_loss_findings
 from cuesta.storage.plans.handovers import fetch_affected_holdings, prepare_issue
+from cuesta.storage.plans.herd_names import check_new_herd_ids
 from cuesta.storage.plans.holdings import CollarHolding
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.queue import check_queue
@@ -54,6 +55,7 @@ async def save_change(
 
     `former_holdings` has what the collars that a transfer brings hold from their former ranch.
     """
+    await check_new_herd_ids(ranch, before, after)
     change_set = compare_states(before, after)
     if submission.expected_digest not in (None, change_set.digest):
         message = "the result is no longer that of expected_changes"

@@ -2,7 +2,7 @@
 
 from typing import Literal, NamedTuple, TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from cuesta.geometry.files.notes import Column, Note
 from cuesta.geometry.files.sandbox import call_worker
@@ -24,6 +24,7 @@ class CollarRow(Struct, gc=False):
     status: Status = "new"
     notes: tuple[Note, ...] = ()
     has_numeric_dev_eui: bool = False  # The cell has only decimal digits.
+    electronic_id: str | None = None  # The animal may be registered with this tag instead of `animal_id`.
 
     @property
     def is_left_out(self) -> bool:
@@ -42,12 +43,17 @@ class RegisteredCollar(NamedTuple):
     is_retired: bool
 
 
+class CollarOptions(Struct, frozen=True):
+    columns: dict[str, str] = field(default_factory=dict)  # The chosen column of each field.
+    has_default_herd: bool = False  # A list of ear tags then needs no other column.
+
+
 class CollarFile(Struct, frozen=True):
     rows: list[CollarRow]
     columns: list[Column]
     notes: list[Note]
 
 
-def import_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFile:
+def import_collar_list(content: bytes, options: CollarOptions) -> CollarFile:
     """Read a file whose content shows its format. Blocks."""
-    return call_worker("cuesta.geometry.files.collars.worker", content, chosen_columns, CollarFile, {})
+    return call_worker("cuesta.geometry.files.collars.worker", content, options, CollarFile, {})

@@ -6,10 +6,11 @@ from functools import cache
 
 from cuesta.domain.collar_keys import is_placeholder_key
 from cuesta.domain.ear_tags import normalize_ear_tag
+from cuesta.domain.names import fold_name
 from cuesta.geometry.errors import quote_value
 from cuesta.geometry.files.collars import spreadsheet_numbers
 from cuesta.geometry.files.collars.items import CollarRow, RegisteredCollar
-from cuesta.geometry.files.notes import create_note, fold_name
+from cuesta.geometry.files.notes import create_note
 from cuesta.geometry.files.tables.rows import format_location
 
 
@@ -29,9 +30,14 @@ def match_rows(
     for each in registered:
         if each.animal_id:
             wearers[_compute_tag_key(each)].append(each)
+    scanned_rows = []
     for row in _iterate_included(rows):
         if row.dev_eui is None:
-            _find_wearer(row, wearers.get(_compute_tag_key(row), []))
+            electronic_key = row.electronic_id and (row.ranch_id, normalize_ear_tag(row.electronic_id))
+            keys = {_compute_tag_key(row), electronic_key}
+            _find_wearer(row, [collar for key in keys for collar in wearers.get(key, [])])
+            scanned_rows.append(row)
+    _skip_repeated_scans(scanned_rows)
     _refuse_duplicates(rows, lambda row: row.dev_eui, "duplicate_collar", "collar")
     for row in _iterate_included(rows):
         collar = collars.get(row.dev_eui or "")
@@ -65,6 +71,15 @@ def _find_wearer(row: CollarRow, wearers: Sequence[RegisteredCollar]) -> None:
     else:
         message = f"the row has no dev_eui, and {len(active)} collars have ear tag {tag}"
         row.leave_out("unusable", create_note("unknown_ear_tag", message))
+
+
+def _skip_repeated_scans(rows: Sequence[CollarRow]) -> None:
+    """A tag reader records an animal each time that it passes."""
+    first_rows: dict[Hashable, CollarRow] = {}
+    for row in _iterate_included(rows):
+        if (first := first_rows.setdefault((row.dev_eui, row.herd_id, row.key), row)) is not row:
+            message = f"repeats {format_location(first.sheet, first.line_number)}"
+            row.leave_out("skipped", create_note("repeated_scan", message, line_number=first.line_number))
 
 
 def _check_collar(row: CollarRow, collar: RegisteredCollar | None, reactivate: bool) -> None:

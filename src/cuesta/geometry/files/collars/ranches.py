@@ -4,10 +4,11 @@ import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+from cuesta.domain.names import fold_name
 from cuesta.geometry.errors import InputError, quote_value
 from cuesta.geometry.files.collars.items import CollarRow
 from cuesta.geometry.files.limits import MAX_RANCH_COUNT, check_count
-from cuesta.geometry.files.notes import convert_error, fold_name
+from cuesta.geometry.files.notes import convert_error
 
 
 def assign_ranches(

@@ -6,11 +6,12 @@ LoRaWAN key columns such as `app_key` are ignored: a fence key is a different se
 import itertools
 import re
 import unicodedata
+from dataclasses import replace
 
 from cuesta.geometry.errors import InputError, quote_value
 from cuesta.geometry.files.collars.formats import read_sheets
 from cuesta.geometry.files.collars.identifiers import parse_dev_eui, parse_ear_tag, parse_key
-from cuesta.geometry.files.collars.items import CollarFile, CollarRow
+from cuesta.geometry.files.collars.items import CollarFile, CollarOptions, CollarRow
 from cuesta.geometry.files.limits import MAX_COLLAR_ROW_COUNT, check_count
 from cuesta.geometry.files.notes import Note, convert_error, create_note
 from cuesta.geometry.files.sandbox import serve_request
@@ -43,26 +44,59 @@ LAYOUT = TableLayout(
             "animal",
             "visualid",
             "vid",
+            "visualtag",
+            "tagnumber",
+            "eartagnumber",
+            "idv",
+        ),
+        # Tag readers write this beside the visual tag, which is often empty.
+        "electronic_id": (
+            *("eid", "electronicid", "eidtag", "eidnumber", "electronictag", "rfid", "rfidtag", "rfidnumber"),
+            *(
+                "ide",
+                "idelectronico",
+                "identificacionelectronica",
+                "crotalelectronico",
+                "caravanaelectronica",
+            ),
         ),
         "key": ("key", "fencekey", "collarkey", "clave"),
         "ranch_id": ("ranchid", "ranch", "ranchname", "rancho", "finca", "explotacion", "estancia", "farm"),
     },
-    required_field_sets=[{"dev_eui"}, {"animal_id", "herd_id"}],
+    required_field_sets=[{"dev_eui"}, {"animal_id", "herd_id"}, {"electronic_id", "herd_id"}],
 )
+SCAN_LAYOUT = replace(LAYOUT, required_field_sets=[{"dev_eui"}, {"animal_id"}, {"electronic_id"}])
 
 _FORMATTED_NUMBER = re.compile(r"\d+[.,]0+|\d{1,3}([., ]\d{3})+")
+# An ISO 11784 tag has 15 digits, so a number format can be removed without a guess.
+_FORMATTED_ELECTRONIC_ID = re.compile(r"(\d{15}|\d{3}(?:[., ]\d{3}){4})(?:[.,]00?)?")
 # Such as #N/A, #REF!, #¡VALOR!, #NAME? and Err:502, but not the ear tags #12 and #A.
 _FORMULA_ERROR = re.compile(r"#N/[AD]|#NV|#[¡¿]?[A-ZÀ-Ý/0]+[!?]|Err:[57]\d\d")
 
 
-def read_collar_list(content: bytes, chosen_columns: dict[str, str]) -> CollarFile:
+def read_collar_list(content: bytes, options: CollarOptions) -> CollarFile:
     notes: list[Note] = []
-    columns = ColumnSelection(chosen_columns)
-    rows = list(itertools.chain(*read_rows(read_sheets(content, notes), LAYOUT, columns, notes)))
+    # The user's choice of the ear tag column leaves no other source of ear tags.
+    unread_fields = {"electronic_id": ""} if "animal_id" in options.columns else {}
+    selection = ColumnSelection(options.columns | unread_fields)
+    sheets = read_sheets(content, notes)
+    try:
+        tables = read_rows(sheets, LAYOUT, selection, notes)
+    except InputError as error:
+        # A scan comes second, because one word of a title row would pass for its header.
+        if error.code != "missing_column" or not options.has_default_herd or options.columns.get("dev_eui"):
+            raise
+        tables = read_rows(sheets, SCAN_LAYOUT, selection, notes)
+    rows = list(itertools.chain(*tables))
     check_count(len(rows), MAX_COLLAR_ROW_COUNT, "collars")
     if not rows:
         raise InputError("empty_file", "the file has a header row but no collars")
-    return CollarFile(list(itertools.starmap(_parse_row, enumerate(rows, 1))), columns.list_columns(), notes)
+    columns = selection.list_columns()
+    fields = {column.field for column in columns}
+    if None in fields and fields.isdisjoint({"animal_id", "electronic_id"}) and not unread_fields:
+        message = "no column was read as the ear tag; if an ignored column has the ear tags, choose it"
+        notes.append(create_note("no_ear_tag_column", message))
+    return CollarFile(list(itertools.starmap(_parse_row, enumerate(rows, 1))), columns, notes)
 
 
 def _parse_row(number: int, row: Row) -> CollarRow:
@@ -71,6 +105,8 @@ def _parse_row(number: int, row: Row) -> CollarRow:
         for field, text in row.values.items()
         if text
     }
+    if match := _FORMATTED_ELECTRONIC_ID.fullmatch(values.get("electronic_id", "")):
+        values["electronic_id"] = re.sub(r"\D", "", match[1])
     collar = CollarRow(number, row.sheet, row.line_number)
     collar.herd_id = unescape_formula(values.get("herd_id", "")) or None
     collar.ranch_id = values.get("ranch_id")
@@ -79,9 +115,10 @@ def _parse_row(number: int, row: Row) -> CollarRow:
         if "dev_eui" in row.values:
             collar.dev_eui = parse_dev_eui(row.values["dev_eui"])
             collar.has_numeric_dev_eui = row.values["dev_eui"].isdecimal()
-        if "animal_id" in values:
-            collar.animal_id = parse_ear_tag(values["animal_id"]) or None
-            if _FORMATTED_NUMBER.fullmatch(values["animal_id"]):
+        if ear_tag := values.get("animal_id") or values.get("electronic_id"):
+            collar.animal_id = parse_ear_tag(ear_tag) or None
+            collar.electronic_id = values.get("electronic_id")
+            if _FORMATTED_NUMBER.fullmatch(ear_tag):
                 message = "check the ear tag: a spreadsheet may have formatted it as a number"
                 collar.notes = (create_note("formatted_ear_tag", message),)
         if "key" in values:
@@ -98,4 +135,4 @@ def _refuse_formula_errors(values: dict[str, str]) -> None:
 
 
 if __name__ == "__main__":
-    serve_request(read_collar_list, dict[str, str])
+    serve_request(read_collar_list, CollarOptions)

@@ -14,6 +14,7 @@ from cuesta.geometry.files.tables.sheets import format_cell
 # In order of preference, as normalize_column_name writes them. A shapefile keeps 10 characters of a name.
 NAME_COLUMNS = (
     *("paddockname", "paddockna", "paddocknam", "paddock", "pasturename", "pasturena", "pasture"),
+    *("pastname", "nombrepotrero", "nombredelpotrero", "nombreparcela", "nombredelaparcela"),
     *("potrero", "cercado", "fieldname", "field", "name", "nombre", "title", "label", "etiqueta"),
     *("parcela", "lote", "paddockid", "fieldid"),
 )
@@ -28,6 +29,8 @@ class Feature:
     geometry: object = None  # Unvalidated GeoJSON in WGS 84 degrees.
     error: InputError | None = None  # Why the geometry cannot be read.
     is_boundary_line: bool = False  # A line that means a boundary even if its ends are far apart.
+    properties: Mapping[str, object] = field(default_factory=dict)
+    layer: tuple[str, ...] = ()  # The names of its archive member and its layer, if it has them.
 
     @property
     def source(self) -> str:
@@ -51,10 +54,10 @@ class Reading:
 
     def create_feature(self, location: str, properties: Mapping[str, object]) -> Feature:
         """Return a feature with the name and the kind that `properties` give, and no geometry yet."""
-        feature = Feature(location)
+        feature = Feature(location, properties=properties)
         fields_by_name = {}
         for column in self.columns.find_candidates("name", NAME_COLUMNS, properties):
-            if name := _format_name(properties[column]):
+            if name := format_name(properties[column]):
                 feature.name, fields_by_name[column] = name, "name"
                 break
         for column in self.columns.find_candidates("kind", [KIND_COLUMN], properties):
@@ -64,7 +67,7 @@ class Reading:
         return feature
 
 
-def _format_name(value: object) -> str:
+def format_name(value: object) -> str:
     # A numeric column with a missing value is read as floats, with NaN for that value.
     is_number = isinstance(value, float) and not math.isnan(value)
     return format_cell(value) if is_number or isinstance(value, str | int) else ""

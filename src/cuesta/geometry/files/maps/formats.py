@@ -60,6 +60,7 @@ def _read_archive_features(members: Mapping[PurePosixPath, bytes], reading: Read
         try:
             for feature in _read_member_features(members, path, reading):
                 feature.location = f"{member_name}, {feature.location}"
+                feature.layer = (str(path), *feature.layer)
                 yield feature
         except InputError as error:
             if error.code in NOT_A_MAP_CODES or (path.suffix, error.code) == (".txt", "wrong_encoding"):

@@ -76,6 +76,7 @@ def _read_layer(
             field: column.item(index) for field, column in zip(metadata["fields"], columns, strict=True)
         }
         feature = reading.create_feature(f"{layer}feature {index + 1}", properties)
+        feature.layer = (layer_name,)
         with feature.capture_errors():
             transformer = transformer or _create_layer_transformer(metadata["crs"])
             # "fix" only closes unclosed rings.

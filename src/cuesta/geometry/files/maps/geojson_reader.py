@@ -19,7 +19,9 @@ def read_geojson_features(content: bytes, reading: Reading) -> Iterator[Feature]
     try:
         document = json.loads(_ASSIGNMENT.sub("", decode_text(content)), parse_int=float)
     except json.JSONDecodeError as error:
-        raise InputError("malformed_file", f"the file is not valid JSON: {error}") from None
+        raise InputError(
+            "malformed_file", f"the file is not valid JSON: {error}", line_number=error.lineno
+        ) from None
     default_transformer = _create_legacy_transformer(document)
     for feature_number, item in enumerate(_list_features(document), start=1):
         members = item if isinstance(item, dict) else {}

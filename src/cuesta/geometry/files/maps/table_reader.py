@@ -12,6 +12,7 @@ from shapely.geometry import mapping
 from cuesta.geometry.coordinates import parse_position
 from cuesta.geometry.errors import InputError, prefix_errors, quote_value
 from cuesta.geometry.files.maps.features import KIND_COLUMN, NAME_COLUMNS, Feature, Reading
+from cuesta.geometry.files.maps.name_columns import infer_corner_names
 from cuesta.geometry.files.tables.rows import Row, TableLayout, read_rows
 from cuesta.geometry.files.tables.sheets import Sheet
 from cuesta.geometry.projection import Position
@@ -46,12 +47,14 @@ def read_table_features(sheets: Sequence[Sheet], reading: Reading) -> Iterator[F
         if rows and "wkt" in rows[0].values:
             yield from map(_read_wkt_row, rows)
         else:
+            infer_corner_names(rows, reading)
             groups = _group_corner_rows(rows)
             yield from (_read_corner_rows(group, len(groups) == len(rows)) for group in groups)
 
 
 def _read_wkt_row(row: Row) -> Feature:
     feature = Feature(row.location, row.values.get("name", ""), row.values.get("kind"))
+    feature.properties = dict(zip(row.header, row.cells, strict=False))
     if text := row.values["wkt"].removeprefix("SRID=4326;"):
         try:
             feature.geometry = mapping(shapely.from_wkt(text))
@@ -68,7 +71,8 @@ def _group_corner_rows(rows: Sequence[Row]) -> list[list[Row]]:
     group_name = ""
     for row, name in zip(rows, names, strict=True):
         if has_repeated_names and not name:
-            raise InputError("malformed_file", f"{row.location}: the paddock name is missing")
+            message = f"{row.location}: the paddock name is missing"
+            raise InputError("malformed_file", message, reason="missing_name", line_number=row.line_number)
         group_name = name or group_name
         groups.setdefault(group_name, []).append(row)
     return list(groups.values())

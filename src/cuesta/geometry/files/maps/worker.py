@@ -8,6 +8,7 @@ from cuesta.geometry.files.maps.features import Reading
 from cuesta.geometry.files.maps.formats import read_features
 from cuesta.geometry.files.maps.items import MapFile, MapItem, MapOptions
 from cuesta.geometry.files.maps.kinds import assign_kinds
+from cuesta.geometry.files.maps.name_columns import infer_names
 from cuesta.geometry.files.maps.names import clean_name
 from cuesta.geometry.files.maps.parts import Part, split_feature
 from cuesta.geometry.files.maps.proposals import propose_geometries
@@ -18,8 +19,10 @@ from cuesta.geometry.files.tables.columns import ColumnSelection
 def read_map(content: bytes, options: MapOptions) -> MapFile:
     path = PureWindowsPath(options.filename)  # Accepts both directory separators.
     reading = Reading(ColumnSelection(options.columns))
+    features = []
     parts: list[Part] = []
     for feature in read_features(content, path.suffix.lower(), reading):
+        features.append(feature)
         parts += split_feature(feature)
         check_count(len(parts), MAX_FEATURE_COUNT, "features")
     if not parts:
@@ -30,6 +33,7 @@ def read_map(content: bytes, options: MapOptions) -> MapFile:
     if parts[0].error and all(part.feature.error for part in parts):
         with prefix_errors(parts[0].feature.source):
             raise parts[0].error
+    infer_names(features, reading)
     columns = reading.columns.list_columns()
     default_name = clean_name(path.stem) or "Paddock"
     items = [

@@ -60,12 +60,18 @@ def _parse_xml(content: bytes, root_name: str) -> Element:
     try:
         root = etree.fromstring(content.lstrip(), parser)
     except etree.XMLSyntaxError as error:
-        raise InputError("malformed_file", f"the file is not valid XML: {error}") from None
+        raise InputError(
+            "malformed_file", f"the file is not valid XML: {error}", line_number=error.lineno
+        ) from None
     # Recovery from any other error can drop content.
     for entry in parser.error_log.filter_from_errors():
         if entry.domain_name != "NAMESPACE":
             code = "wrong_encoding" if "ENCODING" in entry.type_name else "malformed_file"
-            raise InputError(code, f"the file is not valid XML: line {entry.line}: {entry.message.strip()}")
+            raise InputError(
+                code,
+                f"the file is not valid XML: line {entry.line}: {entry.message.strip()}",
+                line_number=entry.line,
+            )
     if root.getroottree().docinfo.doctype:
         raise InputError("malformed_file", "the XML has a DOCTYPE declaration, which is not allowed")
     for element in root.iter():

@@ -4,8 +4,9 @@ import functools
 import re
 from collections.abc import Iterable, Mapping, Sequence
 
+from cuesta.domain.names import fold_name
 from cuesta.geometry.errors import InputError, quote_value
-from cuesta.geometry.files.notes import Column, fold_name
+from cuesta.geometry.files.notes import Column
 
 _UNIT = re.compile(r"\([^()]*\)")
 _NUMBER_PREFIX = re.compile(r"^(?:n[o°.]|num|numero)\.? (?:de )?")

@@ -32,6 +32,8 @@ class Row:
     sheet: str | None
     line_number: int
     values: dict[str, str]  # By field, for the fields that the header has.
+    header: list[str]
+    cells: list[str]
 
     @property
     def location(self) -> str:
@@ -106,6 +108,9 @@ def _read_body(
                 "malformed_file",
                 f"{format_location(sheet_name, line_number)} has {len(cells)} values but the header has "
                 f"{len(header)} columns; a value that contains the delimiter needs quotation marks",
+                reason="extra_values",
+                line_number=line_number,
             )
         cells += [""] * (len(header) - len(cells))
-        yield Row(sheet_name, line_number, {field: cells[index] for field, index in indices.items()})
+        values = {field: cells[index] for field, index in indices.items()}
+        yield Row(sheet_name, line_number, values, header, cells)

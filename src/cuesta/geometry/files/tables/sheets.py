@@ -88,5 +88,8 @@ def _read_csv_records(text: str, delimiter: str, is_strict: bool) -> Iterator[Re
             line_number = reader.line_num + 1
     except csv.Error as error:
         raise InputError(
-            "malformed_file", f"line {line_number} is not valid CSV ({error}); check its quotation marks"
+            "malformed_file",
+            f"line {line_number} is not valid CSV ({error}); check its quotation marks",
+            reason="quotation_marks",
+            line_number=line_number,
         ) from None

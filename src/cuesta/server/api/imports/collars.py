@@ -10,7 +10,13 @@ from pydantic import ValidationError
 
 from cuesta.domain.collar_keys import KeyConsent
 from cuesta.domain.regrouping import FenceRemovalError
-from cuesta.geometry.files.collars.items import CollarFile, CollarRow, RegisteredCollar, import_collar_list
+from cuesta.geometry.files.collars.items import (
+    CollarFile,
+    CollarOptions,
+    CollarRow,
+    RegisteredCollar,
+    import_collar_list,
+)
 from cuesta.geometry.files.collars.matching import match_rows
 from cuesta.geometry.files.collars.ranches import assign_ranches
 from cuesta.geometry.files.notes import LEFT_OUT, Note, create_note
@@ -156,7 +162,8 @@ def _read_file(content: bytes, options: CollarImportOptions) -> CollarFile:
         "key": options.key_column,
         "ranch_id": options.ranch_column,
     }
-    file = import_collar_list(content, {field: name for field, name in columns.items() if name is not None})
+    chosen_columns = {field: name for field, name in columns.items() if name is not None}
+    file = import_collar_list(content, CollarOptions(chosen_columns, options.herd_id is not None))
     approval.check_numbers(options.skip, len(file.rows))
     for number in parse_numbers(options.skip):
         file.rows[number - 1].leave_out("skipped", LEFT_OUT)
