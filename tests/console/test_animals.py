@@ -140,3 +140,20 @@ def test_animal_page_says_why_its_collar_is_waiting(ranch, phone):
     for text in ("rejects messages to this collar", "1 of 2", "97 dBm", "Fence part 2", error):
         expect(phone.get_by_text(text)).to_be_visible()
     check_screen(phone, "delivery-trace")
+
+
+def test_part_of_an_ear_tag_finds_an_animal_whose_collar_was_reused(ranch, page):
+    dev_eui = ranch.dev_euis["ES 0810 0017"]
+    ranch.call_api("DELETE", f"/collars/{dev_eui}")
+    ranch.call_api(
+        "POST", "/collars", collars=[{"dev_eui": dev_eui, "animal_id": "0018", "herd_id": "bulls"}]
+    )
+    ranch.call_api("PATCH", f"/collars/{dev_eui}", herd_id="cows")
+    ranch.sign_in(page)
+    follow_link(page, "Animals")
+    page.get_by_role("searchbox").fill("001")
+    former_animals = page.locator(".section", has_text="No longer collared").locator("strong")
+    expect(former_animals).to_have_text(["ES 0810 0017"])
+    check_screen(page, "former-animal")
+    former_animals.click()
+    expect(page.get_by_text(f"In bulls, with collar {dev_eui}")).to_be_visible()

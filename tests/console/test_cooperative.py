@@ -81,8 +81,8 @@ def test_forecast_names_a_late_ranch_and_its_remedies(ranch, page):
         lambda each: "latest" in each.url and each.json().items() >= expected.items(),
         timeout=60_000,
     )
-    expect(page.locator(".row")).to_contain_text("4 of 4 collars late")
-    expect(page.locator(".row")).to_contain_text("Plan the moves at least")
+    expect(page.locator(".row").first).to_contain_text("4 of 4 collars late")
+    expect(page.locator(".row").first).to_contain_text("Plan the moves at least")
     check_screen(page, "forecast")
 
 

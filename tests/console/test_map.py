@@ -18,7 +18,7 @@ from tests.support.browser import (
     press_map,
 )
 from tests.support.console_ranch import ORIGIN
-from tests.support.shapes import make_polygon, make_star
+from tests.support.shapes import make_polygon, make_rectangle, make_star
 
 
 def start_paddock(page):
@@ -115,3 +115,74 @@ def test_coordinates_are_read_as_people_write_them(ranch, desktop):
         assert desktop.evaluate(parse_coordinates, text) == pytest.approx([-4.5, 40.2]), text
     for text in ("40,2", "Madrid", "140.2, 4", "40 12 4 30"):
         assert desktop.evaluate(parse_coordinates, text) is None, text
+
+
+def test_road_is_drawn_and_reshaped_as_a_line(ranch, page):
+    ranch.sign_in(page)
+    follow_link(page, "Paddocks", "Add hazard")
+    page.get_by_label("Shape").select_option(label="A line, such as a road")
+    page.get_by_label("Name").fill("Lane")
+    for corner in CORNERS[:3]:
+        press_map(page, *corner)
+    check_screen(page, "line-editor")
+    click_button(page, "Save hazard")
+    follow_link(page, "Lane")
+    expect(page.locator(".corner-handle")).to_have_count(3)
+    first, _, last = ranch.list_items("hazards")[0]["geometry"]["coordinates"]
+    page.mouse.click(*list_centres(page, ".corner-handle")[1])
+    click_button(page, "Delete corner")
+    click_button(page, "Save hazard")
+    page.wait_for_url("**/paddocks")
+    expected = {"type": "LineString", "coordinates": [pytest.approx(first), pytest.approx(last)]}
+    assert ranch.list_items("hazards")[0]["geometry"] == expected
+
+
+def test_no_button_or_fence_label_covers_a_corner(ranch, page):
+    ranch.put_feature("paddocks/Wide", "Wide", (0, 700, 1500, 1800))
+    ranch.move_herd("cows", "Wide")
+    ranch.sign_in(page)
+    follow_link(page, "Paddocks", "Wide")
+    expect(page.locator(".corner-handle")).to_have_count(4)
+    check_screen(page, "uncovered-corners")
+    for element in page.locator(".leaflet-control, .fence-label span").all():
+        box = element.bounding_box()
+        for x, y in list_centres(page, ".corner-handle, .midpoint-handle"):
+            assert not (0 <= x - box["x"] <= box["width"] and 0 <= y - box["y"] <= box["height"])
+
+
+def test_pen_editor_marks_its_animal_and_the_map_shows_pens(ranch, page):
+    ranch.move_herd("cows", "Home")
+    ranch.deliver_fences()
+    ranch.sign_in(page)
+    follow_link(page, "Animals", "Bella")
+    expect(page.get_by_role("link", name="Google Maps")).to_be_visible()
+    check_screen(page, "navigation-links")
+    page.get_by_role("link", name="Pen this animal").click()
+    expect(page.locator(".overlay-label")).to_have_text("Bella")
+    check_screen(page, "pen-editor")
+    dev_euis = [ranch.dev_euis["Bella"]]
+    geometry = make_polygon(make_rectangle(30, 20, 130, 100), origin=ORIGIN)
+    ranch.call_api("POST", "/edits", dev_euis=dev_euis, geometry=geometry)
+    page.goto(f"{ranch.console_url}#/ranches/{ranch.id}/herd/cows")
+    pen_label = page.locator(".fence-label", has_text="Pen: Bella")
+    expect(pen_label).to_have_count(1)
+    check_screen(page, "pen-on-map")
+    ranch.call_api("POST", "/rejoin", dev_euis=dev_euis)
+    expect(pen_label).to_have_count(0)
+
+
+def test_gateway_takes_and_shows_coordinates(ranch, page):
+    ranch.send_uplink("Bella")
+    page.goto(f"{ranch.console_url}#token={ranch.admin_token}")
+    expect(page.get_by_role("heading", name="Cooperative")).to_be_visible()
+    page.goto(f"{ranch.console_url}#/ranches/{ranch.id}/gateway/{ranch.gateway_id}")
+    page.get_by_role("link", name="Set name and position").click()
+    click_button(page.locator(".editor"), "Enter coordinates")
+    page.get_by_label("Latitude and longitude").fill("16.801 S, 179.997 E")
+    confirm_dialog(page, "Show on the map")
+    page.get_by_label("Name").fill("Mast")
+    click_button(page, "Save")
+    expect(page.locator(".facts")).to_contain_text("-16.80100, 179.99700")
+    for name in ("Google Maps", "Apple Maps", "Other app"):
+        assert page.get_by_role("link", name=name).get_attribute("href").endswith("=-16.80100,179.99700")
+    check_screen(page, "gateway-position")

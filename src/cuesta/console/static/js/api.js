@@ -86,7 +86,11 @@ export class ApiClient {
   }
 
   async #request(method, path, { query = {}, body, headers, signal, timeoutMs }, readBody) {
-    const url = new URL(`../v1/${[...this.#prefix, ...path].map(encodeURIComponent).join("/")}`, location);
+    const segments = [...this.#prefix, ...path];
+    // Even when escaped, these would address another resource.
+    if (segments.some((segment) => /^\.{0,2}$|\//.test(segment)))
+      throw new ApiError({ status: 422, code: "invalid_id" });
+    const url = new URL(`../v1/${segments.map(encodeURIComponent).join("/")}`, location);
     for (const [name, value] of Object.entries(query)) {
       for (const item of [value ?? []].flat()) url.searchParams.append(name, item);
     }

@@ -3,26 +3,34 @@
 
 const LANGUAGES = ["en", "es"];
 const CATALOG_NAMES = ["console", "imports"];
+const CATALOG_TIMEOUT_MS = 15_000;
 
 const getLanguage = (tag) => tag.split("-")[0];
 
+const PREFERRED_LOCALE = navigator.languages.find((tag) => LANGUAGES.includes(getLanguage(tag))) ?? "en-GB";
+// A farmer who must move a herd is better served in English than by a blank page.
+const CATALOG = await fetchCatalog(getLanguage(PREFERRED_LOCALE)).catch(() => null);
+
 /** The browser's first locale with a supported language. Its region selects number and date formats. */
-export const LOCALE = navigator.languages.find((tag) => LANGUAGES.includes(getLanguage(tag))) ?? "en-GB";
-export const LANGUAGE = getLanguage(LOCALE);
+export const LOCALE = CATALOG ? PREFERRED_LOCALE : "en-GB";
+export const LANGUAGE = getLanguage(PREFERRED_LOCALE);
 
 const NUMBER_FORMAT = new Intl.NumberFormat(LOCALE);
-const CATALOG = LANGUAGE === "en" ? {} : await fetchCatalog();
-document.documentElement.lang = LANGUAGE;
+document.documentElement.lang = getLanguage(LOCALE);
 
-async function fetchCatalog() {
-  const fetchPart = async (name) =>
-    (await fetch(import.meta.resolve(`../locales/${LANGUAGE}/${name}.json`))).json();
-  return Object.assign(...(await Promise.all(CATALOG_NAMES.map(fetchPart))));
+async function fetchCatalog(language) {
+  async function fetchPart(name) {
+    const url = import.meta.resolve(`../locales/${language}/${name}.json`);
+    return (await fetch(url, { signal: AbortSignal.timeout(CATALOG_TIMEOUT_MS) })).json();
+  }
+  const fetchPartWithRetry = (name) => fetchPart(name).catch(() => fetchPart(name));
+  const names = language === "en" ? [] : CATALOG_NAMES;
+  return Object.assign({}, ...(await Promise.all(names.map(fetchPartWithRetry))));
 }
 
 /** Replace each {name} with that parameter. In "singular|plural", `parameters.count` selects the form. */
 export function translate(message, parameters = {}) {
-  const forms = (CATALOG[message] ?? message).split("|");
+  const forms = (CATALOG?.[message] ?? message).split("|");
   return forms.at(parameters.count === 1 ? 0 : -1).replace(/\{(\w+)\}/g, (_, name) => {
     const value = parameters[name];
     return typeof value === "number" ? NUMBER_FORMAT.format(value) : value;

@@ -6,7 +6,10 @@ import { formatNames } from "./format.js";
 import { translate } from "./i18n.js";
 import { IMPORT_PROBLEMS } from "./views/import-problems.js";
 
+const INVALID_ID_TEXT = translate("A name has 1 to 64 characters, has no / and does not start with a dot.");
+
 const describeConflict = () => translate("Not saved: someone else changed this meanwhile.");
+const describeNarrowStrips = () => translate("A strip would be too narrow for a fence. Choose fewer strips.");
 const describeOutage = () => translate("The server is not available at the moment.");
 
 // Each entry is (parameters, error) => text.
@@ -26,6 +29,7 @@ const PROBLEMS = {
   forbidden: () => translate("Your role does not allow this."),
   not_found: () => translate("This no longer exists. Someone may have removed it."),
   invalid_request: (_, { errors }) => describeInvalidFields(errors),
+  invalid_id: () => INVALID_ID_TEXT,
   invalid_destination: () => translate("The server cannot send to that address. Check how it is written."),
   forecast_running: () => translate("Simulating. This can take a few minutes."),
   too_large: () => translate("This is too large for the server."),
@@ -53,6 +57,12 @@ const PROBLEMS = {
   herd_exists: (parameters) => translate("A herd called {herd_id} already exists.", parameters),
   herd_not_empty: () => translate("The herd still has animals."),
   collar_in_use: () => translate("Another animal wears that collar. Retire it there first."),
+  other_ranch: () => translate("That collar belongs to another ranch. Ask the cooperative to transfer it."),
+  same_collar: () => translate("The animal already wears that collar. Enter the DevEUI of the new one."),
+  ear_tag_in_use: IMPORT_PROBLEMS.ear_tag_taken,
+  ambiguous_ear_tag: (parameters) => translate("Several collars have the ear tag {animal_id}.", parameters),
+  import_changed: describeConflict,
+  far_from_herd: () => translate("The fence is far from where the animals were last seen."),
   no_current_fence: () => translate("A corridor needs a fence to start from, and the herd has none."),
   no_transit_fence: () =>
     translate("No safe corridor joins the two paddocks. Draw one as a move of its own."),
@@ -60,13 +70,19 @@ const PROBLEMS = {
     translate("The corridor would cross {names}. Draw one as a move of its own.", {
       names: formatNames(names),
     }),
-  no_strips: () =>
-    translate("A strip would fall into separate parts. Choose another direction or fewer strips."),
+  no_strips: describeNarrowStrips,
+  cannot_simplify: describeNarrowStrips,
   fences_do_not_join: () =>
     translate("A move needs the paddock before it to stay open, but the two do not join."),
   move_during_transit: () => translate("Another move is planned while the corridor would be open."),
   duplicate_move_time: () => translate("Two moves have the same time. Change or cancel one."),
-  end_before_start: () => translate("That time has already passed. Choose a later one."),
+  end_before_start: () => translate("It would end before it starts. Choose a later end."),
+  proof_too_large: () => translate("That period is too long for one proof. Choose a shorter one."),
+  not_pending: () => translate("That move has already happened or was cancelled."),
+  not_undoable: () => translate("This kind of change cannot be undone."),
+  scheduled_move_conflict: () => translate("The herd has planned moves. Choose whether to keep or cancel them."),
+  fence_removal: (parameters) =>
+    translate("{herd_id} has no fence, so these animals would lose theirs.", parameters),
   future_time: () => translate("A proof covers only the past. Choose an earlier time."),
   queue_full: () => translate("Not saved: too many collars are still waiting for their fences."),
   activation_in_past: () => translate("That time has already passed. Choose a later one."),
@@ -83,7 +99,8 @@ const PROBLEMS = {
 // By the last part of the invalid field's location.
 const FIELD_PROBLEMS = [
   [/^(name|animal_id)$/, translate("Enter a name of 1 to 200 characters.")],
-  [/herd_id$/, translate("A herd's name has 1 to 64 characters, has no / and does not start with a dot.")],
+  [/^ranch_id$/, translate("An identifier has only digits, letters without accents, dots and hyphens.")],
+  [/(^|herd_|destination_)id$/, INVALID_ID_TEXT],
   [/^dev_eui$/, translate("A collar's DevEUI has 16 characters: digits and the letters A to F.")],
   [/^key$/, translate("A collar's key has 32 characters: digits and the letters A to F.")],
   [/(^|_)(at|until|date)(_local)?$/, translate("Enter a valid date and time, before the year 2100.")],
@@ -91,7 +108,8 @@ const FIELD_PROBLEMS = [
 
 export function describeError(error) {
   if (!(error instanceof ApiError)) return error.message;
-  if (error.isFileError) return IMPORT_PROBLEMS[error.code]?.(error.parameters, error) ?? error.message;
+  if (error.isFileError && Object.hasOwn(IMPORT_PROBLEMS, error.code))
+    return IMPORT_PROBLEMS[error.code](error.parameters);
   if (Object.hasOwn(PROBLEMS, error.code)) return PROBLEMS[error.code](error.parameters, error);
   if (error.status === 409)
     return translate("This conflicts with a recent change. Look at it and try again.");

@@ -3,6 +3,7 @@
 import { FEATURE_KINDS } from "./feature-kinds.js";
 import { compareText } from "./format.js";
 import { mergeGateways } from "./gateway-status.js";
+import { loadPens } from "./pens.js";
 import { Poller } from "./poller.js";
 import { takePrefetchedResponse } from "./prefetch.js";
 import { getAnimalName } from "./status.js";
@@ -22,8 +23,8 @@ export class RanchStore {
   }
 
   /**
-   * { time, ranch, herds, collars, gateways, features }, or null before the first load. A herd has its
-   * `collars`, and only the first of its `scheduled_edits`.
+   * { time, ranch, herds, collars, gateways, features, pens }, or null before the first load. A herd has
+   * its `collars`, and only the first of its `scheduled_edits`.
    */
   get state() {
     return this.poller.data;
@@ -63,7 +64,8 @@ export class RanchStore {
     herds.sort((left, right) => compareText(left.id, right.id));
     const herdsById = new Map(herds.map((herd) => [herd.id, Object.assign(herd, { collars: [] })]));
     for (const collar of collars) herdsById.get(collar.herd_id)?.collars.push(collar);
-    return { time: ranch.time, ranch, herds, collars, gateways: mergeGateways(gateways), features, feed };
+    const pens = await loadPens(this.#api, collars, previous?.pens);
+    return { time: ranch.time, ranch, herds, collars, gateways: mergeGateways(gateways), features, pens, feed };
   }
 
   /** Apply the change feed to the previous result, which stays unchanged because loads can overlap. */

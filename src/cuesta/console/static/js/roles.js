@@ -30,7 +30,7 @@ export function selectIdentity(identity, ranchId) {
   return { ...identity, ...(getRank(membership?.role) > getRank(staffRole) && membership), staffRole };
 }
 
-export function describeAuthor(name) {
+export function getAuthorName(name) {
   return name === "administrator" ? ROLE_LABELS.administrator : name;
 }
 

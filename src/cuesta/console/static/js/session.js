@@ -7,6 +7,7 @@ import { ApiClient, createRandomId } from "./api.js";
 
 const TOKEN_KEY = "cuesta.token";
 const GENERATION_KEY = "cuesta.generation";
+const INVITATION_PREFIX = "invitation_";
 
 const getGeneration = (storage) => storage.getItem(GENERATION_KEY) ?? "";
 
@@ -39,8 +40,14 @@ export function createClient(secret) {
 }
 
 /** Return { kind, secret } if the address is a sign-in link or an invitation. A fragment reaches no server. */
-export function parseSignInLink() {
-  return location.hash.match(/^#(?<kind>token|invitation)=(?<secret>.*)/)?.groups;
+export function parseSignInLink(text = location.hash) {
+  return text.match(/#(?<kind>token|invitation)=(?<secret>\S*)/)?.groups;
+}
+
+/** Return { kind, secret } for a pasted token or invitation code, or for a text with a link to either. */
+export function parseCredential(text) {
+  const kind = text.startsWith(INVITATION_PREFIX) ? "invitation" : "token";
+  return parseSignInLink(text) ?? { kind, secret: text };
 }
 
 export function removeSignInLink(href = "#/") {

@@ -2,6 +2,7 @@
 
 import { formatArea, formatDateTime, formatDuration, formatNumber, joinDetails } from "./format.js";
 import { translate } from "./i18n.js";
+import { getAuthorName } from "./roles.js";
 
 export const UNKNOWN_STATUS = {
   tone: "neutral",
@@ -110,7 +111,10 @@ export function describePaddock(paddock) {
 
 /** `record` is an edit or a change. */
 export function describeAuthor(record, ranch) {
-  return translate("{time} by {author}", { ...record, time: formatDateTime(record.created_at, ranch) });
+  return translate("{time} by {author}", {
+    author: getAuthorName(record.author),
+    time: formatDateTime(record.created_at, ranch),
+  });
 }
 
 export function describeEstimate(estimate) {

@@ -62,7 +62,7 @@ export class AnimalLayer {
     }
     const isCrowded = this.#visibleAnimals.length > MAX_LABEL_COUNT;
     const labelled = this.#visibleAnimals.filter(({ collar }) => !isCrowded || collar.needs_attention);
-    if (labelled.length <= MAX_LABEL_COUNT) drawLabels(context, labelled);
+    if (labelled.length <= MAX_LABEL_COUNT) drawLabels(context, labelled, this.#visibleAnimals);
   }
 
   #resetCanvas(size) {
@@ -85,8 +85,8 @@ function drawSymbol(context, { path, fill, stroke, width }, point, scale) {
   context.restore();
 }
 
-/** Label the topmost animals first, and omit a label that would overlap another. */
-function drawLabels(context, animals) {
+/** Label the topmost animals first, and omit a label that would cover another label or an animal. */
+function drawLabels(context, animals, visibleAnimals) {
   const font = `600 ${LABEL_HEIGHT_PX}px ${getComputedStyle(document.body).fontFamily}`;
   Object.assign(context, { font, fillStyle: "#1b241e", strokeStyle: "#fff", lineWidth: 3 });
   const occupiedBounds = [];
@@ -95,6 +95,7 @@ function drawLabels(context, animals) {
     const origin = point.add(LABEL_OFFSET_PX);
     const bounds = L.bounds(origin, origin.add([context.measureText(name).width, -LABEL_HEIGHT_PX]));
     if (occupiedBounds.some((other) => other.intersects(bounds))) continue;
+    if (!collar.needs_attention && visibleAnimals.some((other) => bounds.contains(other.point))) continue;
     occupiedBounds.push(bounds);
     context.strokeText(name, origin.x, origin.y);
     context.fillText(name, origin.x, origin.y);

@@ -69,7 +69,7 @@ export function createLegend() {
   return createElement(
     "details.legend",
     { open: matchMedia("(width >= 75rem)").matches },
-    createElement("summary", {}, "Legend"),
+    createElement("summary", {}, translate("Legend")),
     createElement(
       "ul",
       {},

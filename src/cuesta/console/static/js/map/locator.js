@@ -16,7 +16,7 @@ function locateDevice(onPoint) {
   );
 }
 
-function promptForCoordinates(onPoint) {
+export function promptForCoordinates(onPoint) {
   confirmAction(
     {
       title: translate("Enter coordinates"),

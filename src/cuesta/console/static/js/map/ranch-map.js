@@ -1,7 +1,9 @@
 // The map of one ranch: its features, fences, gateways and animals.
 
+import { formatAnimalCount } from "../format.js";
 import { createGatewayShape } from "../gateway-status.js";
 import { translate } from "../i18n.js";
+import { getAnimalName } from "../status.js";
 import { AnimalLayer } from "./animal-layer.js";
 import { locateCollar } from "./coordinates.js";
 import { createLegend } from "./legend.js";
@@ -16,7 +18,7 @@ export class RanchMap extends ShapeMap {
     this.addControl("bottomright", createLegend());
   }
 
-  showState({ herds, collars, features, gateways }) {
+  showState({ herds, collars, features, gateways, pens }) {
     const located = collars.filter((collar) => collar.position);
     const points = located.map(locateCollar);
     const featureShapes = features.map(({ geometry, kind, name }) => ({
@@ -24,15 +26,15 @@ export class RanchMap extends ShapeMap {
       style: kind,
       label: name,
     }));
-    const fenceShapes = herds.flatMap(listFenceShapes);
+    const fenceShapes = [...herds.flatMap(listFenceShapes), ...pens.map(createPenShape)];
     this.#ranchGeometries = [...points, ...[...featureShapes, ...fenceShapes].map((shape) => shape.geometry)];
     if (!this.isPositioned) this.fitRanch();
     this.showShapes("feature", featureShapes);
     this.showShapes("fence", fenceShapes);
     this.showShapes("gateway", gateways.map(createGatewayShape));
-    this.#animalLayer.setAnimals(
-      located.map((collar, index) => ({ collar, latLng: this.frame.toLatLngs(points[index].coordinates) })),
-    );
+    const latLngs = points.map((point) => this.frame.toLatLngs(point.coordinates));
+    this.#animalLayer.setAnimals(located.map((collar, index) => ({ collar, latLng: latLngs[index] })));
+    this.labelLayer.setAnimalPositions(latLngs);
   }
 
   /** Call `onTap(collar)` for each tap on an animal, until `signal` aborts. */
@@ -62,4 +64,10 @@ function listFenceShapes(herd) {
     { geometry: herd.current_edit?.geometry, style, label: herd.id },
     ...herd.scheduled_edits.map(({ geometry }) => ({ geometry, style: "scheduled" })),
   ];
+}
+
+function createPenShape({ geometry, collars }) {
+  const name = collars.length === 1 ? getAnimalName(collars[0]) : formatAnimalCount(collars.length);
+  const style = collars.every((collar) => collar.has_due_fence) ? "confirmed" : "unconfirmed";
+  return { geometry, style, label: translate("Pen: {name}", { name }) };
 }

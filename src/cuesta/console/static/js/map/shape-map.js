@@ -10,7 +10,9 @@ import { createLocateButton, createLocationPrompt } from "./locator.js";
 const MAX_ZOOM = 20;
 const MAX_TILE_ZOOM = 18;
 const FIT_PADDING_PX = 36;
-const FIT_OPTIONS = { padding: [FIT_PADDING_PX, FIT_PADDING_PX], maxZoom: 17, animate: false };
+const CONTROL_COLUMN_WIDTH_PX = 68; // The zoom and location buttons, and a corner's handle beside them.
+const HANDLE_RADIUS_PX = 10;
+const FIT_OPTIONS = { padding: [CONTROL_COLUMN_WIDTH_PX, FIT_PADDING_PX], maxZoom: 17, animate: false };
 const MAP_OPTIONS = {
   maxZoom: MAX_ZOOM,
   zoomSnap: 0.25,
@@ -24,7 +26,6 @@ export class ShapeMap {
   frame = new CoordinateFrame();
   #groups = new Map();
   #pendingGroups = new Set();
-  #labelLayer;
   // A view moves the map after it has set the shapes, which Leaflet would then project again.
   #scheduleDraw = coalesceCalls(() => {
     for (const group of this.#pendingGroups) group.addTo(this.leaflet);
@@ -34,7 +35,7 @@ export class ShapeMap {
   /** `signal` releases the map. A prompt with `promptOptions` covers it until it is positioned. */
   constructor(signal, promptOptions) {
     this.leaflet = L.map(this.element, { ...MAP_OPTIONS, center: [0, 0], zoom: 2 });
-    this.#labelLayer = new LabelLayer(this.leaflet);
+    this.labelLayer = new LabelLayer(this.leaflet);
     addTiles(this.leaflet, document.documentElement.dataset);
     const titles = { zoomInTitle: translate("Zoom in"), zoomOutTitle: translate("Zoom out") };
     this.leaflet.addControl(L.control.zoom(titles)).addControl(L.control.scale({ imperial: false }));
@@ -100,7 +101,7 @@ export class ShapeMap {
     if (!latLngs.length) return;
     this.element.classList.add("positioned");
     const controlHeight = this.element.querySelector(".leaflet-bottom.leaflet-right").offsetHeight;
-    const paddingBottomRight = [FIT_PADDING_PX, Math.max(FIT_PADDING_PX, controlHeight)];
+    const paddingBottomRight = [CONTROL_COLUMN_WIDTH_PX, Math.max(FIT_PADDING_PX, controlHeight + HANDLE_RADIUS_PX)];
     this.leaflet.invalidateSize().fitBounds(latLngs.flat(2), { ...FIT_OPTIONS, paddingBottomRight });
   }
 
@@ -120,7 +121,7 @@ export class ShapeMap {
     const labels = located
       .filter((shape) => shape.label)
       .map(({ label: text, latLngs }) => ({ text, latLngs }));
-    this.#labelLayer.setLabels(groupName, labels);
+    this.labelLayer.setLabels(groupName, labels);
   }
 }
 

@@ -2,11 +2,12 @@
 
 import { createField, createSelect } from "../forms.js";
 import { translate } from "../i18n.js";
-import { MAX_FENCE_CORNER_COUNT, PolygonEditor } from "../map/polygon-editor.js";
+import { MAX_FENCE_CORNER_COUNT, ShapeEditor } from "../map/shape-editor.js";
 import { describePaddock } from "../status.js";
 
-export function createDestinationField({ store, map, signal }, herd) {
-  const editor = new PolygonEditor(map, MAX_FENCE_CORNER_COUNT, signal);
+/** `markedShapes` stay on the map beside any selection. */
+export function createDestinationField({ store, map, signal }, herd, markedShapes = []) {
+  const editor = new ShapeEditor(map, MAX_FENCE_CORNER_COUNT, signal);
   const currentGeometry = herd.current_edit?.geometry;
   const choices = [
     { label: translate("Draw a new fence") },
@@ -32,7 +33,7 @@ export function createDestinationField({ store, map, signal }, herd) {
 
   function showSelection() {
     const { paddock } = getChoice();
-    map.showOverlay([{ geometry: paddock?.geometry, style: "draft" }]);
+    map.showOverlay([...markedShapes, { geometry: paddock?.geometry, style: "draft" }]);
     editor.setHidden(Boolean(paddock));
   }
 

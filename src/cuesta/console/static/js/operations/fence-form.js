@@ -9,9 +9,10 @@ import { showReview } from "./review.js";
 import { createAllClear } from "./warnings.js";
 
 /** `buildRequest(formData)` returns { path, body } without the fence. The view ends at `returnRoute`. */
-export function createFenceFormView(context, { title, herd, returnRoute, buildRequest }, ...fields) {
+export function createFenceFormView(context, options, ...fields) {
+  const { title, herd, returnRoute, buildRequest, markedShapes = [] } = options;
   const { map, buildLink, navigate } = context;
-  const destination = createDestinationField(context, herd);
+  const destination = createDestinationField(context, herd, markedShapes);
   const form = createForm(
     { submitLabel: translate("Review move"), onSubmit: reviewMove },
     destination.element,
@@ -39,6 +40,7 @@ export function createFenceFormView(context, { title, herd, returnRoute, buildRe
     const { transit, destination: edit = preview } = preview;
     destination.editor.setHidden(true);
     map.showOverlay([
+      ...markedShapes,
       { geometry: transit?.geometry, style: "reference" },
       { geometry: edit.previous_geometry, style: "handover" },
       { geometry: edit.geometry, style: "draft" },

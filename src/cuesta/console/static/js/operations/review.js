@@ -17,6 +17,7 @@ import { setChildren } from "../dom.js";
 import { formatTime } from "../format.js";
 import { createForm, showStep } from "../forms.js";
 import { translate } from "../i18n.js";
+import { getAuthorName } from "../roles.js";
 import { describeNextMove, getChangeName, getFenceName } from "../status.js";
 import { createChangeSummary } from "./change-summary.js";
 import { createRiskReview, showUnreviewedRisks } from "./warnings.js";
@@ -66,7 +67,7 @@ function createConflictNotice({ last_change: change, current_edit: edit, schedul
   return createNotice(
     "bad",
     translate("{author} changed this herd at {time}", {
-      ...change,
+      author: getAuthorName(change.author),
       time: formatTime(change.created_at, ranch),
     }),
     translate("{change}. The fence is now: {fence}.", {

@@ -55,6 +55,11 @@ const WARNINGS = {
       "{count} animal returns to the fence in the server's backup.|{count} animals return to the fence in the server's backup.",
       parameters,
     ),
+  releases_retired_collars: (parameters) =>
+    translate(
+      "{count} retired collar also loses its fence, if it reports.|{count} retired collars also lose their fence, if they report.",
+      parameters,
+    ),
   no_water: () => translate("None of the ranch's water points is inside this fence."),
   acute_corner: () => translate("An animal can be trapped in a sharp corner."),
   narrow_corridor: () => translate("Part of the fence is too narrow for animals."),

@@ -6,7 +6,7 @@ import { createElement } from "../dom.js";
 import { joinDetails } from "../format.js";
 import { createChoice, createForm, createInputField, createNameField } from "../forms.js";
 import { translate } from "../i18n.js";
-import { createClient, getToken, storeToken } from "../session.js";
+import { createClient, getToken, parseCredential, storeToken } from "../session.js";
 
 const INVITATION_REQUEST_KEY = "cuesta.invitation-request";
 
@@ -27,9 +27,10 @@ export function createSignInPage(onSignedIn, error) {
 
   async function signIn(formData) {
     reason.remove();
-    const token = formData.get("token").trim();
-    await createClient(token).get(["identity"]);
-    storeToken(token, formData.has("persistent"));
+    const { kind, secret } = parseCredential(formData.get("token").trim());
+    if (kind === "invitation") return location.replace(`#invitation=${secret}`);
+    await createClient(secret).get(["identity"]);
+    storeToken(secret, formData.has("persistent"));
     await onSignedIn();
   }
 

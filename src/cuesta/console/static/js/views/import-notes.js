@@ -23,6 +23,10 @@ const NOTES = {
   ignored_overlay: (parameters) => translate("The image or link “{name}” was not read.", parameters),
   datum_accuracy: (parameters) =>
     translate("Positions converted from {name} can be about {accuracy_m} m off.", parameters),
+  inferred_name_column: (parameters) =>
+    translate("The names come from the column {name}. Choose another below if that is wrong.", parameters),
+  no_ear_tag_column: () => translate("No column was read as the ear tags. If there is one, choose it below."),
+  ranch_created: (parameters) => translate("The ranch {name} is created.", parameters),
 
   no_geometry: () => translate("It has no position."),
   open_line: () => translate("An open line. If it is a road, import it as a hazard."),
@@ -47,6 +51,7 @@ const NOTES = {
   replaces: () => translate("It replaces the saved shape of this name."),
 
   retired: () => translate("This collar is retired, and stays so."),
+  repeated_scan: (parameters) => translate("It repeats line {line_number}.", parameters),
   reactivated: () => translate("This retired collar becomes active again."),
   herd_spelling: (parameters) => translate("The file spells the herd “{name}”.", parameters),
   herd_changed: (parameters) => translate("It leaves the herd {name}.", parameters),

@@ -1,13 +1,30 @@
 // Text for the codes that refuse a file or make an entry unusable. Each is (parameters, problem) => text.
 
+import { joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
+
+// By the `reason` parameter of a malformed file.
+const FILE_DEFECTS = {
+  extra_values: () => translate("There are more values than columns. Put text in quotation marks."),
+  quotation_marks: () => translate("A quotation mark is missing or misplaced."),
+  missing_name: () => translate("The paddock's name is missing."),
+  password: () => translate("The archive has a password. Save it without one."),
+  compression: () => translate("This compression is not supported. Save it as an ordinary ZIP file."),
+  nested_archives: () => translate("The archive has further archives in it. Unpack it first."),
+  duplicate_member: (parameters) => translate("The archive has two files named {name}.", parameters),
+};
+
+const describeUnreadablePositions = () => translate("Its positions cannot be read.");
 
 export const IMPORT_PROBLEMS = {
   empty_file: () => translate("The file is empty."),
   too_large: () => translate("The file is too large or too detailed. Divide it."),
   unknown_format: (parameters) => translate("This format is not supported: {name}", parameters),
-  // Whoever repairs the file needs the position of the damage, which only the server's text has.
-  malformed_file: (_, { message }) => translate("The file is damaged ({message}).", { message }),
+  malformed_file: (parameters) =>
+    joinDetails(
+      parameters.line_number && translate("Line {line_number}", parameters),
+      FILE_DEFECTS[parameters.reason]?.(parameters) ?? translate("The file is damaged. Export it again."),
+    ),
   wrong_encoding: () => translate("Save the file as UTF-8. In a spreadsheet, choose “CSV UTF-8”."),
   missing_column: () => translate("A required column was not recognised."),
   duplicate_column: (parameters) => translate("Two columns are named {name}.", parameters),
@@ -16,7 +33,12 @@ export const IMPORT_PROBLEMS = {
   incomplete_shapefile: (parameters) => translate("The shapefile lacks its {suffix} file.", parameters),
   unknown_crs: () => translate("The coordinate system is unknown. Export the map as WGS 84."),
   out_of_range: () => translate("Its positions are not longitudes and latitudes. Export the map as WGS 84."),
-  malformed_geometry: () => translate("Its positions cannot be read."),
+  malformed_geometry: describeUnreadablePositions,
+  not_finite: describeUnreadablePositions,
+  unclosed_ring: describeUnreadablePositions,
+  wrong_geometry_type: describeUnreadablePositions,
+  several_polygons: () => translate("It has several separate parts."),
+  encloses_pole: () => translate("It is far larger than a paddock."),
   self_intersection: () => translate("The line crosses itself."),
   misplaced_hole: () => translate("Its exclusion zones leave no land."),
   zero_area: () => translate("It encloses no land."),
@@ -46,6 +68,7 @@ export const IMPORT_PROBLEMS = {
   plans_differ: (parameters) =>
     translate("The animals of the new herd {herd_id} have different plans. Choose one.", parameters),
   missing_herd: () => translate("It has no herd."),
+  missing_ranch: () => translate("It has no ranch."),
   unknown_ranch: (parameters) => translate("{name} is not a ranch that you can change.", parameters),
   other_ranch: () => translate("The collar belongs to another ranch."),
   duplicate_collar: (parameters) => translate("The same collar is on line {line_number}.", parameters),

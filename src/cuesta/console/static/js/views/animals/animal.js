@@ -14,6 +14,7 @@ import { createElement, patchChildren } from "../../dom.js";
 import { formatAge, formatDateTime, formatPercent, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
 import { locateCollar } from "../../map/coordinates.js";
+import { createNavigationLinks, formatPosition } from "../../map/position.js";
 import {
   DELIVERY_LABELS,
   UNKNOWN_STATUS,
@@ -89,6 +90,7 @@ function createActions(context, collar) {
 
 function createAnimalFacts({ store, buildLink }, collar, plan) {
   const { ranch, gateways } = store.state;
+  const position = locateCollar(collar)?.coordinates;
   const nextMove = plan?.moves[0];
   const gateway = gateways.find((each) => each.gateway_id === collar.gateway_id);
   return createFacts(
@@ -106,20 +108,13 @@ function createAnimalFacts({ store, buildLink }, collar, plan) {
     [translate("Last heard"), collar.last_contact_at && formatAge(collar.last_contact_at, ranch.time)],
     [
       translate("Last position"),
-      collar.position && [
-        createPositionLink(collar.position),
-        " · ",
-        formatAge(collar.position_at, ranch.time),
+      position && [
+        joinDetails(formatPosition(position), formatAge(collar.position_at, ranch.time)),
+        createNavigationLinks(position),
       ],
     ],
     [translate("Gateway"), gateway?.label ?? collar.gateway_id],
     [translate("Battery"), collar.battery_percent !== null && formatPercent(collar.battery_percent / 100)],
     [translate("Collar"), collar.dev_eui],
   );
-}
-
-/** A geo: link opens the phone's navigation application. */
-function createPositionLink({ latitude, longitude }) {
-  const degrees = [latitude.toFixed(5), longitude.toFixed(5)];
-  return createElement("a", { href: `geo:${degrees.join(",")}` }, degrees.join(", "));
 }

@@ -5,18 +5,24 @@ import {
   createButtonRow,
   createEmptyState,
   createLinkButton,
+  createList,
+  createRow,
+  createSection,
   createStack,
 } from "../../components.js";
 import { createDownloadButton } from "../../dialogs.js";
 import { createElement, patchChildren } from "../../dom.js";
-import { formatAnimalCount, matchesSearch } from "../../format.js";
+import { formatAnimalCount, joinDetails, matchesSearch } from "../../format.js";
 import { createFieldRow, createSearchInput, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { locateCollar } from "../../map/coordinates.js";
+import { getAnimalName } from "../../status.js";
 import { promptForHerd } from "./animal-actions.js";
 import { createAnimalList } from "./animal-list.js";
 
 const MAX_HIGHLIGHT_COUNT = 300;
+const MAX_RETIRED_COUNT = 20;
+const RETIRED_POLL_INTERVAL_MS = 60_000;
 const FILTERS = new Map([
   ["all", { label: translate("All"), matches: () => true }],
   ["find", { label: translate("To find"), matches: (collar) => collar.needs_attention }],
@@ -32,7 +38,8 @@ const FILTERS = new Map([
 
 export function createAnimalsView(context, filterName, herdId) {
   const { store, map } = context;
-  const searchInput = createSearchInput(translate("Ear tag or collar"), update);
+  const searchInput = createSearchInput(translate("Ear tag or collar"), searchAnimals);
+  const retiredPoller = context.startPoller(loadRetiredAnimals, RETIRED_POLL_INTERVAL_MS);
   const herdOptions = [["", translate("All herds")], ...store.state.herds.map(({ id }) => [id, id])];
   const herdSelect = createSelect(
     { "aria-label": translate("Herd"), onchange: selectHerd },
@@ -43,6 +50,17 @@ export function createAnimalsView(context, filterName, herdId) {
   let activeFilter = FILTERS.get(filterName) ?? FILTERS.get("all");
   let selectedDevEuis = null; // A Set while the user selects.
   const selection = { has: (collar) => selectedDevEuis.has(collar.dev_eui), toggle: toggleAnimal };
+
+  async function loadRetiredAnimals() {
+    const search = searchInput.value.trim();
+    if (!search) return [];
+    return (await context.api.get(["former-animals"], { search, limit: MAX_RETIRED_COUNT })).items;
+  }
+
+  function searchAnimals() {
+    update();
+    retiredPoller.refresh();
+  }
 
   function fitMap() {
     const herd = store.findHerd(herdSelect.value);
@@ -81,6 +99,7 @@ export function createAnimalsView(context, filterName, herdId) {
     const collars = store.state.collars
       .filter((collar) => activeFilter.matches(collar) && ["", collar.herd_id].includes(herdSelect.value))
       .filter((collar) => matchesSearch(searchInput.value, collar.animal_id, collar.dev_eui, collar.herd_id));
+    const retired = retiredPoller.data ?? [];
     const selected = selectedDevEuis ? store.state.collars.filter(selection.has) : [];
     map.showOverlay(
       selected
@@ -98,7 +117,8 @@ export function createAnimalsView(context, filterName, herdId) {
       ),
       collars.length
         ? createAnimalList(context, collars, selectedDevEuis && selection)
-        : createNoMatchNotice(context, searchInput.value.trim()),
+        : !retired.length && createNoMatchNotice(context, searchInput.value.trim()),
+      retired.length > 0 && createRetiredSection(context, retired),
       selectedDevEuis
         ? createSelectionFooter(context, selected, () => setSelection(null))
         : createFileActions(context),
@@ -122,6 +142,17 @@ function createFilterButtons(activeFilter, onSelect) {
     ),
   );
   return createElement("div.filters", {}, buttons);
+}
+
+function createRetiredSection({ buildLink }, animals) {
+  const rows = animals.map((animal) =>
+    createRow({
+      href: buildLink("animal-history", getAnimalName(animal)),
+      title: getAnimalName(animal),
+      details: [joinDetails(animal.herd_id, animal.dev_eui)],
+    }),
+  );
+  return createSection(translate("No longer collared"), createList(rows));
 }
 
 /** An animal that has left the ranch is in no list, but it has a history. */

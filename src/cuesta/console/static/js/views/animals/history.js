@@ -13,6 +13,8 @@ import {
 import { patchChildren } from "../../dom.js";
 import { formatDateTime, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
+import { formatPosition } from "../../map/position.js";
+import { getAuthorName } from "../../roles.js";
 import { getAnimalName, getFenceName } from "../../status.js";
 import { createProofCard } from "../proof-card.js";
 
@@ -83,7 +85,11 @@ function listEntries({ edits, incidents, periods }, ranch) {
           title: getFenceName({ ...edit, has_fence: edit.rings.length > 0 }),
           details: [
             formatPeriod(time, end),
-            joinDetails(!due_from && translate("Not due, but possibly enforced"), confirmation, edit.author),
+            joinDetails(
+              !due_from && translate("Not due, but possibly enforced"),
+              confirmation,
+              getAuthorName(edit.author),
+            ),
           ],
         };
       }),
@@ -104,11 +110,11 @@ function listEntries({ edits, incidents, periods }, ranch) {
 }
 
 function describePositions({ position, end_position: endPosition, ended_as: endedAs }) {
-  const formatPosition = (point) => point.map((value) => (value / 1e5).toFixed(5)).reverse().join(", ");
+  const formatPoint = (point) => formatPosition(point.map((value) => value / 1e5));
   return joinDetails(
-    position && translate("At {position}", { position: formatPosition(position) }),
+    position && translate("At {position}", { position: formatPoint(position) }),
     endPosition &&
       endedAs === "contained" &&
-      translate("Back inside at {position}", { position: formatPosition(endPosition) }),
+      translate("Back inside at {position}", { position: formatPoint(endPosition) }),
   );
 }

@@ -4,6 +4,7 @@ import { createNotFoundView } from "../../components.js";
 import { getNextDawn } from "../../format.js";
 import { createInputField, createRadioGroup, showFieldIf } from "../../forms.js";
 import { translate } from "../../i18n.js";
+import { locateCollar } from "../../map/coordinates.js";
 import { createFenceFormView } from "../../operations/fence-form.js";
 import { getAnimalName } from "../../status.js";
 
@@ -24,6 +25,7 @@ export function createPenView(context, devEui) {
   const options = {
     title: translate("Pen {name}", { name: getAnimalName(collar) }),
     herd: store.findHerd(collar.herd_id),
+    markedShapes: [{ geometry: locateCollar(collar), style: "highlight", label: getAnimalName(collar) }],
     returnRoute: ["animal", devEui],
     buildRequest: (formData) => ({
       path: ["edits"],

@@ -6,7 +6,7 @@ import { EVENT_TYPES } from "../../event-types.js";
 import { formatDateTime, joinDetails } from "../../format.js";
 import { createField, createInputField, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
-import { describeAuthor } from "../../roles.js";
+import { getAuthorName } from "../../roles.js";
 import { createNewestList } from "../newest-list.js";
 
 export function createEventsView(context) {
@@ -51,7 +51,7 @@ function createEventRow({ buildLink }, event) {
   const { details } = event;
   const { label, tone } = EVENT_TYPES[event.type];
   const otherName =
-    details.gateway_name ?? details.gateway_id ?? details.destination_id ?? describeAuthor(details.author);
+    details.gateway_name ?? details.gateway_id ?? details.destination_id ?? getAuthorName(details.author);
   return createRow({
     href: buildLink("ranches", event.ranch_id, ...getSubjectRoute(event)),
     leading: createToneIcon(tone),

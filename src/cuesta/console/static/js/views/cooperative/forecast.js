@@ -8,6 +8,7 @@ import {
   createPlaceholder,
   createRow,
   createRowValue,
+  createSection,
   createStack,
   createToneIcon,
 } from "../../components.js";
@@ -17,6 +18,7 @@ import { createField, createForm, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { hasRole } from "../../roles.js";
 import { createPoint } from "../../map/coordinates.js";
+import { createNavigationLinks, formatPosition } from "../../map/position.js";
 
 const MAX_FORECAST_S = 12 * 3600; // The API gives null for a longer time.
 
@@ -82,9 +84,11 @@ function createResult(context, { status, ranches, deadline_s: deadlineS, created
     count,
     total,
   });
+  const siteRows = ranches.filter((ranch) => ranch.gateway).map(createSiteRow);
   return [
     createNotice(selectTone(count, total), title, formatAge(createdAt, context.store.state.time)),
     createList(ranches.map((ranch) => createRanchRow(context, ranch))),
+    siteRows.length > 0 && createSection(translate("Sites for new gateways"), createList(siteRows)),
     count > 0 &&
       createHint(
         translate(
@@ -92,6 +96,10 @@ function createResult(context, { status, ranches, deadline_s: deadlineS, created
         ),
       ),
   ];
+}
+
+function createSiteRow({ name, gateway: { location } }) {
+  return createRow({ title: name, details: [formatPosition(location), createNavigationLinks(location)] });
 }
 
 function selectTone(isLate, isSimulated) {

@@ -19,6 +19,7 @@ import { describeGateway, getGatewayTone } from "../../gateway-status.js";
 import { translate } from "../../i18n.js";
 import { hasRole } from "../../roles.js";
 import { PointEditor } from "../../map/point-editor.js";
+import { createNavigationLinks, formatPosition } from "../../map/position.js";
 import { buildHref } from "../../router.js";
 
 const findGateway = (store, gatewayId) => store.state.gateways.find((each) => each.gateway_id === gatewayId);
@@ -52,6 +53,10 @@ export function createGatewayView({ session, store, map, buildLink }, gatewayId)
             : formatNames(gateway.ranchIds.map((id) => store.getRanchName(id))),
         ],
         [translate("Messages a minute"), formatNumber(gateway.downlinks_per_minute, 1)],
+        [
+          translate("Position"),
+          gateway.location && [formatPosition(gateway.location), createNavigationLinks(gateway.location)],
+        ],
         [translate("Identifier"), gateway.gateway_id],
       ),
       hasRole(session.identity, "operator") &&

@@ -11,10 +11,10 @@ import {
   createViewHeader,
 } from "../../components.js";
 import { FEATURE_KINDS } from "../../feature-kinds.js";
-import { createForm, createNameField } from "../../forms.js";
+import { createField, createForm, createNameField, createSelect } from "../../forms.js";
 import { translate } from "../../i18n.js";
 import { PointEditor } from "../../map/point-editor.js";
-import { MAX_FENCE_CORNER_COUNT, PolygonEditor } from "../../map/polygon-editor.js";
+import { MAX_FENCE_CORNER_COUNT, ShapeEditor } from "../../map/shape-editor.js";
 import { createPlanRemedy } from "../../operations/remedies.js";
 import { reviewInDialog } from "../../operations/review.js";
 import { createWarnings } from "../../operations/warnings.js";
@@ -30,7 +30,7 @@ export function createFeatureView(context, kind, featureId) {
   const initialName = feature?.name;
   const editor = createEditor(map, signal, kind, feature);
   map.fitGeometries([feature?.geometry]);
-  editor?.start(feature?.geometry);
+  editor.start(feature?.geometry);
 
   function showResult(saved) {
     if (saved.warnings.length) form.replaceWith(createSavedWarnings(context, saved));
@@ -67,7 +67,7 @@ export function createFeatureView(context, kind, featureId) {
     const name = formData.get("name").trim();
     const body = {
       name: name === initialName ? feature.name : name,
-      geometry: feature && !editor?.isModified ? feature.geometry : editor.finish(),
+      geometry: feature && !editor.isModified ? feature.geometry : editor.finish(),
       expected_revision: feature?.revision,
     };
     try {
@@ -87,13 +87,14 @@ export function createFeatureView(context, kind, featureId) {
       secondaryButton: feature && createButton(translate("Delete"), confirmDeletion),
       onSubmit: saveFeature,
     },
-    editor?.element,
+    kind === "hazard" && !feature && createGeometryTypeField(editor),
+    editor.element,
     createNameField(translate("Name"), { value: feature?.name }),
     feature?.kind === "paddock" && createHint(UNCHANGED_FENCES_HINT),
   );
   return {
     element: createStack(createViewHeader(feature?.name ?? addLabel, buildLink("paddocks")), form),
-    hasUnsavedChanges: () => form.isConnected && editor?.isModified,
+    hasUnsavedChanges: () => form.isConnected && editor.isModified,
   };
 }
 
@@ -108,10 +109,17 @@ function createSavedWarnings(context, feature) {
   );
 }
 
-/** Return null for a line, which comes from a file or the API, and which the console can only rename. */
+function createGeometryTypeField(editor) {
+  const options = [
+    ["Polygon", translate("An area, such as a bog")],
+    ["LineString", translate("A line, such as a road")],
+  ];
+  const onchange = (event) => editor.setGeometryType(event.target.value);
+  return createField(translate("Shape"), createSelect({ onchange }, options));
+}
+
 function createEditor(map, signal, kind, feature) {
   const geometryType = feature?.geometry.type ?? (kind === "water_point" ? "Point" : "Polygon");
-  if (geometryType === "LineString") return null;
   if (geometryType === "Point") return new PointEditor(map, signal);
-  return new PolygonEditor(map, kind === "paddock" ? MAX_FENCE_CORNER_COUNT : Infinity, signal);
+  return new ShapeEditor(map, kind === "paddock" ? MAX_FENCE_CORNER_COUNT : Infinity, signal);
 }

@@ -3,7 +3,7 @@
 import { createRow, createStack, createViewHeader } from "../../components.js";
 import { formatDateTime, joinDetails } from "../../format.js";
 import { translate } from "../../i18n.js";
-import { describeAuthor, ROLE_LABELS } from "../../roles.js";
+import { getAuthorName, ROLE_LABELS } from "../../roles.js";
 import { createNewestList } from "../newest-list.js";
 
 const ACTIONS = {
@@ -37,7 +37,7 @@ function createEntryRow(store, entry) {
     title: ACTIONS[entry.action](entry),
     details: [
       joinDetails(scope, ROLE_LABELS[entry.details.role], entry.details.device_name),
-      joinDetails(formatDateTime(entry.occurred_at, ranch ?? {}), describeAuthor(entry.author)),
+      joinDetails(formatDateTime(entry.occurred_at, ranch ?? {}), getAuthorName(entry.author)),
     ],
   });
 }

@@ -161,11 +161,25 @@ function createLanguageField(language) {
   );
 }
 
+function readUrl(formData) {
+  const url = formData.get("url").trim();
+  const emailAddress = url.match(/^(?:mailto:)?([^\s@:/]+@[^\s@/]+)$/i)?.[1];
+  if (emailAddress) {
+    throw new Error(
+      translate(
+        "Email needs an account that sends it. Write mailtos://USER:PASSWORD@SERVER?to={emailAddress}",
+        { emailAddress },
+      ),
+    );
+  }
+  return url;
+}
+
 function promptForDestination({ api, refreshData, peoplePoller }) {
   const title = translate("Add destination");
 
   async function saveDestination(formData, saveOnce) {
-    const body = { url: formData.get("url").trim(), language: formData.get("language"), ...readPerson(formData) };
+    const body = { url: readUrl(formData), language: formData.get("language"), ...readPerson(formData) };
     const saved = await saveOnce(
       api,
       { method: "PUT", path: ["destinations", formData.get("id").trim()], body },

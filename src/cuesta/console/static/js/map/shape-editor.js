@@ -1,4 +1,5 @@
-// Draws and reshapes a polygon. A ring is an array of LatLng; the first is the outer ring.
+// Draws and reshapes a polygon or a line. A ring is an array of LatLng; the first is the outer ring. A line
+// is a single ring whose ends are not joined.
 
 import { createButton, createButtonRow, createHint } from "../components.js";
 import { createElement, patchChildren } from "../dom.js";
@@ -9,16 +10,18 @@ import { SHAPE_STYLES } from "./legend.js";
 
 export const MAX_FENCE_CORNER_COUNT = 32;
 const MIN_RING_CORNER_COUNT = 3;
+const MIN_LINE_CORNER_COUNT = 2;
 // A shorter edge has no midpoint, so that a press within reach of a corner never adds one.
 const MIN_SPLIT_EDGE_PX = 4 * HIT_RADIUS_PX;
 
-export class PolygonEditor {
+export class ShapeEditor {
   element = createElement("div.editor");
   #map;
   #maxCornerCount;
   #handles;
   #layer;
   #rings = [];
+  #isLine = false;
   #isDrawing = false; // Whether the last ring is still open.
   #selection = null; // { ringIndex, cornerIndex }
   #undoStack = [];
@@ -41,12 +44,25 @@ export class PolygonEditor {
     return this.#undoStack.length > 0;
   }
 
-  /** Reshape a GeoJSON Polygon, or draw a new one if `geometry` is absent. */
+  /** Reshape a GeoJSON Polygon or LineString, or draw a new polygon if `geometry` is absent. */
   start(geometry) {
-    this.#rings = geometry?.coordinates.map((ring) => this.#map.frame.toLatLngs(ring.slice(0, -1))) ?? [[]];
+    this.#isLine = geometry?.type === "LineString";
+    const rings = this.#isLine ? [geometry.coordinates] : geometry?.coordinates.map((ring) => ring.slice(0, -1));
+    this.#rings = rings ? this.#map.frame.toLatLngs(rings) : [[]];
     this.#isDrawing = !geometry;
     this.#selection = null;
     this.#undoStack = [];
+    this.#render();
+  }
+
+  /** Make the outer ring's corners a "LineString" or a "Polygon". Earlier steps can no longer be undone. */
+  setGeometryType(type) {
+    const [corners] = this.#rings;
+    this.#isLine = type === "LineString";
+    this.#rings = [corners];
+    this.#isDrawing = true;
+    this.#selection = null;
+    this.#undoStack = corners.length ? [[[[]], true]] : [];
     this.#render();
   }
 
@@ -56,15 +72,21 @@ export class PolygonEditor {
     this.#render();
   }
 
-  /** Close any open ring and return the GeoJSON Polygon. Throws if a ring has too few corners. */
+  /** Close any open ring and return the GeoJSON geometry. Throws if a ring has too few corners. */
   finish() {
     if (this.#rings.length > 1 && !this.#rings.at(-1).length) this.#rings.pop();
-    if (this.#rings.at(-1).length < MIN_RING_CORNER_COUNT) {
-      throw new Error(translate("Mark at least 3 corners on the map first."));
+    if (this.#rings.at(-1).length < this.#minCornerCount) {
+      const count = this.#minCornerCount;
+      throw new Error(translate("Mark at least {count} corners on the map first.", { count }));
     }
     this.#isDrawing = false;
     this.#render();
+    if (this.#isLine) return { type: "LineString", coordinates: this.#rings[0].map(toPosition) };
     return { type: "Polygon", coordinates: this.#rings.map((ring) => [...ring, ring[0]].map(toPosition)) };
+  }
+
+  get #minCornerCount() {
+    return this.#isLine ? MIN_LINE_CORNER_COUNT : MIN_RING_CORNER_COUNT;
   }
 
   #applyChange(mutate) {
@@ -87,7 +109,7 @@ export class PolygonEditor {
     if (!this.#isDrawing) {
       this.#selection = handle?.isMidpoint ? null : handle;
       this.#render();
-    } else if (ring.length >= MIN_RING_CORNER_COUNT && handle?.latLng === ring[0]) {
+    } else if (ring.length >= this.#minCornerCount && handle?.latLng === ring.at(this.#isLine ? -1 : 0)) {
       this.#applyChange(() => (this.#isDrawing = false));
     } else {
       this.#applyChange(() => ring.push(latLng));
@@ -112,7 +134,7 @@ export class PolygonEditor {
   }
 
   #isRingOpen(ringIndex) {
-    return this.#isDrawing && ringIndex === this.#rings.length - 1;
+    return this.#isLine || (this.#isDrawing && ringIndex === this.#rings.length - 1);
   }
 
   #render() {
@@ -138,6 +160,7 @@ export class PolygonEditor {
         cornerIndex,
         className: `corner-handle ${isSelected ? "selected" : ""}`,
       };
+      if (this.#isLine && cornerIndex === 0) return [corner];
       const edge = [ring.at(cornerIndex - 1), latLng];
       const lengthPx = leaflet.project(edge[0]).distanceTo(leaflet.project(edge[1]));
       if (this.#isDrawing || lengthPx < MIN_SPLIT_EDGE_PX) return [corner];
@@ -152,8 +175,11 @@ export class PolygonEditor {
       parameters.count > parameters.limit
         ? translate("{count} corners, but a collar holds only {limit}", parameters)
         : translate("{count} corner|{count} corners", parameters);
+    const drawingInstructions = this.#isLine
+      ? translate("Tap the map at both ends and at each bend, in order, then tap Finish.")
+      : translate("Tap the map at each corner, then tap the first corner or Finish.");
     const instructions = this.#isDrawing
-      ? translate("Tap the map at each corner, then tap the first corner or Finish.")
+      ? drawingInstructions
       : translate("Drag a corner to move it, or a small dot to add one. Zoom in for more dots.");
     return [createElement("strong", { role: "status" }, status), createHint(instructions)];
   }
@@ -162,17 +188,17 @@ export class PolygonEditor {
     const createAction = (label, mutate) => createButton(label, () => this.#applyChange(mutate));
     const undoButton = this.isModified && createButton(translate("Undo"), () => this.#undoChange());
     if (this.#isDrawing) {
-      const canClose = this.#rings.at(-1).length >= MIN_RING_CORNER_COUNT;
+      const canClose = this.#rings.at(-1).length >= this.#minCornerCount;
       return [undoButton, canClose && createAction(translate("Finish"), () => (this.#isDrawing = false))];
     }
     const { ringIndex, cornerIndex } = this.#selection ?? {};
     const ring = this.#rings[ringIndex];
     return [
       undoButton,
-      ring?.length > MIN_RING_CORNER_COUNT &&
+      ring?.length > this.#minCornerCount &&
         createAction(translate("Delete corner"), () => ring.splice(cornerIndex, 1)),
       ringIndex > 0 && createAction(translate("Delete zone"), () => this.#rings.splice(ringIndex, 1)),
-      createAction(translate("Add exclusion zone"), () => this.#openRing(this.#rings)),
+      !this.#isLine && createAction(translate("Add exclusion zone"), () => this.#openRing(this.#rings)),
       createAction(translate("Start again"), () => this.#openRing([])),
     ];
   }
