@@ -325,3 +325,10 @@ async def test_transfer_warns_of_the_walk_from_the_fence_of_the_former_ranch(
     transfer = CollarTransfer(ranch_id=neighbour.ranch.id, herd_id=HERD_ID)
     collar = await farmer.ranch.admin.transfer_collar(collars[0], transfer)
     assert [warning.code for warning in collar.warnings] == expected
+
+
+async def test_road_in_the_fence_of_a_herd_that_no_longer_has_any_move(farmer, collars):
+    await farmer.post("/herds", {"id": "bulls"})
+    await farmer.post("/herds/bulls/collars", {"dev_euis": collars, "confirm_fence_removal": True})
+    road = await save_road(farmer, (50, -50), (50, 50))
+    assert ("bulls", None) in [(move["herd_id"], move["edit_id"]) for move in road["conflicting_moves"]]

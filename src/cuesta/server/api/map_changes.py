@@ -77,13 +77,16 @@ async def _list_conflicts(ranch: RanchSnapshot, findings: Sequence[Finding]) -> 
     return [
         HazardConflict.model_validate(
             {
-                **vars(edits[edit_id]),
+                "edit_id": edit and edit.edit_id,
+                "kind": edit and edit.kind,
+                "paddock_name": edit and edit.paddock_name,
                 "herd_id": herd_id,
                 "activate_at": activate_at or None,
-                "has_fence": True,
+                "has_fence": bool(edit and edit.fence.rings),
                 "collar_count": count_collars(frozenset(groups)),
                 "hazard_name": hazard_name,
             }
         )
         for (activate_at, herd_id, edit_id, hazard_name), groups in sorted(collars.items())
+        for edit in [edits.get(edit_id)]  # A herd that never had a move has no edit.
     ]
