@@ -7,7 +7,10 @@ async def check_accepted_uplink(world, ranch, name, uplink):
     device, report = world.devices[name], uplink.report
     if name not in ranch.model.collars or not report.containment:
         return
-    if report.containment == "escaped" and uplink.sent_s <= world.prune_cutoff_s:
+    if (
+        report.containment == "escaped"
+        and uplink.sent_s + min(0, uplink.clock_error_s) <= world.prune_cutoff_s
+    ):
         await world.reset_reports(ranch, [name])  # The record by which to recognize this replay is pruned.
         return
     previous_count = device.reports.min_escape_count

@@ -40,7 +40,7 @@ class Traces:
                 self.add_line(name, model.now_s, f"warnings of {label}", ", ".join(codes))
 
     def record_observation(self, name, position, observation):
-        state = position, observation.version, observation.containment, len(observation.open_geometries)
+        state = observation.version, observation.containment, len(observation.open_geometries)
         if self._latest_states.get(name) == state:
             return
         self._latest_states[name] = state

@@ -58,8 +58,9 @@ class Announcements:
         for time_s in warning.move_times_s or (None,):
             if time_s is None or time_s <= now_s:
                 transitions = [self._get_transition(plan[0])]
-                if warning.code in HAZARD_CODES:  # The collar can still be on its way to the due fence.
-                    transitions = [each for each in self._transitions.values() if each.time_s <= now_s]
+                if warning.code in HAZARD_CODES:  # It also covers the earlier and the dropped moves.
+                    pending_keys = {(move.fence, move.time_s) for move in plan[1:]}
+                    transitions = [each for key, each in self._transitions.items() if key not in pending_keys]
             else:
                 transitions = [self._get_transition([move for move in plan if move.time_s <= time_s][-1])]
             for transition in transitions:
