@@ -6,7 +6,9 @@ import pytest
 
 from cuesta.server.runtime import batching
 from cuesta.server.runtime.batching import MAX_BATCH_SIZE, MAX_QUEUE_LENGTH, Batcher
+from cuesta.server.runtime.ranch_batching import RanchBatcher
 from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.storage.errors import LockTimeoutError
 
 
 def create_batcher(batches):
@@ -57,3 +59,22 @@ async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, dura
     for item in range(2):
         await batcher.submit(item, item)
     sleep.assert_awaited_with(expected_pause_s)
+
+
+async def test_one_locked_ranch_does_not_cause_a_transaction_for_each_other_ranch():
+    locked_ranch_ids, batches, tasks = {"ranch-7"}, [], BackgroundTasks()
+
+    async def commit_batch(ranch_ids):
+        batches.append(ranch_ids)
+        if locked_ranch_ids.intersection(ranch_ids):
+            raise LockTimeoutError("a row is locked")
+        return ranch_ids
+
+    batcher = RanchBatcher(commit_batch, tasks, 0.0)
+    ranch_ids = [f"ranch-{index}" for index in range(64)]
+    futures = {ranch_id: batcher.submit(ranch_id, ranch_id, ranch_id) for ranch_id in ranch_ids}
+    blocked = futures.pop("ranch-7")
+    assert await asyncio.gather(*futures.values()) == list(futures)
+    assert len([batch for batch in batches if batch != ["ranch-7"]]) <= 12
+    locked_ranch_ids.clear()
+    assert await blocked == "ranch-7"

@@ -71,12 +71,12 @@ class Batcher(Generic[Item, Result]):
             pause_s = min(2 * (now - started_at), self._max_pause_s)
             self._next_start_time = max(started_at + self._min_interval_s, now + pause_s)
             for key, result in zip_longest(keys, results):
-                _resolve_future(self._queue.pop(key)[1], result)
+                resolve_future(self._queue.pop(key)[1], result)
             if self._queue:
                 self._tasks.start(self._run_batch())
 
 
-def _resolve_future(future: asyncio.Future[Any], result: object) -> None:
+def resolve_future(future: asyncio.Future[Any], result: object) -> None:
     if isinstance(result, asyncio.Future):
         result.add_done_callback(lambda source: future.set_result(source.result()))
     else:

@@ -1,16 +1,18 @@
 """A group commit for all of a node's ranches, in which a ranch with locked rows delays no other.
 
-The shared transaction waits for a lock only briefly. After a lock timeout, each of its ranches gets batches
-of its own, until one of them commits.
+The shared transaction waits for a lock only briefly. After a lock timeout its ranches are halved until the
+locked one is alone, and that ranch gets batches of its own until one of them commits. A transaction for each
+ranch would multiply the work just when the database is slow.
 """
 
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from functools import partial
+from itertools import zip_longest
 from typing import Generic
 
-from cuesta.server.runtime.batching import Batcher, Item, Result
+from cuesta.server.runtime.batching import Batcher, Item, Result, resolve_future
 from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.connection.database import TIMEOUT_S
@@ -42,6 +44,7 @@ class RanchBatcher(Generic[Item, Result]):
             self._commit_shared_batch, tasks, min_interval_s, max_pause_s
         )
         self._ranch_batchers: dict[str, Batcher[Item, Result]] = {}
+        self._split_lock = asyncio.Lock()
         self._slots = RanchSlots()  # Locked ranches must not exhaust the connection pool.
 
     def submit(self, ranch_id: str, key: Hashable, item: Item) -> asyncio.Future[Result | None]:
@@ -62,10 +65,33 @@ class RanchBatcher(Generic[Item, Result]):
         try:
             return await self._commit_batch([item for _, _, item in batch])
         except LockTimeoutError:
-            return [self._submit_isolated(*entry) for entry in batch]
+            return self._split_batch(batch)
         except StoreUnavailableError:
             self._on_failure(len(batch))
             return ()
+
+    def _split_batch(self, batch: list[tuple[str, Hashable, Item]]) -> list[asyncio.Future[Result | None]]:
+        ranch_ids = sorted({ranch_id for ranch_id, _, _ in batch})
+        if len(ranch_ids) <= 2:
+            return [self._submit_isolated(ranch_id, key, item) for ranch_id, key, item in batch]
+        futures: list[asyncio.Future[Result | None]] = [asyncio.Future() for _ in batch]
+        for half in (set(ranch_ids[::2]), set(ranch_ids[1::2])):
+            entries = {
+                future: entry for future, entry in zip(futures, batch, strict=True) if entry[0] in half
+            }
+            self._tasks.start(self._commit_half(entries))
+        return futures
+
+    async def _commit_half(
+        self, entries: dict[asyncio.Future[Result | None], tuple[str, Hashable, Item]]
+    ) -> None:
+        results: Sequence[Result | asyncio.Future[Result | None]] = ()
+        try:
+            async with self._split_lock:
+                results = await self._commit_shared_batch(list(entries.values()))
+        finally:
+            for future, result in zip_longest(entries, results):
+                resolve_future(future, result)
 
     async def _commit_ranch_batch(self, ranch_id: str, items: list[Item]) -> Sequence[Result]:
         deadline = time.monotonic() + TIMEOUT_S
