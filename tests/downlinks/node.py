@@ -19,7 +19,7 @@ from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.downlinks import QueueWriters
-from cuesta.server.webhooks.ingestion import Ingestion, await_attempt
+from cuesta.server.webhooks.ingestion import Ingestion, await_handling
 from cuesta.storage.errors import StoreUnavailableError
 from tests.downlinks.store import current_node
 
@@ -74,7 +74,7 @@ class Node:
 
     async def ingest_event(self, event):
         with suppress(HttpError):
-            await await_attempt(self._ingestion.ingest_event(RANCH_ID, event))
+            await await_handling(self._ingestion.ingest_event(RANCH_ID, event))
 
     async def load_changes(self):
         for ranch in self.ranches.list_all():

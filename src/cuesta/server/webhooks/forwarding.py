@@ -16,9 +16,9 @@ from cuesta.server.observability.logs import logger
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import ClockSkewError
 from cuesta.server.webhooks.directory import NOT_REGISTERED, Directory
-from cuesta.server.webhooks.ingestion import Attempt, Ingestion, await_attempt
+from cuesta.server.webhooks.ingestion import Handling, Ingestion, await_handling
 from cuesta.server.webhooks.outcomes import OutcomeCounts
-from cuesta.server.webhooks.pending import Outcome, build_store_error
+from cuesta.server.webhooks.pending import WebhookOutcome, build_store_error
 from cuesta.server.webhooks.webhook import Priority, Webhook
 
 
@@ -46,7 +46,7 @@ class WebhookRouter:
         self._peers = peers
         self._outcomes = outcomes
         self._hints = hints
-        self._waiting: dict[asyncio.Future[Outcome], Webhook] = {}
+        self._waiting: dict[asyncio.Future[WebhookOutcome], Webhook] = {}
 
     def handle_batch(self, batch: list[Webhook]) -> None:
         """A webhook that causes no I/O is answered at once, and needs no task."""
@@ -56,20 +56,20 @@ class WebhookRouter:
                 None if webhook.is_forwarded else self._directory.get_cached(webhook.event.dev_eui)
             )
             try:
-                attempt = self._send_to_owner(known_ranch_id or webhook.ranch_id, webhook)
+                handling = self._send_to_owner(known_ranch_id or webhook.ranch_id, webhook)
             except Exception as error:
                 self._refuse_webhook(webhook, error)
                 continue
-            if isinstance(attempt, str):
-                counts[attempt] += 1
+            if isinstance(handling, str):
+                counts[handling] += 1
                 webhook.respond(None)
                 continue
-            if not isinstance(attempt, asyncio.Future):
-                attempt = asyncio.create_task(self._finish_attempt(attempt, webhook))
-            self._waiting[attempt] = webhook
-            attempt.add_done_callback(self._finish_webhook)
+            if not isinstance(handling, asyncio.Future):
+                handling = asyncio.create_task(self._finish_handling(handling, webhook))
+            self._waiting[handling] = webhook
+            handling.add_done_callback(self._finish_webhook)
 
-    def _finish_webhook(self, outcome: asyncio.Future[Outcome]) -> None:
+    def _finish_webhook(self, outcome: asyncio.Future[WebhookOutcome]) -> None:
         webhook = self._waiting.pop(outcome)
         if outcome.cancelled():  # The node is exiting.
             return
@@ -91,9 +91,9 @@ class WebhookRouter:
         # The traceback's frames would form a reference cycle with the caller's.
         self._outcomes.refuse_webhook(error.with_traceback(None), webhook)
 
-    async def _finish_attempt(self, attempt: Attempt, webhook: Webhook) -> Outcome:
-        """Wait for `attempt`, and look the collar up if it is not in the assumed ranch."""
-        if outcome := await await_attempt(attempt):
+    async def _finish_handling(self, handling: Handling, webhook: Webhook) -> WebhookOutcome:
+        """Wait for `handling`, and look the collar up if it is not in the assumed ranch."""
+        if outcome := await await_handling(handling):
             return outcome
         event = webhook.event
         ranch_id = await self._directory.look_up(event.dev_eui)
@@ -102,11 +102,11 @@ class WebhookRouter:
             return "unknown_collar"
         if webhook.is_forwarded:
             raise HttpError(HTTPStatus.MISDIRECTED_REQUEST, "misdirected", "the ranch has no such collar")
-        if ranch_id and (outcome := await await_attempt(self._send_to_owner(ranch_id, webhook))):
+        if ranch_id and (outcome := await await_handling(self._send_to_owner(ranch_id, webhook))):
             return outcome
         raise build_store_error(f"collar {event.dev_eui} is not loaded")
 
-    def _send_to_owner(self, ranch_id: str, webhook: Webhook) -> Attempt:
+    def _send_to_owner(self, ranch_id: str, webhook: Webhook) -> Handling:
         owner = self._ownership.get_owner(ranch_id)
         if owner is None:
             return None
@@ -115,14 +115,14 @@ class WebhookRouter:
             self._hints.ranch_ids[event.dev_eui] = ranch_id
         if owner != self._ownership.own_address and not webhook.is_forwarded:
             return self._send_to_peer(owner, ranch_id, webhook)
-        attempt = self._ingestion.ingest_event(ranch_id, event)
+        handling = self._ingestion.ingest_event(ranch_id, event)
         if Priority.IDLE <= priority <= Priority.DELIVERY and isinstance(event, Uplink):
             is_pending = self._ranches.is_pending(ranch_id, event.dev_eui)
             if is_pending != (priority is Priority.DELIVERY):
                 self._hints.is_pending[event.dev_eui] = is_pending
-        return attempt
+        return handling
 
-    async def _send_to_peer(self, owner: str, ranch_id: str, webhook: Webhook) -> Outcome | None:
+    async def _send_to_peer(self, owner: str, ranch_id: str, webhook: Webhook) -> WebhookOutcome | None:
         response: asyncio.Future[HttpError | None] = asyncio.Future()
         copy = Webhook(ranch_id, webhook.event, webhook.priority, response.set_result, webhook.arrived_at)
         self._peers.send_webhook(owner, copy)
@@ -134,4 +134,4 @@ class WebhookRouter:
             return None
         if self._ownership.get_owner(ranch_id) == owner or webhook.send_count > 1:
             raise HttpError(error.status, error.code, f"{owner}, the owner of ranch {ranch_id!r}: {error}")
-        return await await_attempt(self._send_to_owner(ranch_id, webhook))
+        return await await_handling(self._send_to_owner(ranch_id, webhook))

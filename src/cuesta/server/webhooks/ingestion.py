@@ -17,11 +17,11 @@ from cuesta.server.ranches.groups import GroupRunner
 from cuesta.server.ranches.registry import LoadedRanch, Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.webhooks.downlinks import QueueWriters
-from cuesta.server.webhooks.pending import Deadlines, Outcome, PendingOutcome, build_store_error
+from cuesta.server.webhooks.pending import Deadlines, PendingOutcome, WebhookOutcome, build_store_error
 from cuesta.server.webhooks.receipts import Receipts
 
-# None means that the ranch does not exist or lacks the collar. An attempt is awaitable only if it causes I/O.
-Attempt = Outcome | Awaitable[Outcome | None] | None
+# None means that the ranch does not exist or lacks the collar. It is awaitable only if it causes I/O.
+Handling = WebhookOutcome | Awaitable[WebhookOutcome | None] | None
 
 
 class Ingestion:
@@ -44,7 +44,7 @@ class Ingestion:
         self._loop_monitor = loop_monitor
         self._deadlines = Deadlines()
 
-    def ingest_event(self, ranch_id: str, event: NetworkEvent) -> Attempt:
+    def ingest_event(self, ranch_id: str, event: NetworkEvent) -> Handling:
         started_at = time.monotonic()
         self._loop_monitor.detect_pause(started_at)
         ranch = self._ranches.activate(ranch_id)
@@ -56,21 +56,21 @@ class Ingestion:
 
     async def _catch_up_and_apply(
         self, ranch: LoadedRanch, event: NetworkEvent, started_at: float
-    ) -> Outcome | None:
+    ) -> WebhookOutcome | None:
         await self._ranches.catch_up(ranch)
         if ranch.revision is None:
             raise build_store_error(f"ranch {ranch.ranch_id!r} is not loaded yet")
-        return await await_attempt(self._apply_event(ranch, event, started_at))
+        return await await_handling(self._apply_event(ranch, event, started_at))
 
     async def _finish_load_and_apply(
         self, ranch: LoadedRanch, event: NetworkEvent, started_at: float
-    ) -> Outcome | None:
+    ) -> WebhookOutcome | None:
         """The load in progress can be that of the collar's registration."""
         if ranch.load_task and self._ranches.is_store_available:
             await asyncio.wait([ranch.load_task], timeout=overload.CATCH_UP_TIMEOUT_S)
-        return await await_attempt(self._apply_event(ranch, event, started_at))
+        return await await_handling(self._apply_event(ranch, event, started_at))
 
-    def _apply_event(self, ranch: LoadedRanch, event: NetworkEvent, started_at: float) -> Attempt:
+    def _apply_event(self, ranch: LoadedRanch, event: NetworkEvent, started_at: float) -> Handling:
         if ranch.unapplied_records:
             self._ranches.apply_records(ranch, [event.dev_eui])
         if not ranch.reconciler.has_collar(event.dev_eui):
@@ -84,7 +84,7 @@ class Ingestion:
             return self._execute_commands(ranch, commands, started_at)
         return "handled"
 
-    def _execute_commands(self, ranch: LoadedRanch, commands: Commands | None, started_at: float) -> Attempt:
+    def _execute_commands(self, ranch: LoadedRanch, commands: Commands | None, started_at: float) -> Handling:
         commits = self._receipts.start_commits(ranch, commands) if commands else []
         writes = self._group_runner.start_writes_and_timer(ranch)
         pending = PendingOutcome(ranch, commits, writes is not None, started_at)
@@ -96,5 +96,5 @@ class Ingestion:
         return pending.future
 
 
-async def await_attempt(attempt: Attempt) -> Outcome | None:
-    return attempt if attempt is None or isinstance(attempt, str) else await attempt
+async def await_handling(handling: Handling) -> WebhookOutcome | None:
+    return handling if handling is None or isinstance(handling, str) else await handling

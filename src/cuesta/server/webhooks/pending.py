@@ -16,7 +16,7 @@ from cuesta.server.ranches.registry import LoadedRanch
 
 _COMMIT_TIMEOUT_S = RESPONSE_TIMEOUT_S - HEARTBEAT_INTERVAL_S  # The node then still names the cause.
 
-Outcome = Literal["handled", "forwarded", "unknown_collar"]
+WebhookOutcome = Literal["handled", "forwarded", "unknown_collar"]
 
 
 def build_store_error(consequence: str) -> HttpError:
@@ -32,7 +32,7 @@ class PendingOutcome:
     def __init__(
         self, ranch: LoadedRanch, commits: list[asyncio.Future[Any]], awaits_update: bool, started_at: float
     ) -> None:
-        self.future: asyncio.Future[Outcome] = asyncio.Future()
+        self.future: asyncio.Future[WebhookOutcome] = asyncio.Future()
         self.started_at = started_at
         self._ranch, self._commits = ranch, commits
         self._awaits_update = awaits_update
