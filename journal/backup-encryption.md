@@ -39,6 +39,13 @@ then gave PostgreSQL a short segment, which aborts the recovery. A download now 
 - "Not found" was going to keep Barman's exit status 1. Every uncaught Python exception has that status too, and
   PostgreSQL would have taken it for the end of the WAL and promoted early.
 
+## Under systemd
+
+`python -m benchmarks.production_hosts --only restores` passed at f00d056, in one run on 8 cores with a load average near 40
+and a local bucket. The loss of all disks lost 2.3 s of edits, and edits were saved again 56 s after the installation began.
+A restore to an earlier time took 57 s. Barman took about 30 s for each in an earlier run under another load, so the runs do not show
+the cost of the change.
+
 ## Limits
 
 Objects of release 0.2.0 stay unencrypted until retention deletes them. Because those are accepted, encryption does not
