@@ -62,3 +62,28 @@ The tolerance of a handover still applies afterwards. The correction's exclusion
 A collar changes nothing for a move to its active fence, which is what makes reissues harmless. Rotating the ring's first corner would make
 released firmware treat it as another fence and close the open ones, but the fence would no longer equal its paddock or match the library.
 The edit keeps the handover instead, and says so.
+
+## Result
+
+`redraw` ran at full size on real clusters, three runs at a time on machines of 8 cores. Faults were 15% loss in bursts of 3, and the
+busiest node killed for 60 s during the redraws. Every run had `unfenced_animal_s` of 0 and no violation. Seeds 911 to 915:
+
+| Firmware | Faults | p99, min | Downlinks per confirmation |
+|---|---|---|---|
+| Released | No | 62 to 74 | 1.18 to 1.24 |
+| Released | Yes | 72 to 85 | 1.36 to 1.45 |
+| Corrections and groups | No | 8.6 to 10.9 | 0.13 to 0.18 |
+| Corrections and groups | Yes | 20 to 52 | 0.27 to 0.33 |
+
+Seeds 901 to 905 ran before the backend formed groups, which shows the set by itself: 1.17 to 1.23 downlinks without faults, against
+1.16 to 1.25 for released firmware. Those 20 runs had no unfenced time either.
+
+`season`, on seeds 901 to 905:
+
+| | p99, min | Downlinks per confirmation |
+|---|---|---|
+| Release 0.2.0 | 30.2, 19.1, 22.0, 24.0, 21.3 | 1.067, 1.055, 1.062, 1.047, 1.055 |
+| With sets, and the downlink state machine | 31.0, 18.7, 22.1, 24.5, 21.8 | 1.058, 1.060, 1.062, 1.061, 1.057 |
+
+The model-based test then showed a missed step that was sent without its handover after a restore. The release treated every unacknowledged
+stored move as one that the restore might have lost, and replaced it with a plain fence body. Only an unknown version now counts as lost.

@@ -18,7 +18,7 @@ from cuesta.storage.maintenance.backup import restore_backup
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.api import ADMIN_TOKEN, FLEET_KEY, SIGNING_KEY, SampleRanch, open_database, serve_api
-from tests.support.live_herd import CENTERS, LiveHerd
+from tests.support.live_herd import CENTERS, FENCES, LiveHerd
 from tests.support.plans import Farmer
 
 DIRECTORY = Path(__file__).parent / "release_0_2"
@@ -98,3 +98,13 @@ async def test_handovers_continue_and_the_next_move_follows_them(herd):
 async def test_pending_move_of_the_release_is_linked_to_its_paddock(herd):
     [warning] = (await herd.farmer.send("DELETE", "/paddocks/B"))["warnings"]
     assert warning["code"] == "paddock_deleted"
+
+
+async def test_unacknowledged_stored_move_is_replaced_with_a_handover(herd):
+    """After a restore, such a move must not be taken for one that the restore has lost."""
+    collar = herd.collars[0]
+    for paddock in ("A", "B"):
+        await herd.farmer.move(paddock, activate_at="2090-01-02T06:00:00Z")
+        await herd.deliver([collar], round_count=1)
+    assert collar.flash.stored.fence == FENCES["B"]
+    assert collar.flash.stored.has_predecessor(FENCES["C"])

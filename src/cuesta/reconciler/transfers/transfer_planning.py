@@ -47,7 +47,7 @@ def plan_delivery(
     has_started = transfer and transfer.version == target.version  # Only a full encoding is ever partial.
     library = () if has_started else library[: capabilities.known_fence_count]
     is_plain = len(moves) == 1 and not moves[0].predecessors and not is_marked_due
-    if not kept_moves and (is_plain or (target.activate_at and _may_hold_lost_move(collar))):
+    if not kept_moves and (is_plain or _may_follow_lost_move(collar, target)):
         return plan_transfer(target, is_raw=is_raw, held_fences=library, max_payload_bytes=max_payload_bytes)
     return plan_move_list(
         MoveList(tuple(moves), is_marked_due),
@@ -75,11 +75,15 @@ def _choose_forms(
     ]
 
 
-def _may_hold_lost_move(collar: CollarState) -> bool:
-    """A restore can lose a move that precedes the plan. Only a fence body is certain to replace it."""
-    record = collar.record
+def _may_follow_lost_move(collar: CollarState, target: Assignment) -> bool:
+    """Return whether the collar can store a move before the pending `target` that a restore has lost.
+
+    Only a fence body, which has no handover, is certain to replace such a move.
+    """
+    record, version = collar.record, collar.newest_version
     return (
         record.may_be_ahead_of_backup
-        and collar.holds_withdrawn_move
-        and collar.newest_version > record.stored_version
+        and not is_due(target.activate_at, collar.plan_time)
+        and version > max(collar.active_version, record.stored_version)
+        and collar.find_fence(version) is None
     )
