@@ -44,3 +44,18 @@ one sample, so only large differences count.
 | First version | 111 | 158 |
 | One finding per fence instead of one per hazard; a cheap hash of holdings; overlapping fences join without polygon operations | 88 | 74 |
 | Collars grouped in SQL; positions tested as an array | 50 | 69 |
+
+The whole edit through the load balancer, on an idle machine of 8 virtual cores:
+
+| Step | p50, ms | p99, ms |
+|---|---|---|
+| 0.2.0, without hazards or acknowledgements | 71 | 92 |
+| The three steps above | 147 | 184 |
+| Reissues share a set of predecessors instead of copying 4 KiB each; the distance check samples 101 animals | 118 | 147 |
+| The unchanged end of the plan has no exposures listed; a null no longer triggers a lookup per collar (three runs) | 102 to 107 | 127 to 134 |
+
+The 100 edits before the measured ones include each worker's first, and had a p99 of 123 to 168 ms.
+
+Reads pay for the standing marks. Listing that herd took 77 ms in 0.2.0 and takes 187 ms now, or 28 and 89 ms with
+`move_limit=1`. Each read queries what 1,000 collars hold, and evaluates all 365 moves, which here have 30 hazards each. Caching
+the findings of the pending moves under the herd's version and the map's revision is the next step, and was not tried.

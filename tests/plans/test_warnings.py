@@ -332,3 +332,9 @@ async def test_road_in_the_fence_of_a_herd_that_no_longer_has_any_move(farmer, c
     await farmer.post("/herds/bulls/collars", {"dev_euis": collars, "confirm_fence_removal": True})
     road = await save_road(farmer, (50, -50), (50, 50))
     assert ("bulls", None) in [(move["herd_id"], move["edit_id"]) for move in road["conflicting_moves"]]
+
+
+async def test_animal_that_can_still_return_to_its_fence_is_warned_of_the_road_between(farmer):
+    await save_road(farmer, (450, -100), (450, 300))
+    await deliver_plan(farmer, (700, 100), containment=Containment.ESCAPED)
+    assert list_codes(await farmer.move("C")) == ["hazard_on_route", "unfenced_walk"]

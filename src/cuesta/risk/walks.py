@@ -145,7 +145,7 @@ class WalkAssessor:
         for origin in origins:
             if not is_covered(origin, fence):
                 yield risk or _NO_HANDOVER
-                yield from () if is_inside else self._list_route_risks(origin, fence)
+                yield from self._list_route_risks(origin, fence)
 
     def _list_route_risks(self, origin: Fence, fence: Fence) -> list[Risk]:
         return list_hazard_risks(
