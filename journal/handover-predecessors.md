@@ -87,3 +87,4 @@ Seeds 901 to 905 ran before the backend formed groups, which shows the set by it
 
 The model-based test then showed a missed step that was sent without its handover after a restore. The release treated every unacknowledged
 stored move as one that the restore might have lost, and replaced it with a plain fence body. Only an unknown version now counts as lost.
+It also showed a merged collar that adopted its new herd's versions because the due one served it, although a later one did not. The next 16 are now checked too.

@@ -144,6 +144,19 @@ async def test_collar_that_rejoins_from_an_adjoining_pen_gets_a_handover(herd):
     assert herd.list_enforced() == ["B+C", "B+A", "B+A"]
 
 
+async def test_collar_that_rejoins_out_of_coverage_hands_over_into_a_later_move(herd):
+    dev_euis = herd.ranch.dev_euis[:1]
+    await herd.farmer.move("C", dev_euis)
+    herd.move_animals("C", herd.collars[:1])
+    await herd.deliver()
+    await herd.farmer.move("Far")
+    await herd.farmer.move("B", day=1)
+    await herd.farmer.post("/rejoin", {"dev_euis": dev_euis})
+    herd.farmer.set_day(1)
+    await herd.deliver()
+    assert herd.list_enforced()[0] == "B+C"
+
+
 async def test_same_fence_without_a_handover_says_that_the_previous_fence_is_still_open(herd):
     await herd.farmer.move("B")
     await herd.deliver()

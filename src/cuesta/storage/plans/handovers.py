@@ -1,6 +1,7 @@
 """Issues versions whose handovers follow what collars hold. Tags cover a handover, so it never changes."""
 
 from collections.abc import Collection, Mapping
+from functools import cache
 
 from cuesta.domain.handovers import Handover, choose_handovers, covers_holding
 from cuesta.domain.holdings import Holding
@@ -16,12 +17,23 @@ from cuesta.storage.ranches.transactions import LockedRanch
 async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
     """Issue versions. A collar shares those of a herd that it joins only if they give it its handover."""
     issue = issue_versions(before, after, ranch.version_floor)
-    adopted = {dev_eui: route.versions[0] for route in issue.adopted_routes for dev_eui in route.dev_euis}
-    versions = await fetch_version_fences(ranch, set(adopted.values()))
+    adopted = {
+        dev_eui: tuple(route.versions[: MISSED_MOVE_LIMIT + 1])
+        for route in issue.adopted_routes
+        for dev_eui in route.dev_euis
+    }
+    fences = await fetch_version_fences(
+        ranch, {version for each in set(adopted.values()) for version in each}
+    )
+
+    @cache
+    def is_served(versions: tuple[int, ...], holding: Holding) -> bool:
+        return all(covers_holding(fences[version], holding) for version in versions if version in fences)
+
     unserved_dev_euis = {
         dev_eui
-        for dev_eui, (holding, _) in (await fetch_holdings(ranch, list(adopted))).items()
-        if adopted[dev_eui] in versions and not covers_holding(versions[adopted[dev_eui]], holding)
+        for dev_eui, each in (await fetch_holdings(ranch, list(adopted))).items()
+        if not is_served(adopted[dev_eui], each.holding)
     }
     return (
         issue_versions(before, after, ranch.version_floor, unserved_dev_euis) if unserved_dev_euis else issue
