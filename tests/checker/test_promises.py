@@ -94,6 +94,25 @@ def test_second_handover_may_not_break_a_stragglers_route(history, open_fences, 
     assert len(list_messages(history, "P2")) == violation_count
 
 
+@pytest.mark.parametrize(
+    ("enforcements", "violation_count"),
+    [
+        ([(1,), (2, 1), (3, 2, 1), (4, 3, 1)], 0),  # A correction has closed fence 2.
+        ([(1,), (3, 2, 1)], 0),  # Versions 2 and 3 became due at once.
+        ([(1,), (3, 2)], 1),
+        ([(1,), (2, 4, 1)], 1),
+    ],
+)
+def test_handover_allows_for_corrections_and_simultaneous_moves(history, enforcements, violation_count):
+    fences = {version: build_polygon((0, 0), (version, 0), (version, version)) for version in range(1, 5)}
+    for version, fence in fences.items():
+        history.save_edit("A", version, fence)
+    for version, *open_versions in enforcements:
+        open_fences = tuple(fences[each] for each in open_versions)
+        history.add(events.Enforcement, "A", version, fences[version], open_fences)
+    assert len(list_messages(history, "P2")) == violation_count
+
+
 def test_reordered_corners_violate_p2(history):
     history.save_edit("A", 1, FENCE)
     history.confirm("A", 1, build_polygon((0, 0), (1, 1), (1, 0), (0, 1)))

@@ -52,21 +52,37 @@ def _list_reassignable_edits(collar: CollarHistory, version: int) -> list[SavedE
 
 
 def _check_handovers(ranch: RanchHistory, collar: CollarHistory) -> Iterator[Violation]:
-    """A handover keeps open the previous fence, with all or none of those that were open beside it."""
-    allowed_sets: list[set[tuple[bytes, ...]]] = []
+    previous: Enforcement | None = None
     for change in collar.fence_changes:
         if isinstance(change, StorageLoss):
-            allowed_sets = []
+            previous = None
             continue
-        active = {ranch.get_fingerprint(change.geometry)}
-        opened = set(map(ranch.get_fingerprint, change.open_geometries))
-        is_valid = not opened or opened in [fences - active for fences in allowed_sets]
-        allowed_sets = [active, active | opened]
-        if not is_valid:
+        if change.open_geometries and not (previous and _is_valid_handover(ranch, previous, change)):
             message = (
                 f"collar {collar.dev_eui} kept other fences open at version {change.version} than it had"
             )
             yield Violation("P2", message, [change])
+        previous = change
+
+
+def _is_valid_handover(ranch: RanchHistory, previous: Enforcement, change: Enforcement) -> bool:
+    """The previous fence stays open, with all or none of those beside it, or the one a correction left."""
+    previous_fence = ranch.get_fingerprint(previous.geometry)
+    were_open = {ranch.get_fingerprint(geometry) for geometry in previous.open_geometries}
+    kept_sets = [
+        (kept | {previous_fence}) - {ranch.get_fingerprint(change.geometry)}
+        for kept in (set(), were_open, *({fence} for fence in were_open))
+    ]
+    opened = {ranch.get_fingerprint(geometry) for geometry in change.open_geometries}
+    if opened in kept_sets:
+        return True
+    # Several moves can become due at once. Only the last has an `Enforcement`, and the others stay open.
+    saved_fences = {ranch.get_fingerprint(edit.geometry) for edit in ranch.listing.edits}
+    skipped_count = change.version - previous.version - 1
+    return any(
+        kept <= opened and opened - kept <= saved_fences and len(opened - kept) <= skipped_count
+        for kept in kept_sets
+    )
 
 
 def _check_version_order(collar: CollarHistory) -> Iterator[Violation]:

@@ -1,0 +1,73 @@
+# Checking P8
+
+## Problem
+
+Release 0.2.0 passed 234,150 operations of the model-based test and every fault run, and still left herds unfenced without a
+warning. Its checker knew versions, not animals. In the model-based test, an animal stood at the centre of whatever its collar
+enforced, so it could never be outside a fence.
+
+## Choices
+
+- **Judge what happens, not what could.** One option was a second assessment of risk, to compare with the backend's. Two
+  implementations of one specification share its gaps. Instead animals walk, reference collars enforce, and a rule fires only when
+  an animal is really unfenced or really on a road. The rules in `checker/containment` serve both histories and the model-based test.
+- **A warning belongs to a collar and a move, and expires.** Nearly every random herd gets an `unfenced_walk` within a few
+  operations, so a rule that accepted any earlier warning would accept everything.
+- **Warning of everything must fail too.** The model-based test refuses such a warning for a move between adjoining paddocks
+  if the collar is known to have a handover, and a missing handover is a violation even where the collar missed a move.
+- **Animals look for roads.** In a simulation of 8 animals and 60 operations with all warnings removed, no grazing animal reached a
+  road, although two did in one full `operations` run. In the model-based test each contained animal walks towards each recorded
+  road until its collar turns it back.
+- **Order by simulated time.** A collar can enforce an edit before its farmer has the response, if the request had to be repeated.
+- **Escapes have a lower and an upper bound.** Two escaped reports are one escape unless a return between them had already
+  arrived, because the backend cannot know more than that.
+- **A trace, not only minimization.** A sequence takes about 15 s, so a minute of minimization left over 50 steps. A failure now prints
+  the plans, warnings and states of the collar concerned, which explained each later one without minimizing.
+- **Groups run on the node's own timers.** The test serves them in whole seconds. Members report in their bursts, and decrypt the
+  frames that the node pushes to the network server. A second owner is modelled by repeating earlier group and unicast fragments;
+  real ones occur in `chaos`, when a paused node resumes.
+
+## On release 0.2.0
+
+An adapter translated that release's warnings and proofs, and replaced the group firmware by the reference one. Of 70 random sequences of
+70 steps, 58 failed, 48 of them by an unannounced walk. That was with the check of `unfenced_count` off, which had ended each of the first
+seven failures. A second search also ignored most unannounced walks. No sequence was written by hand.
+
+| Steps after minimization | Defect |
+|---|---|
+| 5 | An edit makes a scheduled move start from a paddock that does not join. Nothing warns, and the herd is unfenced at that time. |
+| 7 and 8 | A collar that missed a version gets no handover, although its fence joins the new one. |
+| 7 | A road is recorded in a former fence, and an undo returns the herd to it without a warning. |
+| 3 | An escape whose webhook arrives after the next uplink raises no event. |
+| 4 | A proof omits the fence that the collar enforced. |
+| Not counted | A herd does not say that its animals are unfenced. |
+
+One further sequence put an animal on a road within the tolerance of a handover, but passed when it was replayed.
+
+## On the new backend
+
+| Finding | Found by |
+|---|---|
+| A road recorded in a fence that a collar still held, but that was no longer due, had no warning | Random sequences, and `operations` |
+| A transfer to another ranch unfenced an animal without a warning | Random sequences |
+| Recording a road answered 500 if such a collar's herd had never had a fence | 3 of about 450 sequences |
+| A scheduled move to a larger fence without a handover unfenced an animal that was still in the paddock before | A written sequence |
+| A protocol 1 collar that was never heard had no warning for its pending moves | A written sequence |
+
+## Planted defects
+
+The tests remove all warnings, all handovers, all escapes and the counts of animals from a running node, one at a time, and the checker
+reports each. Two more were tried once against `tests/model/test_groups.py`. Naming every member in each group frame gave a collar
+a version that was not its own. Keeping a group after a transfer sent a frame under the revoked key.
+
+## Wrong guesses
+
+| The checker assumed | In fact |
+|---|---|
+| A redraw always ends the warning of the first drawing's road | That holds only for a fence which the animal has not entered |
+| A walk is unannounced unless its own move had the warning | A collar that misses an announced walk makes it one move later. This was all 4,964 s of one `operations` run |
+| A pen's end is a move of its own | It is announced so, but then counts as the herd's earlier move, and the hazard's warning was lost |
+| A report of no fence ends an escape | Not after a storage loss |
+| Only genuine reports change the shown containment | Containment has no tag, so a forged report can |
+| A group frame's counter is never pushed twice | A node whose clock is two hours behind pushes frames for the past, which no gateway sends |
+| One run of escaped reports has one event | A new ear tag is a new animal, and a prune deletes the digest by which a replay is recognized |
