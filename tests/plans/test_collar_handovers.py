@@ -10,7 +10,7 @@ from cuesta.protocol.tags import derive_collar_key
 from cuesta.schema.proof import Statement
 from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.ranches.transactions import read_ranch
-from tests.support.api import FLEET_KEY
+from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.live_herd import FENCES, create_live_herd
 
 
@@ -144,14 +144,15 @@ async def test_collar_that_rejoins_from_an_adjoining_pen_gets_a_handover(herd):
     assert herd.list_enforced() == ["B+C", "B+A", "B+A"]
 
 
-async def test_collar_that_rejoins_out_of_coverage_hands_over_into_a_later_move(herd):
-    dev_euis = herd.ranch.dev_euis[:1]
-    await herd.farmer.move("C", dev_euis)
+@pytest.mark.parametrize("day", [None, 1])
+async def test_merged_collar_hands_over_into_a_move_that_its_new_herd_already_had(herd, day):
+    await herd.farmer.post("/herds", {"id": "bulls", "dev_euis": herd.ranch.dev_euis[:1]})
+    await herd.farmer.move("C", "bulls")
     herd.move_animals("C", herd.collars[:1])
     await herd.deliver()
     await herd.farmer.move("Far")
-    await herd.farmer.move("B", day=1)
-    await herd.farmer.post("/rejoin", {"dev_euis": dev_euis})
+    await herd.farmer.move("B", day=day)
+    await herd.farmer.post(f"/herds/{HERD_ID}/merge", {"herd_ids": ["bulls"]})
     herd.farmer.set_day(1)
     await herd.deliver()
     assert herd.list_enforced()[0] == "B+C"
