@@ -53,7 +53,7 @@ class GeneratorResult:
 class _Uplink:
     device: Device
     version: int  # The one that it acknowledges.
-    is_durable: bool  # It has a new receipt or an escape.
+    is_escaped: bool
     is_answered: bool = False
     failure_count: int = 0
 
@@ -196,7 +196,7 @@ class Generator:
     def _send_uplink(self, device: Device, scheduled_at: float) -> None:
         device.uplink_scheduled_at, now = scheduled_at, self._publish_time(device)
         payload, version, is_escaped = device.build_report(now, self._stream)
-        on_end = partial(self._record_copy, _Uplink(device, version, is_durable=version > 0 or is_escaped))
+        on_end = partial(self._record_copy, _Uplink(device, version, is_escaped))
         target, bodies = self._server.receive_uplink(device, payload, now)
         for body in bodies:
             self._pool.post(target, body, scheduled_at, on_end)
@@ -232,7 +232,9 @@ class Generator:
 
     def _record_copy(self, uplink: _Uplink, status: int, scheduled_at: float) -> None:
         self._record_webhook(status, scheduled_at)
-        operations: tuple[Operation, ...] = ("uplink", "receipt") if uplink.is_durable else ("uplink",)
+        # A collar repeats its receipt, which is no longer new once any of those uplinks has succeeded.
+        is_new = uplink.is_escaped or uplink.version > uplink.device.acknowledged_version
+        operations: tuple[Operation, ...] = ("uplink", "receipt") if is_new else ("uplink",)
         if status != HTTPStatus.NO_CONTENT:
             uplink.failure_count += 1
             if uplink.failure_count == self._traffic.copy_count:
