@@ -83,7 +83,19 @@ def test_forecast_names_a_late_ranch_and_its_remedies(ranch, page):
     )
     expect(page.locator(".row").first).to_contain_text("4 of 4 collars late")
     expect(page.locator(".row").first).to_contain_text("Plan the moves at least")
+
+    def add_site(route):
+        """No new gateway would help a ranch as small as this one."""
+        forecast = route.fetch().json()
+        forecast["ranches"][0]["gateway"] = {"location": [179.9, -16.8], "herd_id": "cows", "p99_s": 5}
+        route.fulfill(json=forecast)
+
+    page.route("**/forecasts/latest", add_site)
+    expect(page.locator(".section", has_text="Sites for new gateways")).to_contain_text(
+        "-16.80000, 179.90000"
+    )
     check_screen(page, "forecast")
+    page.unroute_all(behavior="wait")
 
 
 def test_administrator_adds_a_destination_and_a_farmer_subscribes(ranch, page, receiver_url):

@@ -89,7 +89,7 @@ function createResult(context, { status, ranches, deadline_s: deadlineS, created
     createNotice(selectTone(count, total), title, formatAge(createdAt, context.store.state.time)),
     createList(ranches.map((ranch) => createRanchRow(context, ranch))),
     siteRows.length > 0 && createSection(translate("Sites for new gateways"), createList(siteRows)),
-    count > 0 &&
+    siteRows.length > 0 &&
       createHint(
         translate(
           "The map marks each site for a new gateway. Survey it first: the forecast knows no terrain.",
