@@ -1,5 +1,6 @@
 """Steps that are not an operation on one ranch's plans: transfers, paddocks and hazards."""
 
+from cuesta.checker.containment.announcements import UNFENCED_CODES
 from cuesta.checker.containment.land import compute_distance_m
 from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import check_change_set, require_equal
@@ -40,8 +41,10 @@ async def transfer_collar(world, step):
             check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
             world.record_change(ranch, model, reply.json)
         world.devices[name].faults.add("unknown_version")  # Its versions are the former ranch's.
-        # The farmer has accepted the removal, and the new ranch does not know the fences that remain.
-        world.devices[name].is_off_plan |= not target_model.get_due_fence(name)
+        # The new ranch does not know the former's fences, so a transfer that warns ends the containment.
+        codes = {warning["code"] for warning in reply.json["warnings"]}
+        if codes & UNFENCED_CODES or not target_model.get_due_fence(name):
+            world.devices[name].is_off_plan = True
 
 
 async def save_paddock(world, step):

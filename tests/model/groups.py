@@ -20,11 +20,17 @@ class GroupLog:
                 "holder of a member index", f"group {membership.group.address:08X}", name, first_name
             )
 
-    def revoke_groups(self, names, now_s):
+    def revoke_groups(self, names):
         """Record that the keys which any of `names` has held may now be in other hands."""
         for (group, _), name in self._member_names.items():
             if name in names:
-                self._revocation_times_s.setdefault(group.address, now_s)
+                self._revocation_times_s.setdefault(group.address, inf)
+
+    def start_revocations(self, now_s):
+        """Call once the node's timers have run, because it retires a group on a timer."""
+        self._revocation_times_s = {
+            address: min(time_s, now_s) for address, time_s in self._revocation_times_s.items()
+        }
 
     def check_frame(self, nonce, now_s):
         if nonce in self._nonces:

@@ -49,6 +49,7 @@ class Radio:
         ]
         await self._advance_time(max([end_s, *window_times_s]), loss_probability)
         self._open_bursts.clear()
+        self.groups.start_revocations(world.now_s)
 
     def build_uplink(self, name):
         world = self._world

@@ -1,6 +1,6 @@
 """The backend follows the model through seeded random sequences. `python -m tests.model` runs more."""
 
-from cuesta.checker.model.operations import ReleaseRanch, SaveEdit, UndoRelease
+from cuesta.checker.model.operations import CancelEdit, ReleaseRanch, SaveEdit, UndoRelease
 from tests.model import steps
 from tests.model.batches import run_seeds
 from tests.model.runner import start_backend
@@ -9,6 +9,15 @@ from tests.model.steps import Converge, Operate
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
+    "road on the way to a cancelled move": [
+        *(FIRST_EDIT, Operate(SaveEdit("move", "cows", shape="D", activate_at_s=9000)), Converge()),
+        *(Operate(CancelEdit("cancel", "move")), steps.SaveHazard("lane"), steps.AdvanceTime(10_000)),
+    ],
+    "road in an open fence whose own handover ended unheard": [
+        *(steps.SaveHazard("road-A"), Operate(SaveEdit("small", "cows", shape="A-redrawn")), Converge()),
+        *(steps.WalkAnimals(("c1",), "A"), FIRST_EDIT, MOVE, steps.ExchangeFrames(("c1",), 2)),
+        *(steps.AdvanceTime(200_000), Converge()),
+    ],
     "duplicate of an old uplink after a restore": [
         *(FIRST_EDIT, Converge(), steps.WriteBackup(), steps.AdvanceTime(600), steps.RestoreBackup()),
         *(steps.ReplayUplink("c0", -1, None), steps.SetCoverage(("c0",)), Converge()),

@@ -4,12 +4,15 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import chain
 
+from cuesta.domain.holdings import Holding, ScheduledFence
+from cuesta.domain.openings import has_walkable_opening
 from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.timelines import digest_fence, get_due_move, list_live_moves
 from cuesta.geometry.hazards import HazardIndex
+from cuesta.geometry.polygons import is_covered
 from cuesta.protocol.fence import Fence
 from cuesta.risk.inputs import Circumstances
-from cuesta.risk.walks import find_open_fence_risks
+from cuesta.risk.walks import find_open_fence_risks, list_hazard_risks
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 
 # A collar in coverage gets a change of its plan well within this time.
@@ -52,14 +55,34 @@ def find_held_hazards(
         )
         for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
             fences = [holding.active, *holding.open_fences]
+            route_risks: list[Risk] = []
             if holding.capabilities is not None:
                 planned = _list_planned_moves(plans, cohort) if holding.scheduled else set()
                 fences += holding.unconfirmed
-                fences += (
-                    fence for time, fence in holding.scheduled if (time, digest_fence(fence)) not in planned
-                )
-            for risk in find_open_fence_risks(hazards, fences, due_fence):
+                dropped_moves = [
+                    move
+                    for move in holding.scheduled
+                    if (move.activate_at, digest_fence(move.fence)) not in planned
+                ]
+                fences += (move.fence for move in dropped_moves)
+                for move in dropped_moves:
+                    route_risks += _find_route_risks(hazards, holding, move)
+            for risk in (*find_open_fence_risks(hazards, fences, due_fence), *dict.fromkeys(route_risks)):
                 yield Finding(risk, herd_id, reference, frozenset(dev_euis))
+
+
+def _find_route_risks(hazards: HazardIndex, holding: Holding, dropped_move: ScheduledFence) -> Iterator[Risk]:
+    """Find the hazards on an unfenced walk into `dropped_move` from a fence that can precede it."""
+    earlier_moves = [move for move in holding.scheduled if move.activate_at < dropped_move.activate_at]
+    origins = [move.fence for move in earlier_moves if move.activate_at == earlier_moves[-1].activate_at]
+    fence = dropped_move.fence
+    for origin in origins or (holding.active, *holding.unconfirmed):
+        if not (origin.rings and fence.rings) or is_covered(origin, fence):
+            continue
+        if not (holding.supports_handover and has_walkable_opening(origin, fence)):
+            yield from list_hazard_risks(
+                "hazard_on_route", "danger", hazards.find_between_fences(origin, fence)
+            )
 
 
 def _collect_held_moves(

@@ -20,6 +20,7 @@ class _Gap:
 
     origin: Geometry
     destination: Geometry
+    hazards: list[Geometry]  # Those that were recorded while the animal was still contained.
     is_announced: bool
 
 
@@ -110,7 +111,9 @@ class ContainmentJudge:
         origin, destination = previous.geometry, observation.geometry
         transitions = animal.announcements.list_transitions(destination)
         codes = {code for transition in transitions for code in transition.codes}
-        animal.gap = _Gap(origin, destination, is_announced=bool(codes & UNFENCED_CODES))
+        animal.gap = _Gap(
+            origin, destination, list(self.hazards.values()), is_announced=bool(codes & UNFENCED_CODES)
+        )
         if animal.gap.is_announced or len(previous.open_geometries) >= _MAX_OPEN_FENCE_COUNT:
             return []
         if all(transition.allows_handover for transition in transitions) and any(
@@ -160,6 +163,7 @@ def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geo
     if gap := animal.gap:
         is_on_route = (
             gap.destination == observation.geometry
+            and hazard in gap.hazards
             and animal.announcements.is_foreseeable(gap.origin, gap.destination)
             and land.is_between(hazard, gap.origin, gap.destination)
         )

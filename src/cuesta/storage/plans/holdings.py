@@ -198,11 +198,13 @@ def _list_alternatives(
 
 
 def _select_alternative(alternatives: Sequence[Holding], position: Point | None) -> Holding:
-    if len(alternatives) > 1 and position and not alternatives[0].active.contains(position):
-        return next(
-            (each for each in alternatives if each.open_fences[0].contains(position)), alternatives[0]
-        )
-    return alternatives[0]
+    """Overlapping fences that contain `position` cannot be told apart, so all of them count as open."""
+    holding = alternatives[0]
+    if len(alternatives) > 1 and position and not holding.active.contains(position):
+        candidates = (each.open_fences[0] for each in reversed(alternatives))
+        if open_fences := tuple(fence for fence in candidates if fence.contains(position)):
+            return holding._replace(open_fences=open_fences)
+    return holding
 
 
 def _decode_capabilities(value: int | None) -> Capabilities | None:
