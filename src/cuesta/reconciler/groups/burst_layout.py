@@ -38,7 +38,10 @@ class BurstLayout:
 
     def build_schedule(self, spreading_factor: int, member_count: int) -> BurstSchedule:
         """Return a schedule that still needs `place_burst`."""
-        members_per_slot = ceil(member_count / self._get_max_slot_count(spreading_factor))
+        # A small group fills its slots like a large one, so that it takes no more of the cycle than it needs.
+        members_per_slot = ceil(
+            self.get_max_member_count(spreading_factor) / self._get_max_slot_count(spreading_factor)
+        )
         burst_ms = ceil(member_count / members_per_slot) * SLOT_DURATIONS_MS[spreading_factor]
         return BurstSchedule(
             seed=0,

@@ -1,7 +1,8 @@
 """Predicts which collars a gateway's group frame reaches, including collars that it did not hear."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
+from statistics import fmean
 
 from cuesta.lorawan.events import PathRank, Reception
 from cuesta.lorawan.regions import REGIONS
@@ -12,12 +13,8 @@ from cuesta.reconciler.settings import DeliverySettings
 
 MIN_COVERED_SUCCESS = 0.5  # A gateway covers a collar if its frames arrive with at least this probability.
 
-# If a gateway heard only others of the group, an uplink is assumed to be this far below its sensitivity.
-_UNHEARD_DEFICIT_DB = 6.0
-_UNHEARD_RECEPTIONS = {
-    spreading_factor: Reception("", rssi_dbm=sensitivity_dbm - _UNHEARD_DEFICIT_DB, snr_db=10.0)
-    for spreading_factor, sensitivity_dbm in GATEWAY_SENSITIVITY_DBM.items()
-}
+_UNHEARD_DEFICIT_DB = 6.0  # A gateway that missed an uplink gets a weaker signal from it than from its peers.
+_STRONG_SNR_DB = 10.0  # With this ratio, the signal equals the RSSI.
 
 
 @lru_cache(maxsize=16)
@@ -42,19 +39,49 @@ def list_gateway_ids(collars: Iterable[CollarState]) -> list[str]:
     )
 
 
-def predict_success(window: Window, collar: CollarState, gateway_id: str) -> float:
-    """Return the probability that the gateway's signal is strong enough at the collar."""
-    for reception in collar.receptions:
-        if reception.gateway_id == gateway_id:
-            return window.predict_success(reception)
-    assumed_reception = _UNHEARD_RECEPTIONS.get(collar.spreading_factor)
-    return window.predict_success(assumed_reception) if assumed_reception else 0.0
+class Coverage:
+    """The links between collars that are close to each other and the gateways that heard any of them."""
 
+    def __init__(self, window: Window, collars: Sequence[CollarState]) -> None:
+        self.gateway_ids = list_gateway_ids(collars)
+        self._window = window
+        self._collars = collars
+        self._unheard_successes: dict[tuple[str, str], float] = {}
 
-def select_best_covered(window: Window, collars: list[CollarState]) -> list[CollarState]:
-    """Return the largest part of `collars` that one gateway covers."""
-    parts = (
-        [collar for collar in collars if predict_success(window, collar, gateway_id) >= MIN_COVERED_SUCCESS]
-        for gateway_id in list_gateway_ids(collars)
-    )
-    return max(parts, key=len, default=[])
+    def predict_success(self, collar: CollarState, gateway_id: str) -> float:
+        """Return the probability that the gateway's signal is strong enough at the collar."""
+        for reception in collar.receptions:
+            if reception.gateway_id == gateway_id:
+                return self._window.predict_success(reception)
+        if not collar.receptions:
+            return 0.0
+        best_gateway_id = collar.receptions[0].gateway_id
+        if (best_gateway_id, gateway_id) not in self._unheard_successes:
+            self._unheard_successes[best_gateway_id, gateway_id] = self._infer_success(
+                best_gateway_id, gateway_id
+            )
+        return self._unheard_successes[best_gateway_id, gateway_id]
+
+    def select_best_covered(self) -> list[CollarState]:
+        """Return the largest part of the collars that one gateway covers."""
+        parts = (
+            [
+                collar
+                for collar in self._collars
+                if self.predict_success(collar, gateway_id) >= MIN_COVERED_SUCCESS
+            ]
+            for gateway_id in self.gateway_ids
+        )
+        return max(parts, key=len, default=[])
+
+    def _infer_success(self, heard_gateway_id: str, gateway_id: str) -> float:
+        """Collisions also hide uplinks from a gateway, so judge by the peers that both gateways heard."""
+        signals_dbm = []
+        for collar in self._collars:
+            signals = {reception.gateway_id: reception.signal_dbm for reception in collar.receptions}
+            if heard_gateway_id in signals and gateway_id in signals:
+                signals_dbm.append(signals[gateway_id])
+        if not signals_dbm:
+            return 0.0
+        signal_dbm = round(fmean(signals_dbm)) - _UNHEARD_DEFICIT_DB
+        return self._window.predict_success(Reception(gateway_id, signal_dbm, _STRONG_SNR_DB))

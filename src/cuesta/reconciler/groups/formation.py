@@ -18,7 +18,7 @@ from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import BurstLayout
-from cuesta.reconciler.groups.coverage import list_gateway_ids, select_best_covered
+from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.roster import GroupState, Roster
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
@@ -48,7 +48,7 @@ class Formation:
             and collar.has_reliable_clock
             and collar.spreading_factor in SLOT_DURATIONS_MS
             and self._layout.get_max_member_count(collar.spreading_factor)
-            and select_best_covered(self._window, [collar])
+            and Coverage(self._window, [collar]).select_best_covered()
         )
 
     def plan_regrouping(self, now: float, random: Random, may_form: bool) -> Regrouping | None:
@@ -111,7 +111,7 @@ class Formation:
     def _fits_radio(self, state: GroupState, collars: list[CollarState]) -> bool:
         # One spreading factor more only overlaps the next slot, which has another channel.
         max_spreading_factor = state.group.schedule.slot_spreading_factor + 1
-        covered = select_best_covered(self._window, collars)
+        covered = Coverage(self._window, collars).select_best_covered()
         fitting_count = sum(collar.spreading_factor <= max_spreading_factor for collar in covered)
         return fitting_count >= _MIN_FITTING_FRACTION * len(collars)
 
@@ -125,22 +125,23 @@ class Formation:
                 ungrouped_by_herd[collar.record.herd_id].append(collar)
         if not ungrouped_by_herd:
             return
-        gateway_ids = {record: set(list_gateway_ids(self._list_collars(record))) for record in kept_records}
+        records = list(kept_records)
+        gateway_ids = self._collect_gateway_ids()
         for herd_collars in ungrouped_by_herd.values():
             for collars in self._partition_herd(herd_collars):
                 record = GroupRecord(
-                    group=self._create_group(collars, gateway_ids, random),
+                    group=self._create_group(collars, records, gateway_ids, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
                     member_key_digest=compute_member_key_digest(collar.record.key for collar in collars),
                     queue_address=self.queue_address,
                     created_at=now,
                 )
-                gateway_ids[record] = set(list_gateway_ids(collars))
+                records.append(record)
                 yield record
 
     def _partition_herd(self, collars: list[CollarState]) -> Iterator[list[CollarState]]:
         """Yield the fewest groups of similar size that each share a gateway. The slowest member is first."""
-        while covered := select_best_covered(self._window, collars):
+        while covered := Coverage(self._window, collars).select_best_covered():
             covered_dev_euis = {collar.record.dev_eui for collar in covered}
             collars = [collar for collar in collars if collar.record.dev_eui not in covered_dev_euis]
             covered.sort(key=lambda collar: -collar.spreading_factor)
@@ -152,23 +153,30 @@ class Formation:
                 yield covered[:member_count]
                 covered = covered[member_count:]
 
+    def _collect_gateway_ids(self) -> dict[str, set[str]]:
+        """Return the gateways that hear each herd, by herd id."""
+        gateway_ids: dict[str, set[str]] = defaultdict(set)
+        for collar in self._roster.collars.values():
+            gateway_ids[collar.record.herd_id].update(reception.gateway_id for reception in collar.receptions)
+        return gateway_ids
+
     def _create_group(
-        self, collars: list[CollarState], gateway_ids: dict[GroupRecord, set[str]], random: Random
+        self,
+        collars: list[CollarState],
+        other_records: list[GroupRecord],
+        gateway_ids: dict[str, set[str]],
+        random: Random,
     ) -> Group:
-        """`gateway_ids` has the gateways of each other group."""
-        own_gateway_ids = list_gateway_ids(collars)
-        neighbours = [record for record, ids in gateway_ids.items() if not ids.isdisjoint(own_gateway_ids)]
-        herd_schedules = [
-            record.group.schedule
-            for record in neighbours
-            if self._roster.collars[record.dev_euis[0]].record.herd_id == collars[0].record.herd_id
-        ]
-        schedule = self._layout.place_burst(
-            self._layout.build_schedule(collars[0].spreading_factor, len(collars)),
-            [record.group.schedule for record in neighbours],
-            herd_schedules,
-            random,
-        )
+        herd_id = collars[0].record.herd_id
+        neighbour_schedules, herd_schedules = [], []
+        for record in other_records:
+            other_herd_id = self._roster.collars[record.dev_euis[0]].record.herd_id
+            if not gateway_ids[herd_id].isdisjoint(gateway_ids[other_herd_id]):
+                neighbour_schedules.append(record.group.schedule)
+            if other_herd_id == herd_id:
+                herd_schedules.append(record.group.schedule)
+        schedule = self._layout.build_schedule(collars[0].spreading_factor, len(collars))
+        schedule = self._layout.place_burst(schedule, neighbour_schedules, herd_schedules, random)
         return Group(
             label=self._choose_label(collars, random),
             address=random.getrandbits(32),

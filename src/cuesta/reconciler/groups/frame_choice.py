@@ -5,10 +5,9 @@ from collections.abc import Hashable, Sequence
 from typing import NamedTuple
 
 from cuesta.protocol.bursts import ROUND_MS
-from cuesta.reconciler.groups.coverage import predict_success
+from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.demand import Need
 from cuesta.reconciler.groups.roster import CYCLE_S
-from cuesta.reconciler.links.windows import Window
 
 TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
 REPEATED_LOSS = 0.4  # The same on a link that has just lost one, because loss comes in bursts.
@@ -29,14 +28,14 @@ def choose_fragment(needs: Sequence[Need]) -> FragmentChoice | None:
     return max(choices, key=lambda choice: sum(map(_get_stake_s, choice.needs)), default=None)
 
 
-def predict_arrival(window: Window, need: Need, gateway_id: str) -> float:
+def predict_arrival(coverage: Coverage, need: Need, gateway_id: str) -> float:
     loss = REPEATED_LOSS if gateway_id in need.transfer.tried_gateway_ids else TYPICAL_LOSS
-    return (1 - loss) * predict_success(window, need.transfer.delivery.collar, gateway_id)
+    return (1 - loss) * coverage.predict_success(need.transfer.delivery.collar, gateway_id)
 
 
-def predict_gain_s(window: Window, needs: Sequence[Need], gateway_id: str) -> float:
+def predict_gain_s(coverage: Coverage, needs: Sequence[Need], gateway_id: str) -> float:
     """Return the waiting time that a frame from this gateway is expected to save, summed over the members."""
-    return sum(_get_stake_s(need) * predict_arrival(window, need, gateway_id) for need in needs)
+    return sum(_get_stake_s(need) * predict_arrival(coverage, need, gateway_id) for need in needs)
 
 
 def _get_stake_s(need: Need) -> float:

@@ -14,7 +14,7 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import Downlink
-from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, list_gateway_ids, predict_success
+from cuesta.reconciler.groups.coverage import MIN_COVERED_SUCCESS, Coverage
 from cuesta.reconciler.groups.demand import GroupDemand, Need
 from cuesta.reconciler.groups.frame_choice import choose_fragment, predict_arrival, predict_gain_s
 from cuesta.reconciler.groups.roster import GroupState, Member, Roster
@@ -116,14 +116,15 @@ class GroupSender:
             and not member.has_heard_group(collar)
         ]
 
-    def _list_gateway_ids(self) -> list[str]:
-        return list_gateway_ids(collar for _, collar in self._roster.iterate_collars(self.state))
+    def _build_coverage(self) -> Coverage:
+        return Coverage(self._window, [collar for _, collar in self._roster.iterate_collars(self.state)])
 
     def _rank_gateways(self, collars: Sequence[CollarState]) -> list[str]:
         """List the gateways that cover most of `collars`, the best first."""
+        coverage = self._build_coverage()
         counts = {
-            gateway_id: sum(predict_success(self._window, collar, gateway_id) for collar in collars)
-            for gateway_id in self._list_gateway_ids()
+            gateway_id: sum(coverage.predict_success(collar, gateway_id) for collar in collars)
+            for gateway_id in coverage.gateway_ids
         }
         return _rank_keys(counts, MIN_COVERED_SUCCESS * len(collars))
 
@@ -184,13 +185,12 @@ class GroupSender:
         member_bitmap = sum(1 << need.member.membership.member_index for need in choice.needs)
         plan = choice.needs[0].plan
         payload = build_group_payload(self.state.group, member_bitmap, plan, choice.fragment_index, NO_HINT)
-        gains_s = {
-            each: predict_gain_s(self._window, choice.needs, each) for each in self._list_gateway_ids()
-        }
+        coverage = self._build_coverage()
+        gains_s = {each: predict_gain_s(coverage, choice.needs, each) for each in coverage.gateway_ids}
         downlink = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)
         if downlink and downlink.gateway_id:
             for need in choice.needs:
-                need.probability *= 1 - predict_arrival(self._window, need, downlink.gateway_id)
+                need.probability *= 1 - predict_arrival(coverage, need, downlink.gateway_id)
                 need.transfer.sent_bitmap |= 1 << choice.fragment_index
                 need.transfer.last_named_round = self._round_index
                 need.transfer.tried_gateway_ids |= {downlink.gateway_id}
