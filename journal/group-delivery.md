@@ -37,8 +37,8 @@ Each row changes one thing. The first rows are from the first working version, a
 | Two members per slot instead of three | | 19.4, 18.5 | | |
 | Data rates mixed in each group instead of sorted | | | 9.1 | Within the noise. Sorting keeps most bursts short. |
 | Receipts only in the collision-free idle burst | | 23.2, 19.3 | | 80% of uplinks are heard instead of 67%, but every receipt waits 4 minutes. |
-| Two acknowledgements | | | 9.7 | Within the noise |
-| **No repeated frame for a member that has been sent everything and was not heard** | | 17.8, 16.9 | 9.6 | 30% fewer frames, so the repeat was removed. |
+| **Two acknowledgements** | | | 9.7 | Within the noise on field. They replace the repeated frame of the next row for groups at SF9 or faster. |
+| **No repeated frame for a member that has been sent everything and was not heard** | | 17.8, 16.9 | 9.6 | 30% fewer frames, so the repeat was removed. Alone, that raised dawn to 8.2, because 1% of receipts are lost. |
 | No check for a neighbouring gateway's frame | | 20.0, 15.8 | | Within the noise. The check is one call, and stays. |
 | No reservation ahead | | | 10.1 | It can matter only beside a unicast backlog. |
 
@@ -65,6 +65,11 @@ under three hours, so they overstate a day's cost.
   an uplink that needs a fragment.
 - **Set-ups at the gateway's full rate** made dawn take 21.9 minutes: test frames found no slot, or the server dropped them.
 - **Set-ups backed off after four attempts.** With losses in bursts of four frames, the slowest collars were those that had never joined. It is now twelve.
+- **A gateway that had not heard a collar's last uplink counted as out of reach.** In storm, collisions hide a third of the uplinks, so a cell of 1,000
+  collars got up to 109 groups instead of about 45. Tiny groups seemed to share no gateway, got the same slots, and collided in every cycle: single collars took
+  two hours. Steering overlapping bursts away from nearby herds was the wrong guess, and changed nothing. Reach is now inferred from the collar's peers. Over
+  eight seeds, the median p99 fell from 17.3 to 14.1, and the slowest collar from 120 to 31.
+- **One forged report could cause a reissue**, through the rule that overtakes a thief's version. That rule now needs five reports in a row.
 
 ## Estimates
 

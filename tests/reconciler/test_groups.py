@@ -9,7 +9,8 @@ from msgspec import structs
 
 from benchmarks.in_process import finish_run
 from cuesta.protocol.bursts import MAX_LISTEN_DELAY_MS
-from cuesta.protocol.fence import Assignment
+from cuesta.protocol.capabilities import GROUP_CAPABILITIES
+from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.reconciler.groups.burst_layout import BurstLayout
 from cuesta.reconciler.settings import DeliverySettings
@@ -18,6 +19,8 @@ from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.run.deployment import describe_network
 from cuesta.simulator.world.edit_plan import plan_edits
 from cuesta.simulator.world.layout import build_layout
+from tests.reconciler.harness import Ranch
+from tests.support.fences import build_payloads
 from tests.support.world import load_small_scenario
 
 COLLAR_COUNT = 40
@@ -164,6 +167,17 @@ def test_penned_member_never_takes_the_fence_of_its_herd():
     herd.run.advance(SETTLED_S + 900)
     assert penned.active.receipt.version == 1
     assert {collar.record.confirmed_version for collar in others} == {2}
+
+
+def test_only_a_collar_that_keeps_reporting_an_unverified_version_counts_as_overtaken():
+    ranch = Ranch()
+    collar = ranch.add_collar(capabilities=GROUP_CAPABILITIES)
+    for payload in build_payloads(Assignment(900, NO_FENCE), dev_eui=collar.dev_eui):
+        collar.receive_downlink(payload, ranch.now)
+    for _ in range(5):
+        assert ranch.reconciler.groups.list_overtaken_collars() == []
+        ranch.handle_event(ranch.build_uplink(collar))
+    assert ranch.reconciler.groups.list_overtaken_collars() == [collar.dev_eui]
 
 
 def test_silent_collar_with_a_pending_fence_does_not_block_the_setups():

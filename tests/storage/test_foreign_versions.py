@@ -16,15 +16,15 @@ from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, FLEET_KEY, HOUR, START, build_contact
 
 
-async def report_version(ranch, version, uplink_count=2, dev_eui=COW_1, **contact_fields):
+async def report_version(ranch, version, uplink_count=2, dev_eui=COW_1, overtaken=(), **contact_fields):
     claim = ReceiptClaim(dev_eui, ReceiptKind.CONFIRMED, version, b"tag!", START, ())
     await record_refused_receipts(ranch.database, [claim])
     contact = build_contact(
         dev_eui, START + 30 * (uplink_count - 1), reported_version=version, **contact_fields
     )
     await write_contacts(ranch.database, [contact])
-    for ranch_id in await list_overtaken_ranches(ranch.database, [ranch.id]):
-        await skip_foreign_versions(ranch.database, ranch_id, START)
+    for ranch_id in await list_overtaken_ranches(ranch.database, [ranch.id], overtaken):
+        await skip_foreign_versions(ranch.database, ranch_id, START, overtaken)
     assert await list_overtaken_ranches(ranch.database, [ranch.id]) == []
 
 
@@ -52,15 +52,18 @@ async def test_implausible_report_changes_nothing(ranch, version, uplink_count, 
     assert (await ranch.save("cows", FENCE_B)).version == 2
 
 
-@pytest.mark.parametrize(("version", "expected"), [(6000, [(6001, FENCE_A)]), (7000, [])])
+@pytest.mark.parametrize(
+    ("version", "overtaken", "expected"),
+    [(6000, [COW_1], [(6001, FENCE_A)]), (6000, [], []), (7000, [COW_1], [])],
+)
 async def test_fence_is_reissued_above_a_version_that_a_stolen_group_key_can_authorize(
-    ranch, version, expected
+    ranch, version, overtaken, expected
 ):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)
     capabilities = GROUP_CAPABILITIES.to_int()
     await write_contacts(ranch.database, [build_contact(COW_1, START - 30, capabilities=capabilities)])
-    await report_version(ranch, version, capabilities=capabilities)
+    await report_version(ranch, version, overtaken=overtaken, capabilities=capabilities)
     assert await ranch.list_pending(COW_1) == expected
 
 

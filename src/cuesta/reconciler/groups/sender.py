@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from cuesta.lorawan.multicast import MIN_LEAD_TIME_S, MulticastFrame
 from cuesta.protocol.bursts import ROUNDS_PER_CYCLE, GroupWindow
-from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, NO_HINT, PORT
+from cuesta.protocol.fragment import MAX_FRAGMENT_BYTES, PORT, PollHint
 from cuesta.protocol.group_fragment import TEST_FRAME_PAYLOAD, build_group_payload
 from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
@@ -44,6 +44,8 @@ class GroupSender:
         self._frames = frames
         self._window = window
         self._schedule = state.group.schedule
+        # A lost receipt costs four minutes. Where slots are scarce, a second one would collide with others.
+        self._hint = PollHint(acknowledgement_count=2 if self._schedule.members_per_slot == 1 else 1)
         self._queue_key = f"group-{state.group.address:08X}"
         self._reservations: dict[int, Downlink] = {}  # Those of first windows, by round index.
         self._needs: list[Need] = []  # Those that the earlier windows of this round have left.
@@ -184,7 +186,9 @@ class GroupSender:
             return None
         member_bitmap = sum(1 << need.member.membership.member_index for need in choice.needs)
         plan = choice.needs[0].plan
-        payload = build_group_payload(self.state.group, member_bitmap, plan, choice.fragment_index, NO_HINT)
+        payload = build_group_payload(
+            self.state.group, member_bitmap, plan, choice.fragment_index, self._hint
+        )
         coverage = self._build_coverage()
         gains_s = {each: predict_gain_s(coverage, choice.needs, each) for each in coverage.gateway_ids}
         downlink = self._send_payload(_rank_keys(gains_s, MIN_GAIN_S), window, sender_index, payload, now)

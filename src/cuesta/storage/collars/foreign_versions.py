@@ -1,8 +1,10 @@
 """Continues a ranch's versions above those that its collars received from another database or a thief.
 
 A collar ignores any version at or below its own. Its report of a foreign version cannot be verified, so it
-counts only if the collar has no receipt here since the latest restore, or if a stolen group key can have
-authorized the version. Some installation must also be able to have issued it. A fence is reissued only if a
+counts only if the collar has no receipt here since the latest restore, or if it keeps reporting a version
+that a stolen group key can have authorized. The owner lists those collars as `overtaken_dev_euis`.
+
+Some installation must also be able to have issued it. A fence is reissued only if a
 farmer has chosen it since that restore, and after a later uplink has repeated the report
 (journal/versions-after-restore.md).
 """
@@ -37,6 +39,7 @@ _LIST_OVERTAKEN_COLLARS = f"""
         least(greatest(reported_version, reported_stored_version, 0), refused_version) AS version,
         (SELECT version_floor, {VERSION_CEILING} AS version_ceiling FROM installation) AS bounds
     WHERE c.ranch_id = ANY ($1) AND {_MAY_BE_FOREIGN} AND version > version_floor
+        AND (NOT {_HAS_OWN_RECEIPT} OR c.dev_eui = ANY ($2))
         AND version <= greatest(version_ceiling, version_floor + {VERSION_BURST})
         AND CASE
             WHEN desired_version <= version_floor THEN version > last_version
@@ -64,7 +67,9 @@ async def record_refused_receipts(
         )
 
 
-async def list_overtaken_ranches(database: Database, ranch_ids: Sequence[str]) -> list[str]:
+async def list_overtaken_ranches(
+    database: Database, ranch_ids: Sequence[str], overtaken_dev_euis: Sequence[str] = ()
+) -> list[str]:
     """Select the ranches for which `skip_foreign_versions` has work, and forget collars with a receipt."""
     async with database.write() as connection:
         if not await connection.fetchval("SELECT EXISTS (SELECT FROM refused_receipts)"):
@@ -80,13 +85,16 @@ async def list_overtaken_ranches(database: Database, ranch_ids: Sequence[str]) -
             SELECT DISTINCT ranch_id FROM ({_LIST_OVERTAKEN_COLLARS}) AS overtaken
             """,
             ranch_ids,
+            overtaken_dev_euis,
         )
     return [row["ranch_id"] for row in rows]
 
 
-async def skip_foreign_versions(database: Database, ranch_id: str, now: float) -> None:
+async def skip_foreign_versions(
+    database: Database, ranch_id: str, now: float, overtaken_dev_euis: Sequence[str] = ()
+) -> None:
     async with write_ranch(database, ranch_id, now, BULK_TIMEOUT_S) as ranch:
-        rows = await ranch.connection.fetch(_LIST_OVERTAKEN_COLLARS, [ranch_id])
+        rows = await ranch.connection.fetch(_LIST_OVERTAKEN_COLLARS, [ranch_id], overtaken_dev_euis)
         if versions := {row["dev_eui"]: row["version"] for row in rows}:
             await ranch.connection.execute(
                 "UPDATE ranches SET last_version = greatest(last_version, $2) WHERE ranch_id = $1",
