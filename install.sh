@@ -1,5 +1,5 @@
 #!/bin/sh
-# Installs or upgrades a production host from this checkout: ./install.sh HOST_DIRECTORY (docs/deployment.md).
+# Installs or upgrades a production host from this checkout: ./install.sh HOST_DIRECTORY (docs/operator/deployment.md).
 set -eu
 umask 022
 checkout=$(dirname "$(realpath "$0")")

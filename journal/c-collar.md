@@ -7,8 +7,8 @@ reference collar, so it shows neither that the specification is sufficient nor t
 
 ## Method
 
-A model that had not read the reference collar, the conformance cases or the decoder wrote `tests/c_collar/` from `docs/protocol.md`,
-`docs/collar-test.md` and the vectors. It wrote all 177 defects, and assigned each a capability set, before the first run.
+A model that had not read the reference collar, the conformance cases or the decoder wrote `tests/c_collar/` from `docs/firmware/protocol.md`,
+`docs/firmware/collar-test.md` and the vectors. It wrote all 177 defects, and assigned each a capability set, before the first run.
 
 ## Gaps in the specification
 

@@ -139,7 +139,7 @@ python benchmarks/webhook_targets.py --ramp 8
 python benchmarks/webhook_targets.py --million 10
 ```
 
-The last three run [`cuesta bench`](../docs/bench.md). Every completed run ended with correct collar states. Ramps have 80,000
+The last three run [`cuesta bench`](../docs/operator/bench.md). Every completed run ended with correct collar states. Ramps have 80,000
 collars per node and phases of 10 s. They alternated with the first version of the benchmark and backend (`fa46fd9`).
 
 | Figure and target | Three runs |

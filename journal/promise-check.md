@@ -30,7 +30,7 @@ machines; and an old disk on the primary's machine, alone and in a cold start.
 | P3 | A version in a read was acknowledged. No version is below one that an earlier read or 2xx webhook established. No flag or new version lacks a cause. A partitioned node answers no API request. |
 | P4 | Within 300 s of the last operation, each collar is synced and enforces the last fence of its plan. |
 | P5 | Five ranches have a queue limit of 6. Each 429 and 503 has `Retry-After`, no late attempt saves a refused request, and no change exists that was not reported as saved. |
-| P6 | Herds, due fences, pending moves, change sets and readiness match a model written from `docs/plans.md`. |
+| P6 | Herds, due fences, pending moves, change sets and readiness match a model written from `docs/reference/plans.md`. |
 | P7 | Two ranches saturate one gateway at SF10 behind ChirpStack, which enforces nothing, with MAC-only downlinks after 3% of unanswered uplinks. At each queued downlink, its sub-band must be within 36 s. They are exempt from P4. |
 | The manual | Every `herd_ready` event is notified. Another service's downlink is sent exactly once. |
 

@@ -1,4 +1,4 @@
-"""The commands of docs/deployment.md."""
+"""The commands of docs/operator/deployment.md."""
 
 import json
 

@@ -1,4 +1,4 @@
-/* A collar written from docs/protocol.md and docs/collar-test.md, independently of the reference collar.
+/* A collar written from docs/firmware/protocol.md and docs/firmware/collar-test.md, independently of the reference collar.
  * Keep it independent: change it only from the specification. */
 #ifndef COLLAR_H
 #define COLLAR_H

@@ -1,4 +1,4 @@
-/* The command line and the line protocol of docs/collar-test.md. */
+/* The command line and the line protocol of docs/firmware/collar-test.md. */
 #include <inttypes.h>
 #include <stdio.h>
 

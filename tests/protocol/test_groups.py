@@ -1,4 +1,4 @@
-"""The rules of docs/protocol-groups.md, on the reference collar."""
+"""The rules of docs/firmware/protocol-groups.md, on the reference collar."""
 
 from itertools import pairwise
 

@@ -201,6 +201,6 @@ def test_unchanged_rules_are_valid():
 def test_each_alert_links_to_its_runbook():
     rules = RULES_PATH.read_text()
     names = re.findall(r"alert: (\w+)", rules)
-    runbooks = (Path(__file__).parents[2] / "docs/runbooks.md").read_text()
+    runbooks = (Path(__file__).parents[2] / "docs/operator/runbooks.md").read_text()
     assert sorted(re.findall(r"^### (\w+)$", runbooks, re.MULTILINE)) == sorted(names)
-    assert re.findall(r"runbook: docs/runbooks.md#(\w+)", rules) == [name.lower() for name in names]
+    assert re.findall(r"runbook: docs/operator/runbooks.md#(\w+)", rules) == [name.lower() for name in names]

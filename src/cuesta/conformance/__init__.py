@@ -1,1 +1,1 @@
-"""Tests any collar implementation against the reference, as docs/collar-test.md describes."""
+"""Tests any collar implementation against the reference, as docs/firmware/collar-test.md describes."""

@@ -1,4 +1,4 @@
-"""The status of a collar, of an assignment and of a herd. docs/versions.md states the rules.
+"""The status of a collar, of an assignment and of a herd. docs/reference/versions.md states the rules.
 
 `versions` is always a collar's schedule: the version that is due, then those of its pending moves.
 """

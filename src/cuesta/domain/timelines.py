@@ -1,4 +1,7 @@
-"""Timelines of moves, and the fence that they make due for a collar. docs/plans.md states the rules."""
+"""Timelines of moves, and the fence that they make due for a collar.
+
+docs/reference/plans.md states the rules.
+"""
 
 import hashlib
 import math

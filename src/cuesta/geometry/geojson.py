@@ -1,4 +1,4 @@
-"""Conversion between GeoJSON geometries and fences. docs/fences.md lists what is accepted."""
+"""Conversion between GeoJSON geometries and fences. docs/reference/fences.md lists what is accepted."""
 
 from typing import Any
 

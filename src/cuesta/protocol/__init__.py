@@ -1,1 +1,1 @@
-"""The collar protocol, as specified in docs/protocol.md. No I/O."""
+"""The collar protocol, as specified in docs/firmware/protocol.md. No I/O."""

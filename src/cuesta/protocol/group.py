@@ -1,4 +1,7 @@
-"""A group of collars, and the set-up message that makes a collar a member. See docs/protocol-groups.md."""
+"""A group of collars, and the set-up message that makes a collar a member.
+
+See docs/firmware/protocol-groups.md.
+"""
 
 from msgspec import Struct, structs
 

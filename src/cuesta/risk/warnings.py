@@ -1,4 +1,7 @@
-"""Warnings: the findings of an assessment, grouped and put into words. docs/warnings.md lists the codes."""
+"""Warnings: the findings of an assessment, grouped and put into words.
+
+docs/reference/warnings.md lists the codes.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence

@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is down. The other nodes, if any, have taken over its ranches."
-          runbook: docs/runbooks.md#cuestanodedown
+          runbook: docs/operator/runbooks.md#cuestanodedown
 
       - alert: CuestaPeerUnreachable
         expr: cuesta_peer_up == 0
@@ -17,7 +17,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach {{ $labels.peer }}. If both run, airtime is wasted."
-          runbook: docs/runbooks.md#cuestapeerunreachable
+          runbook: docs/operator/runbooks.md#cuestapeerunreachable
 
       - alert: CuestaStoreUnavailable
         expr: cuesta_store_available == 0
@@ -25,7 +25,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no database, and refuses edits and acknowledgements."
-          runbook: docs/runbooks.md#cuestastoreunavailable
+          runbook: docs/operator/runbooks.md#cuestastoreunavailable
 
       # Also fires after a cold start, when no node has opened its port.
       - alert: CuestaWritesStopped
@@ -36,7 +36,7 @@ groups:
           summary: >-
             No node can save anything. Start all three machines. If one cannot be started,
             run `cuesta deploy resume` on another.
-          runbook: docs/runbooks.md#cuestawritesstopped
+          runbook: docs/operator/runbooks.md#cuestawritesstopped
 
       - alert: CuestaClockSkew
         expr: cuesta_clock_valid == 0
@@ -44,14 +44,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses requests, because the hosts' clocks disagree. Check NTP."
-          runbook: docs/runbooks.md#cuestaclockskew
+          runbook: docs/operator/runbooks.md#cuestaclockskew
 
       - alert: CuestaStoreDiskFull
         expr: max(cuesta_store_disk_full) == 1
         labels: {severity: critical}
         annotations:
           summary: The database's disk is full, so edits and acknowledgements are refused.
-          runbook: docs/runbooks.md#cuestastorediskfull
+          runbook: docs/operator/runbooks.md#cuestastorediskfull
 
       - alert: CuestaTaskFailing
         expr: rate(cuesta_task_failures_total[2m]) > 0
@@ -59,7 +59,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.task }} keeps failing on {{ $labels.instance }}. The log event task_failed has the cause."
-          runbook: docs/runbooks.md#cuestataskfailing
+          runbook: docs/operator/runbooks.md#cuestataskfailing
 
       - alert: CuestaApiFailing
         expr: sum(rate(cuesta_api_responses_total{status=~"5.."}[2m])) > 0
@@ -67,14 +67,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: API requests keep failing. See the log events request_failed and api_store_unavailable.
-          runbook: docs/runbooks.md#cuestaapifailing
+          runbook: docs/operator/runbooks.md#cuestaapifailing
 
       - alert: CuestaFileDescriptorsLow
         expr: process_open_fds{job="cuesta"} > 0.8 * process_max_fds
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has used 80% of its file descriptors."
-          runbook: docs/runbooks.md#cuestafiledescriptorslow
+          runbook: docs/operator/runbooks.md#cuestafiledescriptorslow
 
       - alert: CuestaStandbyMissing
         expr: max(cuesta_store_streaming_standbys) < 2
@@ -82,7 +82,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Fewer than two database standbys are streaming. One more failure stops writes.
-          runbook: docs/runbooks.md#cuestastandbymissing
+          runbook: docs/operator/runbooks.md#cuestastandbymissing
 
       - alert: CuestaWalArchiveStale
         expr: min(cuesta_backup_age_seconds{kind="wal"}) > 60
@@ -90,7 +90,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: WAL is not reaching the archive. The loss of all disks would lose the edits since then.
-          runbook: docs/runbooks.md#cuestawalarchivestale
+          runbook: docs/operator/runbooks.md#cuestawalarchivestale
 
       - alert: CuestaBackupStale
         expr: min(cuesta_backup_age_seconds{kind="base"}) > 86400
@@ -98,14 +98,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The archive has no recent base backup. See the log of cuesta-maintenance on the primary.
-          runbook: docs/runbooks.md#cuestabackupstale
+          runbook: docs/operator/runbooks.md#cuestabackupstale
 
       - alert: CuestaNoWebhooks
         expr: sum(rate(cuesta_webhooks_total{outcome="handled"}[10m])) == 0 and sum(cuesta_owned_collars) > 0
         labels: {severity: critical}
         annotations:
           summary: No uplink has arrived for 10 minutes. Check the network server and its webhook.
-          runbook: docs/runbooks.md#cuestanowebhooks
+          runbook: docs/operator/runbooks.md#cuestanowebhooks
 
       # A forwarded webhook is counted again by the node that receives it.
       - alert: CuestaWebhooksRefused
@@ -116,7 +116,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 1% of webhooks are refused as {{ $labels.outcome }}."
-          runbook: docs/runbooks.md#cuestawebhooksrefused
+          runbook: docs/operator/runbooks.md#cuestawebhooksrefused
 
       - alert: CuestaEnqueuesFailing
         expr: >
@@ -126,7 +126,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: More than 5% of enqueues fail. The log event queue_update_failed has the cause.
-          runbook: docs/runbooks.md#cuestaenqueuesfailing
+          runbook: docs/operator/runbooks.md#cuestaenqueuesfailing
 
       - alert: CuestaEnqueuesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(cuesta_enqueue_duration_seconds_bucket[5m]))) > 0.1
@@ -134,21 +134,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 1% of enqueues take over 100 ms, and can miss their receive window.
-          runbook: docs/runbooks.md#cuestaenqueuesslow
+          runbook: docs/operator/runbooks.md#cuestaenqueuesslow
 
       - alert: CuestaNodeOverloaded
         expr: avg_over_time(cuesta_overloaded[5m]) > 0.5
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is overloaded, and reports are shed. Add a backend host."
-          runbook: docs/runbooks.md#cuestanodeoverloaded
+          runbook: docs/operator/runbooks.md#cuestanodeoverloaded
 
       - alert: CuestaReceiptsRefused
         expr: sum by (outcome) (increase(cuesta_receipt_claims_total{outcome=~"invalid_tag|unknown_version"}[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Acknowledgements are refused as {{ $labels.outcome }}. See the log event receipt_refused."
-          runbook: docs/runbooks.md#cuestareceiptsrefused
+          runbook: docs/operator/runbooks.md#cuestareceiptsrefused
 
       - alert: CuestaGatewayBacklog
         expr: max by (gateway) (cuesta_gateway_backlog_seconds > 3600 and cuesta_gateway_utilization_ratio > 0.8)
@@ -156,14 +156,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.gateway }} has over an hour of downlinks to send."
-          runbook: docs/runbooks.md#cuestagatewaybacklog
+          runbook: docs/operator/runbooks.md#cuestagatewaybacklog
 
       - alert: CuestaGatewaySilent
         expr: time() - max by (gateway) (cuesta_gateway_last_seen_timestamp_seconds) > 1800 < 86400
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.gateway }} has heard no collar for 30 minutes."
-          runbook: docs/runbooks.md#cuestagatewaysilent
+          runbook: docs/operator/runbooks.md#cuestagatewaysilent
 
       - alert: CuestaGroupFramesRefused
         expr: >
@@ -173,7 +173,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 20% of group frames are refused, so moves take longer.
-          runbook: docs/runbooks.md#cuestagroupframesrefused
+          runbook: docs/operator/runbooks.md#cuestagroupframesrefused
 
   # A ranch that has moved has no sample until its new owner checks it. `last_over_time` bridges that gap.
   - name: cuesta-ranches
@@ -183,7 +183,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.ranch }}: {{ $value }} animals are outside their fence."
-          runbook: docs/runbooks.md#cuestamanyanimalsescaped
+          runbook: docs/operator/runbooks.md#cuestamanyanimalsescaped
 
       - alert: CuestaAnimalsEscaped
         expr: max by (ranch) (last_over_time(cuesta_escaped_animals[3m])) > 0
@@ -191,7 +191,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.ranch }}: animals have been outside their fence for 30 minutes ({{ $value }} now)."
-          runbook: docs/runbooks.md#cuestaanimalsescaped
+          runbook: docs/operator/runbooks.md#cuestaanimalsescaped
 
       - alert: CuestaAnimalsUnfenced
         expr: max by (ranch) (last_over_time(cuesta_unfenced_animals[3m])) > 0
@@ -199,21 +199,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.ranch }}: animals have been unfenced for 30 minutes ({{ $value }} now)."
-          runbook: docs/runbooks.md#cuestaanimalsunfenced
+          runbook: docs/operator/runbooks.md#cuestaanimalsunfenced
 
       - alert: CuestaHerdsDelayed
         expr: max by (ranch) (last_over_time(cuesta_delayed_herds[3m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.ranch }}: the moves of {{ $value }} herds will take over an hour."
-          runbook: docs/runbooks.md#cuestaherdsdelayed
+          runbook: docs/operator/runbooks.md#cuestaherdsdelayed
 
       - alert: CuestaAnimalsOverdue
         expr: max by (ranch) (last_over_time(cuesta_overdue_animals[3m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.ranch }}: {{ $value }} collars have not confirmed their fence within an hour."
-          runbook: docs/runbooks.md#cuestaanimalsoverdue
+          runbook: docs/operator/runbooks.md#cuestaanimalsoverdue
 
       - alert: CuestaNotificationsFailing
         expr: max by (ranch) (last_over_time(cuesta_failing_recipients[3m])) > 0
@@ -221,7 +221,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.ranch }}: {{ $value }} recipients are not receiving alerts."
-          runbook: docs/runbooks.md#cuestanotificationsfailing
+          runbook: docs/operator/runbooks.md#cuestanotificationsfailing
 
       - alert: CuestaNotificationsSuspended
         expr: max by (ranch) (last_over_time(cuesta_suspended_destinations[3m])) > 0
@@ -229,4 +229,4 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.ranch }}: a restore has suspended {{ $value }} notification destinations."
-          runbook: docs/runbooks.md#cuestanotificationssuspended
+          runbook: docs/operator/runbooks.md#cuestanotificationssuspended

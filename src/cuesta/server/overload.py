@@ -1,7 +1,7 @@
 """The overload policy: each limit on queued and concurrent work, and what is refused beyond it.
 
-Other modules count their work and ask here. docs/operations.md states the policy, and journal/ingress.md and
-journal/api-isolation.md have the measurements.
+Other modules count their work and ask here. docs/reference/operations.md states the policy, and
+journal/ingress.md and journal/api-isolation.md have the measurements.
 """
 
 import asyncio

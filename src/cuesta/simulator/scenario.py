@@ -1,6 +1,6 @@
 """The scenario format: its keys, defaults and limits.
 
-Unknown keys are errors. Times are simulated seconds. docs/scenarios.md describes every key.
+Unknown keys are errors. Times are simulated seconds. docs/reference/scenarios.md describes every key.
 """
 
 from typing import Annotated, Literal

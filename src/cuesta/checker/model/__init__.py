@@ -1,1 +1,4 @@
-"""What a farmer expects of each operation. It follows docs/plans.md, and shares no code with the backend."""
+"""What a farmer expects of each operation.
+
+It follows docs/reference/plans.md, and shares no code with the backend.
+"""

@@ -1,1 +1,1 @@
-"""Import of maps and collar lists, and export. docs/files.md describes the formats."""
+"""Import of maps and collar lists, and export. docs/reference/files.md describes the formats."""

@@ -1,7 +1,7 @@
 """Decides what a report may change in a collar's observation.
 
 Uplink order selects only what is shown. A report of an escape is saved whenever it arrives, and the database
-recognises a duplicate. docs/time.md states the rules.
+recognises a duplicate. docs/reference/time.md states the rules.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The structure of report.json. docs/scenarios.md defines every key."""
+"""The structure of report.json. docs/reference/scenarios.md defines every key."""
 
 from typing import Any
 

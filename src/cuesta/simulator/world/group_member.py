@@ -1,4 +1,7 @@
-"""The timing and the multicast session of a collar whose firmware has groups (docs/protocol-groups.md)."""
+"""The timing and the multicast session of a collar whose firmware has groups.
+
+See docs/firmware/protocol-groups.md.
+"""
 
 from functools import lru_cache
 from math import ceil

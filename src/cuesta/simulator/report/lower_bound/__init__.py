@@ -1,1 +1,1 @@
-"""A p99 rollout latency that no scheduler can beat. docs/scenarios.md states the argument."""
+"""A p99 rollout latency that no scheduler can beat. docs/reference/scenarios.md states the argument."""
