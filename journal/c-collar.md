@@ -73,6 +73,39 @@ conformance cases, written independently of the defects, detected all of them.
 That makes 215 defects. The reference collar produced the protocol 2 vectors, and the C collar reproduces their steps. Before the low-power hint, it also
 passed seeds 1 to 12 as a protocol 1 collar and with Cuesta's capabilities.
 
+### Corrections and groups
+
+A third model added both capabilities from the three pages alone, with 115 new defects, before it read the reference collar or the cases.
+The C collar passed at its first run, with all capabilities (`560cff`) and with only these two (`084cc3`). These points needed a guess.
+Each guess was right, and the pages now state it.
+
+| Question | Guess |
+|---|---|
+| Are `phase` and the window parameters in milliseconds in the formulas? | Yes |
+| How do `mod`, `>>` and XOR bind, and how wide is the arithmetic of `jitter`? | As in C; it overflows a signed 32-bit integer |
+| Is the "last fragment" of the state table the latest received, or the one with the last index? | The held one with the last index |
+| Does a group checksum cover member bits above `member_count`? | Yes, as received |
+| Do bursts need the capability of slotted uplinks? | No |
+| Does `max_version` limit unicast fragments? | No |
+| Does a membership change the replies to `interval` and `slot`? | No |
+| Does `burst` list windows that would be skipped, and is a frame that rule 3 ignores `named`? | Yes to both |
+
+With seed 0, 90 defects failed and 25 survived. That is the rate of the earlier sets, although the cases were written with the rules.
+
+| Missing input | Survivors |
+|---|---|
+| A set-up with a valid tag and a wrong length, an empty one with a wrong tag, or one with an unusual header | `treats_short_setup_as_empty`, `accepts_setup_with_trailing_bytes`, `skips_empty_setup_tag_check`, `accepts_setup_of_any_version`, `setup_needs_single_fragment` |
+| A set-up after a failure, or to a collar without groups | `setup_keeps_failure_state`, `accepts_unsupported_setup` |
+| Group fragment headers at their limits | `group_version_wraps`, `group_fragment_is_never_raw`, `rejects_higher_member_bits`, `clears_higher_member_bits`, `skips_group_fragment_index_check` |
+| The latest phase and the longest burst | `rejects_phase_of_2999`, `skips_burst_in_progress` |
+| A membership together with another feature | `ignores_due_notice_in_group_frame`, `max_version_limits_unicast`, `next_uplink_overrides_burst`, `member_reports_no_open_fences` |
+| A correction's margins, to the unit | `correction_margin_too_large`, `correction_margin_applies_to_every_edge`, `correction_zone_margin_off_by_one` |
+| A correction after a run has started or armed a zone | `correction_needs_permitted_position`, `correction_disarms_near_zone`, `correction_loses_zones_of_open_fence`, `correction_ends_runs` |
+
+New cases detect all 25. `accepts_reserved_handover_kind` was deleted, because that value now introduces a set, which makes 329 defects.
+The reference collar produced the group vectors, and the C collar reproduces them. The rules for opening and skipping group windows have
+no planted defects, because the line protocol cannot observe them.
+
 ## Running the defects in the test suite
 
 All times are from a busy machine, so only CPU time is given.

@@ -78,13 +78,13 @@ static Fence read_shape(BitReader *reader, const Body *body, bool is_delta) {
 }
 
 /* Decode a fence body into `body`, and return its expected checksum. */
-static uint32_t read_fence_body(BitReader *reader, Body *body) {
+static uint32_t read_fence_body(BitReader *reader, const Credentials *credentials, Body *body) {
     bool is_delta = read_bits(reader, 1);
     Move move = {.version = ram.transfer.version, .has_time = read_bits(reader, 1)};
     if (move.has_time) move.time = read_bits(reader, 32);
     move.fence = read_shape(reader, body, is_delta);
     body->moves[body->move_count++] = move;
-    return compute_move_tag(DOMAIN_MOVE, &move);
+    return compute_move_tag(credentials, DOMAIN_MOVE, &move);
 }
 
 static const Fence *get_preceding_fence(const Body *body) {
@@ -94,13 +94,27 @@ static const Fence *get_preceding_fence(const Body *body) {
     return &flash.active.fence;
 }
 
+static void read_predecessor_set(BitReader *reader, Move *move) {
+    reject_if(reader, !capabilities.has_corrections && !DEFECT(accepts_set_without_corrections));
+    move->is_correction = read_bits(reader, 1);
+    move->reference_count = read_bits(reader, 4) + 1;
+    reject_if(reader, move->reference_count == MAX_REFERENCES && DEFECT(rejects_16_references));
+    for (int i = 0; i < move->reference_count; i++) {
+        move->references[i] = read_bits(reader, 16);
+        reject_if(reader, i && move->references[i] < move->references[i - 1] && DEFECT(rejects_unsorted_references));
+        for (int j = 0; j < i && DEFECT(rejects_repeated_reference); j++)
+            reject_if(reader, move->references[i] == move->references[j]);
+    }
+}
+
 static void read_entry(BitReader *reader, Body *body, Move move) {
     int handover_kind = read_bits(reader, 2);
-    reject_if(reader, handover_kind == 3 && !DEFECT(accepts_reserved_handover_kind));
-    move.has_handover = handover_kind == 1 || handover_kind == 2;
-    reject_if(reader, move.has_handover && !capabilities.has_handover && !DEFECT(accepts_unsupported_handover));
+    move.has_handover = handover_kind != 0;
+    bool skips_check = handover_kind == 3 ? DEFECT(accepts_set_without_handover) : DEFECT(accepts_unsupported_handover);
+    reject_if(reader, move.has_handover && !capabilities.has_handover && !skips_check);
     if (handover_kind == 1) move.handover = compute_fingerprint(get_preceding_fence(body));
     if (handover_kind == 2) move.handover = read_bits(reader, 32);
+    if (handover_kind == 3) read_predecessor_set(reader, &move);
     int fence_kind = read_bits(reader, 2);
     reject_if(reader, fence_kind == 3 && !DEFECT(accepts_reserved_fence_kind));
     move.fence = fence_kind == 2 ? find_fence(reader, body, read_bits(reader, 16), 0xffff)
@@ -109,7 +123,7 @@ static void read_entry(BitReader *reader, Body *body, Move move) {
 }
 
 /* Decode a move list into `body`, and return its expected checksum. */
-static uint32_t read_move_list(BitReader *reader, Body *body) {
+static uint32_t read_move_list(BitReader *reader, const Credentials *credentials, Body *body) {
     read_bits(reader, 6);
     Move move = {.version = ram.transfer.version, .has_time = read_bits(reader, 1)};
     if (move.has_time) {
@@ -134,10 +148,12 @@ static uint32_t read_move_list(BitReader *reader, Body *body) {
         read_entry(reader, body, move);
     }
 
+    const Credentials *move_credentials = DEFECT(inner_tags_use_collar_key) ? &secure_element.credentials : credentials;
     uint8_t tags[4 * MAX_BODY_MOVES] = {0};
     for (int i = 0; i < body->move_count; i++)
-        store_uint32(tags + 4 * i, compute_move_tag(DOMAIN_MOVE, &body->moves[i]));
-    return compute_tag(DOMAIN_MOVE_LIST, ram.transfer.version, body->has_due_flag, tags, 4 * body->move_count);
+        store_uint32(tags + 4 * i, compute_move_tag(move_credentials, DOMAIN_MOVE, &body->moves[i]));
+    return compute_tag(credentials, DOMAIN_MOVE_LIST, ram.transfer.version, body->has_due_flag, tags,
+                       4 * body->move_count);
 }
 
 /* Decode the body of ram.transfer. Return false if it is malformed or its checksum is wrong. */
@@ -147,12 +163,17 @@ bool decode_body(const uint8_t *bytes, int size, Body *body) {
     body->move_count = body->kept_count = 0;
     body->has_due_flag = false;
     bool is_move_list = capabilities.is_protocol_2 && (bytes[0] >> 2 & 0x1f) == 0x0f;
-    uint32_t expected_checksum = is_move_list ? read_move_list(&reader, body) : read_fence_body(&reader, body);
+    bool has_group_checksum = ram.checksum_members && !(DEFECT(group_fence_body_uses_collar_key) && !is_move_list);
+    Credentials credentials =
+        has_group_checksum ? get_group_credentials(ram.checksum_members) : secure_element.credentials;
+    uint32_t expected_checksum =
+        is_move_list ? read_move_list(&reader, &credentials, body) : read_fence_body(&reader, &credentials, body);
     reject_if(&reader, read_bits(&reader, -reader.offset & 7) && !DEFECT(accepts_nonzero_padding));
     reject_if(&reader, reader.offset != reader.bit_count && !DEFECT(accepts_trailing_bytes));
     if (reader.is_malformed) return false;
 
     if (DEFECT(skips_removal_checksum) && !body->moves[0].fence.ring_count) return true;
+    if (DEFECT(skips_group_checksum) && has_group_checksum) return true;
     if (DEFECT(skips_delta_checksum) && bytes[0] & 0x80) return true;
     if (DEFECT(skips_move_list_checksum) && is_move_list) return true;
     uint32_t difference = expected_checksum ^ load_uint32(bytes + size - 4);

@@ -1,4 +1,4 @@
-/* A collar written from docs/firmware/protocol.md and docs/firmware/collar-test.md, independently of the reference collar.
+/* A collar written from the protocol specification in docs/firmware/, independently of the reference collar.
  * Keep it independent: change it only from the specification. */
 #ifndef COLLAR_H
 #define COLLAR_H
@@ -32,10 +32,17 @@ enum {
     MAX_FRAGMENTS = 8,
     MAX_DOWNLINK_BYTES = 242,
     MAX_UPLINK_BYTES = 51,
+    MAX_GROUP_FRAME_BYTES = 51,
+    MAX_GROUP_WINDOWS = 4,
+    MAX_REFERENCES = 16,
+    KEY_BYTES = 16,
+    SETUP_MARKER = 0x34,
+    PARAMETER_BYTES = 21,
     MAX_BODY_BYTES = 376,
     MAX_BODY_MOVES = MAX_BODY_BYTES * 8 / 11, /* A move occupies at least 11 bits. */
 };
 enum { DOMAIN_MOVE = 1, DOMAIN_ACTIVE, DOMAIN_STORED, DOMAIN_MOVE_LIST, DOMAIN_DUE_NOTICE };
+enum { DOMAIN_SETUP = 6, DOMAIN_MASK, DOMAIN_NETWORK_KEY, DOMAIN_APPLICATION_KEY };
 enum { SECTION_ACTIVE, SECTION_PROGRESS, SECTION_STORED, SECTION_TELEMETRY, SECTION_COUNT };
 typedef enum { NO_FENCE, NOT_ENFORCED, CONTAINED, ESCAPED } Containment;
 
@@ -51,7 +58,7 @@ typedef struct {
 } BitWriter;
 
 typedef struct {
-    bool is_protocol_2, has_handover, has_slots, has_short_reports, has_timed_hints;
+    bool is_protocol_2, has_handover, has_slots, has_short_reports, has_timed_hints, has_corrections, has_groups;
     int library_size, plan_size, max_downlink_bytes;
     uint32_t field;
 } Capabilities;
@@ -68,7 +75,9 @@ typedef struct {
 
 typedef struct {
     uint32_t version, time, handover;
-    bool has_time, has_handover;
+    bool has_time, has_handover, is_correction;
+    int reference_count; /* This is 0 unless the handover is a set. */
+    uint16_t references[MAX_REFERENCES];
     Fence fence;
 } Move;
 
@@ -106,9 +115,31 @@ typedef struct {
 } Telemetry;
 
 typedef struct {
-    uint8_t dev_eui[8], key[16];
+    uint8_t identifier[8]; /* This is the DevEUI, or the address and members of a group checksum. */
+    uint8_t key[KEY_BYTES];
+} Credentials;
+
+typedef struct {
+    Credentials credentials;
     uint32_t highest_version;
 } SecureElement;
+
+typedef struct {
+    uint8_t parameters[PARAMETER_BYTES], key[KEY_BYTES];
+    uint32_t seed, address, max_version, frequency_hz;
+    int label; /* A label of 0 means no membership. */
+    int phase_ms, slot_spreading_factor, members_per_slot, member_count, member_index;
+    int window_offset_ms, window_spacing_ms, window_count, frame_spreading_factor, tolerance_ms;
+} Membership;
+
+typedef struct {
+    int64_t uplink_ms;
+    int channel_number;
+    struct {
+        int64_t time_ms;
+        uint32_t first_counter;
+    } windows[MAX_GROUP_WINDOWS];
+} Burst;
 
 typedef struct {
     Move active, stored[MAX_PLAN_SIZE + 1]; /* The extra element is for plan_size_off_by_one. */
@@ -117,6 +148,7 @@ typedef struct {
     int stored_count, library_count, open_count;
     unsigned armed_zones;
     bool has_entered;
+    Membership membership;
 } Flash;
 
 typedef struct {
@@ -128,6 +160,8 @@ typedef struct {
     uint8_t fragments[MAX_FRAGMENTS][MAX_DOWNLINK_BYTES];
     int fragment_sizes[MAX_FRAGMENTS], failure_state;
     int64_t last_fragment_at;
+    uint32_t checksum_members; /* This is 0 unless the fragment with the last index came in a group frame. */
+    bool has_heard_group;
 
     Run runs[MAX_RINGS]; /* Index 0 ends the handover; index i arms ring i. */
     int fix_error_m;
@@ -160,8 +194,13 @@ uint32_t load_uint32(const uint8_t *bytes);
 void store_uint32(uint8_t *bytes, uint32_t value);
 
 /* tags.c */
-uint32_t compute_tag(int domain, uint32_t version, uint32_t argument, const uint8_t *data, int size);
-uint32_t compute_move_tag(int domain, const Move *move);
+void compute_cmac(const uint8_t *key, const uint8_t *message, int size, uint8_t *cmac);
+void compute_full_tag(const Credentials *credentials, int domain, uint32_t version, uint32_t argument,
+                      const uint8_t *data, int size, uint8_t *cmac);
+uint32_t compute_tag(const Credentials *credentials, int domain, uint32_t version, uint32_t argument,
+                     const uint8_t *data, int size);
+uint32_t compute_move_tag(const Credentials *credentials, int domain, const Move *move);
+uint32_t compute_receipt(int domain, const Move *move);
 
 /* fence.c */
 int32_t reduce_longitude(int64_t longitude);
@@ -176,7 +215,14 @@ bool decode_body(const uint8_t *bytes, int size, Body *body);
 
 /* downlink.c */
 void receive_downlink(const uint8_t *payload, int size);
+bool receive_group_frame(const uint8_t *payload, int size);
 void expire_transfer(void);
+
+/* groups.c */
+bool apply_setup(const uint8_t *data, int size);
+Credentials get_group_credentials(uint32_t members);
+void derive_session_key(uint8_t domain, uint8_t *session_key);
+bool find_next_burst(int64_t earliest_ms, Burst *burst);
 
 /* moves.c */
 void add_to_library(Fence fence);
@@ -192,8 +238,10 @@ BitWriter send_report(int size_limit, const Telemetry *telemetry);
 
 /* timing.c */
 void start_acknowledging(void);
+int compute_regular_interval(void);
 int compute_interval(bool *is_exact);
 bool uses_low_power(Containment containment);
+int get_slot_length(int spreading_factor);
 int64_t compute_slot_start(int spreading_factor, int64_t planned_ms);
 
 #endif

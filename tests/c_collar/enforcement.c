@@ -1,7 +1,15 @@
-/* Containment and handovers. */
+/* Containment, handovers and corrections. */
 #include "collar.h"
 
 enum { PROBE_COUNT = 8, GAP_DISTANCE = 3, MARGIN_DISTANCE = 12 };
+
+static bool is_predecessor(const Fence *fence, const Move *move) {
+    uint32_t fingerprint = compute_fingerprint(fence);
+    if (!move->reference_count) return fingerprint == move->handover;
+    for (int i = 0; i < MIN(move->reference_count, DEFECT(matches_only_15_references) ? 15 : MAX_REFERENCES); i++)
+        if (move->references[i] == (fingerprint & 0xffff)) return true;
+    return DEFECT(set_matches_every_fence);
+}
 
 /* Start a handover from the active fence to the fence of `move`, or clear the enforcement state. */
 void switch_fence(const Move *move) {
@@ -12,11 +20,12 @@ void switch_fence(const Move *move) {
     int open_count = 0;
     for (int i = 0; i <= flash.open_count; i++) {
         if (!i || !DEFECT(handover_matches_only_active_fence))
-            is_listed |= compute_fingerprint(&listed[i].fence) == move->handover;
+            is_listed |= is_predecessor(&listed[i].fence, move);
         if (!are_fences_equal(&listed[i].fence, &move->fence) || DEFECT(new_fence_stays_open))
             listed[open_count++] = listed[i];
     }
     if (DEFECT(keeps_one_open_fence)) open_count = 1;
+    if (DEFECT(correction_closes_at_activation) && move->is_correction) open_count = 1;
     if (DEFECT(truncates_open_fences)) open_count = MIN(open_count, MAX_OPEN_FENCES);
 
     bool starts_handover = move->has_handover && is_listed &&
@@ -116,6 +125,13 @@ static bool update_run(Run *run, bool is_satisfied) {
            (now - run->started_at >= 60 + DEFECT(run_duration_off_by_one) || DEFECT(run_ignores_duration));
 }
 
+/* Return a bitmap of the probes at `distance` from `position` that are inside one of the first `count` open fences. */
+static unsigned find_open_probes(int count, Point position, int distance) {
+    unsigned bitmap = 0;
+    for (int i = 0; i < count; i++) bitmap |= find_probes_inside(&flash.open[i].fence, position, distance);
+    return bitmap;
+}
+
 static void update_handover(Point position) {
     const Fence *active = &flash.active.fence;
     int distance = MARGIN_DISTANCE - DEFECT(margin_off_by_one);
@@ -126,15 +142,55 @@ static void update_handover(Point position) {
         bool is_near = find_probes_inside(&zone, position, distance) && !DEFECT(arms_zone_without_margin);
         if (update_run(&ram.runs[i], !is_near && !is_inside(&zone, position))) flash.armed_zones |= 1u << i;
     }
-    unsigned open_probes = DEFECT(margin_applies_to_every_edge) ? 0xff : 0;
-    for (int i = 0; i < (DEFECT(margin_tests_only_first_open_fence) ? 1 : flash.open_count); i++)
-        open_probes |= find_probes_inside(&flash.open[i].fence, position, distance);
+    int tested_count = DEFECT(margin_tests_only_first_open_fence) ? 1 : flash.open_count;
+    unsigned open_probes = find_open_probes(tested_count, position, distance);
+    if (DEFECT(margin_applies_to_every_edge)) open_probes = 0xff;
     if (DEFECT(handover_ends_without_margin)) open_probes = 0;
     bool has_passed_margin = !(open_probes & ~find_probes_inside(active, position, distance));
     if (update_run(&ram.runs[0], has_passed_margin && is_inside(active, position))) {
         flash.open_count = 0;
         if (!DEFECT(handover_end_keeps_armed_zones)) flash.armed_zones = 0;
     }
+}
+
+/* Return whether a correction may close every open fence but `fence`, for an animal at `position`. */
+static bool can_be_only_open_fence(const Fence *fence, Point position) {
+    if (!is_predecessor(fence, &flash.active) && !DEFECT(correction_skips_predecessor_check)) return false;
+    if (!is_inside(fence, position) && !DEFECT(correction_skips_position_check)) return false;
+    if (DEFECT(correction_needs_permitted_position) && !is_permitted(position)) return false;
+    int distance = MARGIN_DISTANCE - DEFECT(correction_margin_too_small) + DEFECT(correction_margin_too_large);
+    unsigned blocking_probes = find_open_probes(flash.open_count, position, distance);
+    if (DEFECT(correction_margin_applies_to_every_edge)) blocking_probes = 0xff;
+    blocking_probes &= ~find_probes_inside(fence, position, distance);
+    if (!DEFECT(correction_margin_ignores_active_fence))
+        blocking_probes &= ~find_probes_inside(&flash.active.fence, position, distance);
+    return !blocking_probes || DEFECT(correction_ignores_margin);
+}
+
+static void arm_distant_zones(Point position) {
+    int distance = MARGIN_DISTANCE - DEFECT(correction_zone_margin_off_by_one);
+    for (int i = 1; i < flash.active.fence.ring_count; i++) {
+        Fence zone = extract_ring(&flash.active.fence, i);
+        bool is_in_zone = is_inside(&zone, position) && !DEFECT(correction_arms_occupied_zone);
+        if (!is_in_zone && !find_probes_inside(&zone, position, distance)) flash.armed_zones |= 1u << i;
+        else if (DEFECT(correction_disarms_near_zone)) flash.armed_zones &= ~(1u << i);
+        if (DEFECT(correction_arms_only_first_zone)) break;
+    }
+}
+
+static void apply_correction(Point position) {
+    if (!flash.active.is_correction && !(DEFECT(every_set_is_a_correction) && flash.active.reference_count)) return;
+    if (flash.open_count < 2 - DEFECT(corrects_with_one_open_fence) || DEFECT(ignores_correction_flag)) return;
+    int index = -1;
+    for (int i = 0; i < flash.open_count && !(DEFECT(correction_keeps_first_match) && index >= 0); i++)
+        if (can_be_only_open_fence(&flash.open[i].fence, position)) index = i;
+    if (index < 0) return;
+
+    flash.open_count = DEFECT(correction_keeps_older_fences) ? flash.open_count - index : 1;
+    memmove(flash.open, flash.open + index, flash.open_count * sizeof(OpenFence));
+    if (DEFECT(correction_loses_zones_of_open_fence)) flash.open[0].armed_zones = 0;
+    if (!DEFECT(correction_arms_no_zones)) arm_distant_zones(position);
+    if (DEFECT(correction_ends_runs)) memset(ram.runs, 0, sizeof ram.runs);
 }
 
 static Containment find_containment(const Point *position) {
@@ -145,6 +201,7 @@ static Containment find_containment(const Point *position) {
         return NOT_ENFORCED;
     }
     if (flash.open_count) update_handover(*position);
+    apply_correction(*position);
     if (is_contained(*position)) {
         flash.has_entered = true;
         return CONTAINED;

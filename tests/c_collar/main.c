@@ -36,6 +36,8 @@ static Capabilities parse_capabilities(const char *text) {
         .has_slots = field >> 4 & 1,
         .has_short_reports = field >> 3 & 1,
         .has_timed_hints = field >> 2 & 1,
+        .has_corrections = field >> 1 & 1,
+        .has_groups = field & 1,
     };
     if (*end || end != text + 6 || !parsed.library_size || !parsed.plan_size || parsed.max_downlink_bytes < 51 ||
         parsed.max_downlink_bytes > MAX_DOWNLINK_BYTES)
@@ -89,8 +91,8 @@ static void handle_reset(void) {
     clear_ram();
     memset(&flash, 0, sizeof flash);
     secure_element.highest_version = 0;
-    read_hex(secure_element.dev_eui, sizeof secure_element.dev_eui);
-    read_hex(secure_element.key, sizeof secure_element.key);
+    read_hex(secure_element.credentials.identifier, sizeof secure_element.credentials.identifier);
+    read_hex(secure_element.credentials.key, sizeof secure_element.credentials.key);
     if (capabilities.is_protocol_2) printf("%06" PRIx32 "\n", capabilities.field);
     else puts("-");
 }
@@ -151,6 +153,40 @@ static void handle_slot(void) {
     printf("%" PRId64 "\n", compute_slot_start(spreading_factor, read_integer()));
 }
 
+static void handle_group(void) {
+    const Membership *membership = &flash.membership;
+    if (!membership->label) {
+        puts("-");
+        return;
+    }
+    printf("%08" PRIx32, membership->address);
+    for (int domain = DOMAIN_NETWORK_KEY; domain <= DOMAIN_APPLICATION_KEY; domain++) {
+        uint8_t session_key[KEY_BYTES];
+        derive_session_key(domain, session_key);
+        putchar(' ');
+        for (int i = 0; i < KEY_BYTES; i++) printf("%02x", session_key[i]);
+    }
+    printf(" %" PRIu32 " %d %d\n", membership->frequency_hz, membership->frame_spreading_factor,
+           membership->tolerance_ms);
+}
+
+static void handle_burst(void) {
+    Burst burst;
+    if (!find_next_burst(read_integer(), &burst)) {
+        puts("-");
+        return;
+    }
+    printf("%" PRId64 " %d", burst.uplink_ms, burst.channel_number);
+    for (int i = 0; i < flash.membership.window_count; i++)
+        printf(" %" PRId64 " %" PRIu32, burst.windows[i].time_ms, burst.windows[i].first_counter);
+    putchar('\n');
+}
+
+static void handle_frame(void) {
+    uint8_t payload[MAX_LINE_BYTES / 2];
+    puts(receive_group_frame(payload, read_hex(payload, sizeof payload)) ? "named" : "ignored");
+}
+
 static void handle_reboot(void) {
     const Ram previous = ram;
     clear_ram();
@@ -161,6 +197,10 @@ static void handle_reboot(void) {
     if (DEFECT(reboot_keeps_hint)) ram.hint = previous.hint;
     if (DEFECT(reboot_keeps_runs)) memcpy(ram.runs, previous.runs, sizeof ram.runs);
     if (DEFECT(reboot_keeps_last_containment)) ram.last_containment = previous.last_containment;
+    if (DEFECT(reboot_keeps_heard)) ram.has_heard_group = previous.has_heard_group;
+    if (DEFECT(reboot_loses_membership)) flash.membership = (Membership){0};
+    if (DEFECT(reboot_loses_correction_flag)) flash.active.is_correction = false;
+    if (DEFECT(reboot_loses_stored_set)) flash.stored[0].reference_count = 0;
     if (DEFECT(reboot_loses_entered)) flash.has_entered = false;
     if (DEFECT(reboot_loses_stored_moves)) flash.stored_count = 0;
     if (DEFECT(reboot_loses_library)) flash.library_count = 0;
@@ -170,8 +210,10 @@ static void handle_reboot(void) {
 }
 
 static void handle_erase(void) {
+    const Membership previous_membership = flash.membership;
     clear_ram();
     memset(&flash, 0, sizeof flash);
+    if (DEFECT(erase_keeps_membership)) flash.membership = previous_membership;
     if (DEFECT(erase_loses_highest_version)) secure_element.highest_version = 0;
     puts("ok");
 }
@@ -185,6 +227,7 @@ static void run_command(char *line) {
         {"fix", handle_fix},           {"report", handle_report}, {"fence", handle_fence},
         {"interval", handle_interval}, {"slot", handle_slot},     {"reboot", handle_reboot},
         {"erase", handle_erase},       {"error", handle_error},   {"power", handle_power},
+        {"group", handle_group},       {"burst", handle_burst},   {"frame", handle_frame},
     };
     const char *name = strtok(line, " \r\n");
     for (size_t i = 0; name && i < sizeof commands / sizeof *commands; i++)

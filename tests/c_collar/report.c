@@ -18,7 +18,7 @@ static BitWriter encode_section(int section, const Telemetry *telemetry) {
     switch (section) {
     case SECTION_ACTIVE:
         write_version(&writer, flash.active.version);
-        write_bits(&writer, flash.active.version ? compute_move_tag(DOMAIN_ACTIVE, &flash.active) : 0, 32);
+        write_bits(&writer, flash.active.version ? compute_receipt(DOMAIN_ACTIVE, &flash.active) : 0, 32);
         write_bits(&writer, telemetry->containment, 2);
         break;
     case SECTION_PROGRESS:
@@ -28,7 +28,7 @@ static BitWriter encode_section(int section, const Telemetry *telemetry) {
         write_bits(&writer, flash.stored_count > 0, 1);
         if (!flash.stored_count) break;
         write_version(&writer, flash.stored[flash.stored_count - 1].version);
-        write_bits(&writer, compute_move_tag(DOMAIN_STORED, &flash.stored[flash.stored_count - 1]), 32);
+        write_bits(&writer, compute_receipt(DOMAIN_STORED, &flash.stored[flash.stored_count - 1]), 32);
         break;
     case SECTION_TELEMETRY:
         write_bits(&writer, telemetry->position != NULL, 1);
@@ -98,8 +98,26 @@ static BitWriter send_protocol_1_report(int size_limit, const Telemetry *telemet
     return join_sections(sections, presence);
 }
 
-/* Return the valid time bit followed by the 2-bit open fences field. */
-static uint32_t get_status_bits(void) { return ram.has_valid_time << 2 | MIN(flash.open_count, 2); }
+/* Return the fields whose change calls for an announcement, packed into one integer. */
+static uint32_t get_status_bits(void) {
+    int label = DEFECT(label_change_is_not_announced) ? 0 : flash.membership.label;
+    bool has_heard = ram.has_heard_group && !DEFECT(heard_change_is_not_announced);
+    return label << 4 | has_heard << 3 | ram.has_valid_time << 2 | MIN(flash.open_count, 2);
+}
+
+static void write_status(BitWriter *writer, ReportKind kind) {
+    write_bits(writer, ram.has_valid_time, 1);
+    bool omits_group_fields = (DEFECT(short_report_omits_group_fields) && kind == KIND_SHORT) ||
+                              (DEFECT(announcement_omits_group_fields) && kind == KIND_ANNOUNCEMENT) ||
+                              (DEFECT(group_fields_need_valid_time) && !ram.has_valid_time);
+    if (flash.membership.label && !omits_group_fields) {
+        write_bits(writer, 3, 2);
+        write_bits(writer, flash.membership.label, 7);
+        write_bits(writer, ram.has_heard_group, 1);
+    }
+    bool hides_open_fences = DEFECT(member_reports_no_open_fences) && flash.membership.label;
+    write_bits(writer, hides_open_fences ? 0 : MIN(flash.open_count, 2), 2);
+}
 
 /* Return the stored move of the earlier receipt at `index` in the next report. */
 static const Move *get_earlier_move(int index) {
@@ -114,11 +132,11 @@ static void write_stored_moves(BitWriter *writer, ReportKind kind, int receipt_c
     const Move *newest = &flash.stored[flash.stored_count - 1];
     write_small_version(writer, newest->version);
     if (kind == KIND_SHORT) return;
-    write_bits(writer, compute_move_tag(DOMAIN_STORED, newest), 32);
+    write_bits(writer, compute_receipt(DOMAIN_STORED, newest), 32);
     write_bits(writer, receipt_count, 3);
     for (int i = 0; i < receipt_count; i++) {
         write_small_version(writer, get_earlier_move(i)->version);
-        write_bits(writer, compute_move_tag(DOMAIN_STORED, get_earlier_move(i)), 32);
+        write_bits(writer, compute_receipt(DOMAIN_STORED, get_earlier_move(i)), 32);
     }
 }
 
@@ -146,13 +164,13 @@ static void write_position(BitWriter *writer, ReportKind kind, const Telemetry *
 static BitWriter encode_protocol_2_report(ReportKind kind, int receipt_count, const Telemetry *telemetry) {
     BitWriter writer = {0};
     write_bits(&writer, 0, 4);
-    write_bits(&writer, get_status_bits(), 3);
+    write_status(&writer, kind);
     write_bits(&writer, kind, 2);
     if (kind != KIND_ANNOUNCEMENT) {
         write_bits(&writer, telemetry->containment, 2);
         write_small_version(&writer, flash.active.version);
         if (flash.active.version && kind != KIND_SHORT)
-            write_bits(&writer, compute_move_tag(DOMAIN_ACTIVE, &flash.active), 32);
+            write_bits(&writer, compute_receipt(DOMAIN_ACTIVE, &flash.active), 32);
         write_progress(&writer);
         write_stored_moves(&writer, kind, receipt_count);
         write_position(&writer, kind, telemetry);
@@ -202,6 +220,7 @@ static BitWriter dispatch_report(int size_limit, const Telemetry *telemetry) {
     if (capabilities.is_protocol_2) {
         BitWriter trial = encode_protocol_2_report(DEFECT(size_check_uses_selected_kind) ? select_kind() : KIND_FULL,
                                                    0, telemetry);
+        if (DEFECT(size_check_omits_group_fields) && flash.membership.label) trial.bit_count -= 10;
         if (get_byte_count(&trial) <= size_limit) return send_protocol_2_report(select_kind(), size_limit, telemetry);
         if (is_announcement_due()) return send_protocol_2_report(KIND_ANNOUNCEMENT, size_limit, telemetry);
     }

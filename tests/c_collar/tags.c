@@ -18,10 +18,10 @@ static void build_sbox(void) {
     sbox[0] = 0x63;
 }
 
-static void encrypt_block(uint8_t *block) {
+static void encrypt_block(const uint8_t *cipher_key, uint8_t *block) {
     if (!sbox[0]) build_sbox();
     uint8_t key[BLOCK_BYTES], shifted[BLOCK_BYTES], round_constant = 1;
-    memcpy(key, secure_element.key, BLOCK_BYTES);
+    memcpy(key, cipher_key, BLOCK_BYTES);
     for (int i = 0; i < BLOCK_BYTES; i++) block[i] ^= key[i];
     for (int round = 1; round <= 10; round++) {
         for (int i = 0; i < 4; i++) key[i] ^= sbox[key[12 + (i + 1) % 4]];
@@ -44,34 +44,67 @@ static void double_subkey(uint8_t *subkey) {
         subkey[i] = subkey[i] << 1 ^ (i + 1 < BLOCK_BYTES ? subkey[i + 1] >> 7 : reduction);
 }
 
-uint32_t compute_tag(int domain, uint32_t version, uint32_t argument, const uint8_t *data, int size) {
-    uint8_t header[HEADER_BYTES] = {domain}, state[BLOCK_BYTES] = {0}, subkey[BLOCK_BYTES] = {0};
-    memcpy(header + 1, secure_element.dev_eui, 8);
-    store_uint32(header + 9, version);
-    store_uint32(header + 13, argument);
-    int total_size = HEADER_BYTES + size;
-    for (int i = 0; i < total_size; i++) {
-        if (i && i % BLOCK_BYTES == 0) encrypt_block(state);
-        state[i % BLOCK_BYTES] ^= i < HEADER_BYTES ? header[i] : data[i - HEADER_BYTES];
+void compute_cmac(const uint8_t *key, const uint8_t *message, int size, uint8_t *cmac) {
+    uint8_t subkey[BLOCK_BYTES] = {0};
+    memset(cmac, 0, BLOCK_BYTES);
+    for (int i = 0; i < size; i++) {
+        if (i && i % BLOCK_BYTES == 0) encrypt_block(key, cmac);
+        cmac[i % BLOCK_BYTES] ^= message[i];
     }
-    encrypt_block(subkey);
+    encrypt_block(key, subkey);
     double_subkey(subkey);
-    int remainder = total_size % BLOCK_BYTES;
-    if (remainder) state[remainder] ^= 0x80;
+    int remainder = size % BLOCK_BYTES;
+    if (remainder) cmac[remainder] ^= 0x80;
     if (remainder || DEFECT(cmac_uses_wrong_subkey_for_full_block)) double_subkey(subkey);
-    for (int i = 0; i < BLOCK_BYTES; i++) state[i] ^= subkey[i];
-    encrypt_block(state);
-    return load_uint32(state);
+    for (int i = 0; i < BLOCK_BYTES; i++) cmac[i] ^= subkey[i];
+    encrypt_block(key, cmac);
 }
 
-uint32_t compute_move_tag(int domain, const Move *move) {
-    uint8_t data[MAX_CANONICAL_BYTES + 5];
-    int size = encode_canonical(&move->fence, data);
-    if (move->has_handover && !(DEFECT(receipt_omits_handover) && domain != DOMAIN_MOVE)) {
-        data[size] = 0;
-        store_uint32(data + size + 1, move->handover);
-        size += 5;
+void compute_full_tag(const Credentials *credentials, int domain, uint32_t version, uint32_t argument,
+                      const uint8_t *data, int size, uint8_t *cmac) {
+    uint8_t message[HEADER_BYTES + 4 * MAX_BODY_MOVES]; /* The checksum of a move list has the longest data. */
+    message[0] = domain;
+    memcpy(message + 1, credentials->identifier, sizeof credentials->identifier);
+    store_uint32(message + 9, version);
+    store_uint32(message + 13, argument);
+    if (size) memcpy(message + HEADER_BYTES, data, size);
+    compute_cmac(credentials->key, message, HEADER_BYTES + size, cmac);
+}
+
+uint32_t compute_tag(const Credentials *credentials, int domain, uint32_t version, uint32_t argument,
+                     const uint8_t *data, int size) {
+    uint8_t cmac[BLOCK_BYTES];
+    compute_full_tag(credentials, domain, version, argument, data, size, cmac);
+    return load_uint32(cmac);
+}
+
+/* Write the bytes that the handover of `move` adds to the data of its tags, and return their count. */
+static int encode_handover(const Move *move, bool is_receipt, uint8_t *bytes) {
+    if (!move->has_handover || (DEFECT(receipt_omits_handover) && is_receipt)) return 0;
+    if (!move->reference_count) {
+        bytes[0] = 0;
+        store_uint32(bytes + 1, move->handover);
+        return 5;
     }
-    if (DEFECT(stored_receipt_uses_active_domain) && domain == DOMAIN_STORED) domain = DOMAIN_ACTIVE;
-    return compute_tag(domain, move->version, move->time, data, size);
+    int size = 0;
+    bytes[size++] = move->is_correction && !(DEFECT(receipt_omits_correction_flag) && is_receipt) ? 2 : 1;
+    for (int i = 0; i < (DEFECT(receipt_covers_only_first_reference) && is_receipt ? 1 : move->reference_count); i++) {
+        bytes[size++] = move->references[i] >> 8;
+        bytes[size++] = move->references[i];
+    }
+    return size;
+}
+
+uint32_t compute_move_tag(const Credentials *credentials, int domain, const Move *move) {
+    uint8_t data[MAX_CANONICAL_BYTES + 1 + 2 * MAX_REFERENCES];
+    int size = encode_canonical(&move->fence, data);
+    size += encode_handover(move, domain != DOMAIN_MOVE, data + size);
+    return compute_tag(credentials, domain, move->version, move->time, data, size);
+}
+
+uint32_t compute_receipt(int domain, const Move *move) {
+    Credentials credentials = secure_element.credentials;
+    if (DEFECT(receipt_uses_group_key) && ram.checksum_members)
+        credentials = get_group_credentials(ram.checksum_members);
+    return compute_move_tag(&credentials, DEFECT(stored_receipt_uses_active_domain) ? DOMAIN_ACTIVE : domain, move);
 }

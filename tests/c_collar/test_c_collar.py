@@ -11,29 +11,32 @@ from pathlib import Path
 import pytest
 
 from cuesta.conformance.runner import run_cases
-from tests.support.vectors import VECTORS_BY_PROTOCOL, assert_collar_follows_vectors
+from tests.support.vectors import (
+    CORRECTION_VECTORS,
+    VECTORS_BY_PROTOCOL,
+    assert_collar_follows_group_vectors,
+    assert_collar_follows_vectors,
+)
 
 SOURCE_DIRECTORY = Path(__file__).parent
 SEED = 0
 TIMEOUT_S = 30
 
-# Values of the collar's CAPABILITIES argument.
+# These are values of the collar's CAPABILITIES argument. "protocol_1" and "cuesta" are the firmware of
+# releases 0.1.0 and 0.2.0, and "newest" adds corrections and groups.
 PROFILES = {
     "protocol_1": "protocol-1",
     "cuesta": "560cfc",
     "minimal": "084cc0",
-    "maximal": "fffcbc",
+    "maximal": "fffcbf",
+    "newest": "560cff",
+    "corrections_and_groups": "084cc3",
     "handover_and_timed_hints": "084ce4",
     "slots_and_short_reports": "084cd8",
 }
 PROFILE_BY_DEFECT = dict(
     re.findall(r"(?m)^DEFINE_DEFECT\((\w+), (\w+)\)", (SOURCE_DIRECTORY / "defects.def").read_text())
 )
-
-
-def run_collar(command, lines):
-    stdin_text = "".join(f"{line}\n" for line in lines)
-    return subprocess.check_output(command, input=stdin_text, text=True, timeout=TIMEOUT_S).splitlines()
 
 
 @pytest.fixture(scope="module")
@@ -88,16 +91,28 @@ def test_collar_passes_every_case(get_results, find_mismatch, profile):
     assert find_mismatch(profile) is None
 
 
-@pytest.mark.parametrize(("protocol", "profile"), [(1, "protocol_1"), (2, "cuesta")])
-def test_collar_reproduces_the_vectors(executable, protocol, profile):
-    command = [executable, PROFILES[profile]]
+@contextlib.contextmanager
+def start_collar(executable, capabilities):
+    """Yield a function that sends a command to a new collar process and returns its reply."""
+    command = [executable, capabilities]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
 
         def execute_command(line):
             print(line, file=process.stdin, flush=True)
             return process.stdout.readline().strip()
 
-        assert_collar_follows_vectors(VECTORS_BY_PROTOCOL[protocol], execute_command)
+        yield execute_command
+
+
+@pytest.mark.parametrize("vectors", [*VECTORS_BY_PROTOCOL.values(), CORRECTION_VECTORS])
+def test_collar_reproduces_the_vectors(executable, vectors):
+    with start_collar(executable, vectors.get("capabilities", PROFILES["protocol_1"])) as execute_command:
+        assert_collar_follows_vectors(vectors, execute_command)
+
+
+def test_collar_reproduces_the_group_vectors(executable):
+    with start_collar(executable, PROFILES["newest"]) as execute_command:
+        assert_collar_follows_group_vectors(execute_command)
 
 
 @pytest.mark.parametrize("defect", PROFILE_BY_DEFECT)

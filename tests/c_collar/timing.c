@@ -9,15 +9,17 @@ void start_acknowledging(void) {
     ram.tag_counter = 12 - DEFECT(tag_counter_off_by_one);
 }
 
-int compute_interval(bool *is_exact) {
+/* Return the interval in seconds that applies apart from the hint's next uplink. */
+int compute_regular_interval(void) {
     static const int hint_intervals_s[] = {30, 60, 120, 300};
-    int interval_s = hint_intervals_s[ram.hint.interval_code];
+    if (!ram.fragment_bitmap && !ram.acknowledgement_counter) return MAX_INTERVAL_S;
+    return hint_intervals_s[ram.hint.interval_code];
+}
+
+int compute_interval(bool *is_exact) {
     *is_exact = ram.hint.next_uplink_s && (!ram.reports_since_hint || DEFECT(repeats_next_uplink));
     if (*is_exact && DEFECT(next_uplink_is_not_capped)) return ram.hint.next_uplink_s;
-
-    if (*is_exact) interval_s = ram.hint.next_uplink_s;
-    else if (!ram.fragment_bitmap && !ram.acknowledgement_counter) interval_s = MAX_INTERVAL_S;
-    return MIN(interval_s, MAX_INTERVAL_S);
+    return *is_exact ? MIN(ram.hint.next_uplink_s, MAX_INTERVAL_S) : compute_regular_interval();
 }
 
 bool uses_low_power(Containment containment) {
@@ -30,11 +32,15 @@ bool uses_low_power(Containment containment) {
     return containment != ESCAPED || DEFECT(low_power_after_escape);
 }
 
-int64_t compute_slot_start(int spreading_factor, int64_t planned_ms) {
+int get_slot_length(int spreading_factor) {
     static const int slot_lengths_ms[] = {100, 160, 260, 460, 880, 1740};
+    return slot_lengths_ms[spreading_factor - 7];
+}
+
+int64_t compute_slot_start(int spreading_factor, int64_t planned_ms) {
     if (!capabilities.has_slots && !DEFECT(uses_unsupported_slots)) return planned_ms;
     if (!ram.has_valid_time && !DEFECT(uses_slots_without_valid_time)) return planned_ms;
-    int length_ms = slot_lengths_ms[spreading_factor - 7];
+    int length_ms = get_slot_length(spreading_factor);
     if (DEFECT(wrong_slot_length_at_sf11) && spreading_factor == 11) length_ms = 860;
     int phase_ms = (DEFECT(slot_phase_in_32_bits) ? (uint32_t)planned_ms : planned_ms) % length_ms;
     if (DEFECT(slot_rounds_down)) return planned_ms - phase_ms;

@@ -6,7 +6,12 @@ from cuesta.protocol import tags
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.report import decode_report, encode_report
-from tests.support.vectors import CORRECTION_VECTORS, VECTORS_BY_PROTOCOL, assert_collar_follows_vectors
+from tests.support.vectors import (
+    CORRECTION_VECTORS,
+    VECTORS_BY_PROTOCOL,
+    assert_collar_follows_group_vectors,
+    assert_collar_follows_vectors,
+)
 
 
 def test_key_derivation_matches_the_vectors():
@@ -23,6 +28,11 @@ def test_collar_follows_the_vectors(protocol, capabilities):
 def test_collar_with_corrections_follows_the_vectors():
     shell = CollarShell(structs.replace(REFERENCE_CAPABILITIES, corrections=True))
     assert_collar_follows_vectors(CORRECTION_VECTORS, shell.execute_command)
+
+
+def test_collar_with_groups_follows_the_vectors():
+    shell = CollarShell(structs.replace(REFERENCE_CAPABILITIES, corrections=True, groups=True))
+    assert_collar_follows_group_vectors(shell.execute_command)
 
 
 @pytest.mark.parametrize("protocol", VECTORS_BY_PROTOCOL)

@@ -2,15 +2,18 @@
 
 from msgspec import structs
 
-from cuesta.conformance.script import CENTER, Script
+from cuesta.conformance.script import CENTER, Script, create_rectangle
 from cuesta.protocol.bursts import CYCLE_MS, BurstSchedule
-from cuesta.protocol.fence import MAX_VERSION
+from cuesta.protocol.fence import MAX_VERSION, Fence
 from cuesta.protocol.fragment import (
     HINT_INTERVALS_S,
     NO_HINT,
+    SHORT_HEADER_BYTES,
     Fragment,
     PollHint,
+    Transfer,
     TransferPlan,
+    encode_fragment,
     plan_due_notice,
     plan_move_list,
     plan_transfer,
@@ -26,7 +29,7 @@ from cuesta.protocol.group_fragment import (
 )
 from cuesta.protocol.move_list import MoveList
 from cuesta.protocol.slots import SLOT_DURATIONS_MS
-from cuesta.protocol.tags import KEY_BYTES
+from cuesta.protocol.tags import KEY_BYTES, TAG_BYTES, compute_group_setup_checksum
 
 
 def check_group_setup(script: Script) -> None:
@@ -58,9 +61,36 @@ def check_invalid_group_setups(script: Script) -> None:
     valid_payload = build_setup_payload(script.key, script.dev_eui, other)
     payloads += [valid_payload[:-1], valid_payload + b"\0", valid_payload[:4] + b"\x35" + valid_payload[5:]]
     payloads.append(build_setup_payload(membership.group.key, script.dev_eui, other))
+    payloads.append(build_setup_payload(membership.group.key, script.dev_eui, None))
+    prefix = valid_payload[: SHORT_HEADER_BYTES + 1]
+    valid_content = valid_payload[len(prefix) : -TAG_BYTES]
+    for content in (valid_content[:-1], valid_content + b"\0"):
+        payloads.append(prefix + content + compute_group_setup_checksum(script.key, script.dev_eui, content))
     for payload in payloads:
         script.send_payloads([payload])
         _check_group_state(script)
+
+
+def check_unsupported_setup(script: Script) -> None:
+    """Without the groups capability, a set-up is an ordinary fragment of version 0."""
+    script.send_payloads([build_setup_payload(script.key, script.dev_eui, _draw_membership(script))])
+
+
+def check_setup_header(script: Script) -> None:
+    """A set-up needs version 0, and the other fields of its header do not matter."""
+    for version in (0, 1):
+        data = build_setup_payload(script.key, script.dev_eui, _draw_membership(script))[SHORT_HEADER_BYTES:]
+        transfer = Transfer(version, is_raw=True, fragment_count=5)
+        script.send_payloads([encode_fragment(Fragment(transfer, 3, PollHint(60, 4), data))])
+        _check_group_state(script)
+
+
+def check_setup_after_failure(script: Script) -> None:
+    """Only a set-up that changes the membership clears the failure state."""
+    membership = _draw_membership(script)
+    for next_membership in (None, membership, membership, None):
+        script.send_plan(plan_due_notice(1))  # The collar does not hold version 1, so this body is malformed.
+        _send_setup(script, next_membership)
 
 
 def check_setup_during_transfer(script: Script) -> None:
@@ -93,6 +123,38 @@ def check_bursts(script: Script) -> None:
     _check_group_state(script)
 
 
+def check_longest_burst(script: Script) -> None:
+    """A member's uplink belongs to its round even if the next round has started by then."""
+    group = _draw_membership(script, member_count=32).group
+    schedule = structs.replace(
+        group.schedule, phase_ms=CYCLE_MS - TIME_UNIT_MS, slot_spreading_factor=12, members_per_slot=1
+    )
+    _send_setup(script, Membership(structs.replace(group, schedule=schedule), member_index=31))
+    for delay_ms in range(0, CYCLE_MS, 10_000):
+        script.run_command(f"burst {1000 * script.now + delay_ms}")
+
+
+def check_bursts_with_timed_hint(script: Script) -> None:
+    """A member that reports in bursts ignores the next uplink of a timed hint."""
+    membership = _draw_membership(script)
+    _send_setup(script, membership)
+    for payload in script.list_payloads(plan_due_notice(0), PollHint(60, 2, next_uplink_s=200)) * 4:
+        script.advance_time(70)
+        script.run_command(f"downlink {payload.hex()}")
+        _check_group_state(script)
+
+
+def check_group_report_during_handover(script: Script) -> None:
+    """The open fences field follows the group fields."""
+    _send_setup(script, _draw_membership(script))
+    previous = None
+    for east in (100, 200, 300):
+        fence = Fence((create_rectangle(-100, -100, east, 100),))
+        script.send_moves(script.create_move(fence, previous=previous))
+        script.check_state()
+        previous = fence
+
+
 def check_group_reports(script: Script) -> None:
     """Reports carry the label and the heard flag, which any frame sets and a reboot clears."""
     script.send_fence(script.draw_fence())
@@ -111,8 +173,8 @@ def check_group_fragments(script: Script) -> None:
     for member_count in (1, 8, 9, 16, 17, 24, 25, 32):
         membership = _draw_membership(script, member_count)
         _send_setup(script, membership)
-        for _ in range(4):
-            plan = _plan_fence(script, membership)
+        for is_raw in (False, False, False, True):
+            plan = _plan_fence(script, membership, is_raw)
             indices = list(range(plan.transfer.fragment_count)) * 2
             script.random.shuffle(indices)
             for index in indices:
@@ -129,8 +191,12 @@ def check_group_move_lists(script: Script) -> None:
     fence = script.draw_fence(3, radius=20)
     moves = script.create_move(fence, 600), script.create_move(fence, 1200)
     plan = plan_move_list(MoveList(moves), max_payload_bytes=get_max_unicast_bytes(membership.group))
-    _send_group_fragment(script, membership, plan, 0, PollHint(300, 8))
+    for index in range(plan.transfer.fragment_count):
+        _send_group_fragment(script, membership, plan, index, PollHint(300, 8))
     _send_group_fragment(script, membership, plan_due_notice(moves[0].version), 0)
+    notice = plan_due_notice(moves[0].version)
+    fragment = Fragment(notice.transfer, 0, NO_HINT, notice.build_data(script.key, script.dev_eui, 0))
+    _send_frame(script, encode_group_fragment(membership.group, 1 << membership.member_index, fragment))
     script.check_reports(5)
 
 
@@ -191,6 +257,26 @@ def check_group_limits(script: Script) -> None:
             )
 
 
+def check_group_fragment_header(script: Script) -> None:
+    """A negative version or an index beyond the count is malformed. Higher member bits are not checked."""
+    membership = _draw_membership(script, member_count=20)
+    _send_setup(script, membership)
+    member_bitmap = (1 << 24) - 1
+    for version, index in ((-1, 0), (1, 2)):
+        fragment = Fragment(Transfer(version, is_raw=False, fragment_count=2), index, NO_HINT, bytes(8))
+        _send_frame(script, encode_group_fragment(membership.group, member_bitmap, fragment))
+    plan = plan_transfer(script.create_move(script.draw_fence(4)))
+    _send_frame(script, build_group_payload(membership.group, member_bitmap, plan, 0, NO_HINT))
+
+
+def check_unicast_above_max_version(script: Script) -> None:
+    """The group's max_version does not limit unicast fragments."""
+    membership = _draw_membership(script)
+    _send_setup(script, membership)
+    script.version = membership.group.max_version
+    script.send_fence(script.draw_fence())
+
+
 def _draw_membership(script: Script, member_count: int = 20) -> Membership:
     random = script.random
     schedule = BurstSchedule(
@@ -216,9 +302,9 @@ def _draw_membership(script: Script, member_count: int = 20) -> Membership:
     return Membership(group, random.randrange(member_count))
 
 
-def _plan_fence(script: Script, membership: Membership) -> TransferPlan:
+def _plan_fence(script: Script, membership: Membership, is_raw: bool = False) -> TransferPlan:
     move = script.create_move(script.draw_fence())
-    return plan_transfer(move, max_payload_bytes=get_max_unicast_bytes(membership.group))
+    return plan_transfer(move, is_raw=is_raw, max_payload_bytes=get_max_unicast_bytes(membership.group))
 
 
 def _check_group_state(script: Script) -> None:
@@ -248,12 +334,19 @@ def _send_group_fragment(
 CASES = [
     check_group_setup,
     check_invalid_group_setups,
+    check_setup_header,
+    check_setup_after_failure,
     check_setup_during_transfer,
     check_bursts,
+    check_longest_burst,
+    check_bursts_with_timed_hint,
+    check_group_report_during_handover,
     check_group_reports,
     check_group_fragments,
     check_group_move_lists,
     check_frames_for_other_members,
     check_group_checksums,
     check_group_limits,
+    check_group_fragment_header,
+    check_unicast_above_max_version,
 ]

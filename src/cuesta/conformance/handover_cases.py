@@ -242,10 +242,30 @@ def check_correction_routes(script: Script) -> None:
 def check_correction_zones(script: Script) -> None:
     """When a correction closes a fence, its own zones are armed at once if the animal is clear of them."""
     zones = create_rectangle(110, -80, 130, -60), create_rectangle(110, -40, 130, -20)
-    for northing in (-70, -30):
+    for northing, waiting_fix_count in product((-70, -30, -9, -8), (0, 3)):
         _start_handover(script)
         _send_correction(script, Fence((create_rectangle(100, -100, 400, 0), *zones)), _FIRST)
+        # Fixes within the margin of the second paddock close no fence, but their runs arm the zones.
+        _check_walk(script, [190] * waiting_fix_count, northing=60)
         script.check_fixes(add_points(CENTER, (120, each)) for each in (northing, -70, -30))
+
+
+def check_correction_margin(script: Script) -> None:
+    """A correction's margin is measured only from land that closes, and closing a fence ends no run."""
+    for easting, northing in ((184, 60), (185, 60), (5, 60), (300, -60)):
+        _start_handover(script)
+        _send_correction(script, _REDRAWN, _FIRST, _SECOND)
+        _check_walk(script, [easting] * 4, northing=northing)
+
+
+def check_correction_with_armed_zones(script: Script) -> None:
+    """An armed zone of an open fence does not delay a correction, and stays armed if that fence is kept."""
+    replaced = Fence((create_rectangle(100, -100, 400, 100), create_rectangle(110, -20, 150, 20)))
+    for predecessor, eastings in ((_FIRST, [145]), (replaced, [300, 111])):
+        _start_handover(script, new=replaced)
+        _check_walk(script, [50] * 3)
+        _send_correction(script, Fence((create_rectangle(112, -10, 140, 10),)), predecessor)
+        _check_walk(script, eastings)
 
 
 CASES = [
@@ -261,4 +281,6 @@ CASES = [
     check_corrections,
     check_correction_routes,
     check_correction_zones,
+    check_correction_margin,
+    check_correction_with_armed_zones,
 ]

@@ -32,8 +32,10 @@ async def run_cases(command: Sequence[str], seed: int, timeout_s: float) -> Asyn
         if capabilities
         else []
     )
-    if capabilities and capabilities.groups:
-        protocol_2_cases += group_cases.CASES
+    if capabilities:
+        protocol_2_cases += (
+            group_cases.CASES if capabilities.groups else [group_cases.check_unsupported_setup]
+        )
     for case in [*fence_cases.CASES, *limit_cases.CASES, *protocol_2_cases, check_random_traffic]:
         name = case.__name__.removeprefix("check_")
         case(script := Script(capabilities, Random(f"{name} {seed}")))
