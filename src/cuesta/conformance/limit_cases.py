@@ -94,7 +94,7 @@ def check_move_list_limits(script: Script) -> None:
     """A move list fails if it has a reserved value, or if a version or a time overflows."""
     fence = script.draw_fence(3)
     plan = plan_move_list(MoveList((script.create_move(fence),)))
-    for end_bit_offset in (9, 11):  # Of the first entry's handover and fence fields.
+    for end_bit_offset in (9, 11):  # The first entry's handover and fence fields end at these offsets.
         encoded = int.from_bytes(plan.encoded) | 3 << 8 * len(plan.encoded) - end_bit_offset
         script.send_plan(plan._replace(encoded=encoded.to_bytes(len(plan.encoded))))
     first, wrapped = script.create_move(fence, 100), script.create_move(fence, -100)

@@ -21,8 +21,9 @@ class ImplementationError(Exception):
 class CaseResult(NamedTuple):
     name: str
     rule: str
-    exchanges: list[tuple[str, str]]  # Commands and expected replies, up to the first that failed.
-    actual_reply: str | None  # None if the case passed.
+    # These are the commands and expected replies, up to the first that failed.
+    exchanges: list[tuple[str, str]]
+    actual_reply: str | None  # This is None if the case passed.
 
 
 async def run_cases(command: Sequence[str], seed: int, timeout_s: float) -> AsyncIterator[CaseResult]:

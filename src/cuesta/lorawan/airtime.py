@@ -4,7 +4,7 @@ from functools import lru_cache
 from math import ceil
 from typing import NamedTuple
 
-# MHDR 1, DevAddr 4, FCtrl 1, FCnt 2, FPort 1 and MIC 4.
+# The overhead is 1 byte of MHDR, 4 of DevAddr, 1 of FCtrl, 2 of FCnt, 1 of FPort and 4 of MIC.
 MAC_OVERHEAD_BYTES = 13
 # The modem requires low data rate optimization from this symbol duration on.
 LOW_DATA_RATE_SYMBOL_S = 0.016

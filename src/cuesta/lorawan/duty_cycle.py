@@ -92,7 +92,8 @@ class TransmitBudget:
         self._account_type = _OffTimeAccount if model == "off_time" else _SlidingHourAccount
         self._max_per_minute = max_per_minute
         self._accounts: dict[SubBand, _SlidingHourAccount] = {}
-        self._minute_expiry_times_s: list[float] = []  # Of the latest `max_per_minute` frames, sorted.
+        # These are the sorted expiry times of the latest `max_per_minute` frames.
+        self._minute_expiry_times_s: list[float] = []
 
     def can_transmit(self, start_s: float, airtime_s: float, frequency_hz: int, ceiling: float = 1.0) -> bool:
         return self.get_earliest_start(start_s, airtime_s, frequency_hz, ceiling) == start_s

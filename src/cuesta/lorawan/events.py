@@ -8,14 +8,14 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-Location = tuple[float, float]  # Longitude and latitude in degrees.
+Location = tuple[float, float]  # A location is a longitude and a latitude in degrees.
 
 
 class PathRank(IntEnum):
     """The Things Stack tries the downlink paths of a higher rank first, whatever their signal."""
 
-    NEVER = 0  # A receive-only gateway.
-    FORWARDED = 1  # Through Packet Broker or a relay.
+    NEVER = 0  # The gateway can only receive.
+    FORWARDED = 1  # The path leads through Packet Broker or a relay.
     PREFER_OTHER = 2
     NORMAL = 3
 
@@ -34,9 +34,10 @@ class Reception(Struct, gc=False):
     rssi_dbm: float
     snr_db: float
     rank: PathRank = PathRank.NORMAL
-    location: Location | None = None  # Of the gateway.
+    location: Location | None = None  # This is the location of the gateway.
     has_gps_time: bool = False  # The gateway can then transmit at an absolute time, to within 1 ms.
-    signal_dbm: float = 0.0  # Derived. RSSI measures signal plus noise; this omits the noise, to within 1 dB.
+    # This value is derived. RSSI measures signal plus noise, and this omits the noise to within 1 dB.
+    signal_dbm: float = 0.0
 
     def __post_init__(self) -> None:
         self.rssi_dbm, self.snr_db, self.signal_dbm = _get_levels(self.rssi_dbm, self.snr_db)
@@ -44,7 +45,7 @@ class Reception(Struct, gc=False):
 
 class Uplink(Struct, frozen=True, gc=False, tag=True):
     dev_eui: str
-    queue_address: str  # Identifies the device to the queue API. Only the adapter interprets it.
+    queue_address: str  # This identifies the device to the queue API. Only the adapter interprets it.
     received_at: float
     frame_counter: int
     port: int
@@ -61,7 +62,8 @@ class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, kw_only=True):
 
     port: int | None = None
     has_foreign_id: bool = False
-    downlink_id: int | None = None  # That of the backend's QueueUpdate, where the server returns it.
+    # This is the id of the backend's QueueUpdate, where the server returns it.
+    downlink_id: int | None = None
 
     def is_own(self, own_port: int) -> bool:
         """Return False if the event is known to concern another service's item."""

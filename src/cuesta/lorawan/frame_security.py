@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.cmac import CMAC
 BLOCK_BYTES = 16
 MIC_BYTES = 4
 COUNTER_MODULUS = 1 << 16  # A frame carries only the low 16 bits of its counter.
-DATA_HEADER = struct.Struct("<BIBH")  # MHDR, DevAddr, FCtrl and FCnt.
+DATA_HEADER = struct.Struct("<BIBH")  # The fields are MHDR, DevAddr, FCtrl and FCnt.
 
 _CIPHER_BLOCK, _MIC_BLOCK = 0x01, 0x49
 

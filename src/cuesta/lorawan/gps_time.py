@@ -1,7 +1,7 @@
 """Converts between Unix time and GPS time, in which gateways schedule transmissions."""
 
-_GPS_EPOCH_UNIX_S = 315_964_800  # 6 January 1980.
-_LEAP_SECOND_COUNT = 18  # Those since the GPS epoch. The last was at the end of 2016.
+_GPS_EPOCH_UNIX_S = 315_964_800  # This is 6 January 1980.
+_LEAP_SECOND_COUNT = 18  # This counts the leap seconds since the GPS epoch. The last was at the end of 2016.
 
 
 def convert_unix_to_gps_s(unix_time_s: float) -> float:

@@ -14,9 +14,10 @@ from cuesta.lorawan.airtime import DataRate
 RegionName = Literal["EU868", "US915", "AU915"]
 
 RX2_OFFSET_S = 1.0  # RX2 opens this long after RX1.
-JOIN_ACCEPT_DELAY_S = 5.0  # The RX1 delay of a join accept, in every region.
+JOIN_ACCEPT_DELAY_S = 5.0  # This is the RX1 delay of a join accept, in every region.
 UPLINK_CHANNEL_SPACING_HZ = 200_000
-MIN_PAYLOAD_LIMIT_BYTES = 11  # Of any data rate in any region: SF10 under the dwell time limit.
+# This is the lowest limit of any data rate in any region, that of SF10 under the dwell time limit.
+MIN_PAYLOAD_LIMIT_BYTES = 11
 
 
 class SubBand(NamedTuple):
@@ -36,11 +37,11 @@ class Channel(NamedTuple):
 class Region(Struct, frozen=True):
     name: RegionName
     uplink_frequencies_hz: tuple[int, ...]  # A network with N channels uses the first N.
-    rx1_frequencies_hz: tuple[int, ...]  # Empty if RX1 uses the uplink's channel.
+    rx1_frequencies_hz: tuple[int, ...]  # This is empty if RX1 uses the uplink's channel.
     rx2_frequency_hz: int
     downlink_bandwidth_hz: int
-    uplink_data_rates: tuple[DataRate, ...]  # By data rate index.
-    uplink_payload_limits: dict[DataRate, int]  # Only the data rates that the dwell time permits.
+    uplink_data_rates: tuple[DataRate, ...]  # The position in this tuple is the data rate index.
+    uplink_payload_limits: dict[DataRate, int]  # This has only the data rates that the dwell time permits.
     downlink_payload_limits: dict[DataRate, int]
     uplink_dwell_time_s: float | None
     device_eirp_dbm: float
@@ -120,7 +121,7 @@ US915 = Region(
     uplink_payload_limits=_DWELL_LIMITS,
     downlink_payload_limits=_WIDEBAND_LIMITS,
     uplink_dwell_time_s=0.4,
-    device_eirp_dbm=20.0,  # Typical of battery-powered devices; the legal limit is 30 dBm.
+    device_eirp_dbm=20.0,  # This is typical of battery-powered devices. The legal limit is 30 dBm.
     sub_bands=(SubBand(902_000_000, 928_000_000, 1.0, 21.0),),
 )
 

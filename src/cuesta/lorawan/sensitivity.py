@@ -7,7 +7,7 @@ from cuesta.lorawan.airtime import DataRate
 
 REFERENCE_BANDWIDTH_HZ = 125_000
 
-# By spreading factor, at REFERENCE_BANDWIDTH_HZ.
+# The key is the spreading factor, and the values apply at REFERENCE_BANDWIDTH_HZ.
 GATEWAY_SENSITIVITY_DBM = {7: -130.0, 8: -132.5, 9: -135.0, 10: -137.5, 11: -140.0, 12: -142.5}
 DEVICE_SENSITIVITY_DBM = {7: -124.0, 8: -127.0, 9: -130.0, 10: -133.0, 11: -135.0, 12: -137.0}
 REQUIRED_SNR_DB = {5: -2.5, 6: -5.0, 7: -7.5, 8: -10.0, 9: -12.5, 10: -15.0, 11: -17.5, 12: -20.0}

@@ -12,8 +12,9 @@ class ServerProfile(NamedTuple):
     # It selects the receive window by its own schedule, among those that fit the item and are still open.
     # Otherwise the item must fit the first window, and the gateway tries the windows in turn.
     selects_window: bool
-    enforces_duty_cycle: bool  # By default.
-    can_delete_items: bool  # Without touching the items of other services.
+    enforces_duty_cycle: bool  # This describes the server's default configuration.
+    # This is true if the server can delete an item without affecting the items of other services.
+    can_delete_items: bool
     can_expire_items: bool
     has_downlink_counters: bool  # An application can read them, and so count frames that no event reports.
 

@@ -30,8 +30,8 @@ class LoggedDownlink(Struct):
     timestamp: float
     gateway_id: str
     channel: Channel
-    payload_bytes: int  # MAC commands included.
-    uplink_counter: int = -1  # The frame counter of the uplink that it answered.
+    payload_bytes: int  # The size includes MAC commands.
+    uplink_counter: int = -1  # This is the frame counter of the uplink that the downlink answered.
     counter: int = -1
     port: int = 0
 
@@ -50,8 +50,8 @@ class GatewayHour(Struct, frozen=True):
     ends_at: float
     uplink_count: int
     downlink_count: int
-    counts_by_frequency: dict[int, int]  # Of downlinks, like the next.
-    counts_by_data_rate: dict[int, int]  # By the region's index.
+    counts_by_frequency: dict[int, int]  # This counts downlinks by frequency.
+    counts_by_data_rate: dict[int, int]  # This counts downlinks by the region's data rate index.
 
     def compute_max_airtime_s(self, region: Region, sub_band: SubBand) -> float:
         """Assume that the downlinks in `sub_band` were the slowest of all, and as long as possible."""

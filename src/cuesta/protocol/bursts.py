@@ -12,7 +12,8 @@ ROUNDS_PER_CYCLE = 10
 CYCLE_MS = ROUND_MS * ROUNDS_PER_CYCLE
 MAX_JITTER_MS = 12_000  # With the longest slot, this keeps consecutive bursts 27 to 33 s apart.
 MIN_REPORT_GAP_MS = 27_000
-MAX_LISTEN_DELAY_MS = 16_000  # The longest delay from the end of an uplink to a Class A receive window.
+# This is the longest delay from the end of an uplink to a Class A receive window.
+MAX_LISTEN_DELAY_MS = 16_000
 SENDER_COUNT = 16  # Each window has this many frame counters, so that two senders never share one.
 
 _MAX_WINDOW_COUNT = 4
@@ -20,7 +21,7 @@ _FIRST_COUNTED_ROUND = 58_000_000  # This round was in 2025. Frame counters fit 
 
 
 class GroupWindow(Struct, frozen=True, gc=False):
-    start_ms: int  # The nominal start of a frame's preamble.
+    start_ms: int  # This is the nominal start of a frame's preamble.
     frame_counters: range  # A frame with any other LoRaWAN frame counter is a replay.
 
 
@@ -37,7 +38,7 @@ class BurstSchedule(Struct, frozen=True, gc=False):
     phase_ms: int
     slot_spreading_factor: int
     members_per_slot: int
-    window_offset_ms: int  # From the start of the burst to the first group window.
+    window_offset_ms: int  # This is the time from the start of the burst to the first group window.
     window_spacing_ms: int
     window_count: int
 

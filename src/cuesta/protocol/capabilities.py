@@ -9,13 +9,13 @@ from cuesta.protocol.bits import DecodeError
 CAPABILITY_BITS = 24
 GROUPS_BIT = 1
 MIN_LIBRARY_SIZE = 8  # The field counts in multiples of this.
-MIN_DOWNLINK_BYTES = 51  # Fits every downlink data rate of EU868, US915 and AU915.
+MIN_DOWNLINK_BYTES = 51  # This size fits every downlink data rate of EU868, US915 and AU915.
 MAX_DOWNLINK_BYTES = 242
 
 
 class Capabilities(Struct, frozen=True, gc=False):
-    library_size: int = MIN_LIBRARY_SIZE  # In fences.
-    plan_size: int = 1  # In stored moves.
+    library_size: int = MIN_LIBRARY_SIZE  # The size is a number of fences.
+    plan_size: int = 1  # The size is a number of stored moves.
     max_downlink_bytes: int = MIN_DOWNLINK_BYTES
     handover: bool = False
     slotted_uplinks: bool = False
@@ -26,7 +26,7 @@ class Capabilities(Struct, frozen=True, gc=False):
 
     @property
     def known_fence_count(self) -> int:
-        """The fences that the backend relies on. Unacknowledged ones may have evicted the others."""
+        """Return how many fences the backend relies on. Unacknowledged ones may have evicted the others."""
         return max(self.library_size // 2, self.library_size - MIN_LIBRARY_SIZE)
 
     def to_int(self) -> int:
@@ -67,9 +67,9 @@ class Capabilities(Struct, frozen=True, gc=False):
 
 
 NO_CAPABILITIES = Capabilities()
-# Cuesta's strict Class A firmware, which fits in 32 KiB of flash.
+# This describes Cuesta's strict Class A firmware, which fits in 32 KiB of flash.
 REFERENCE_CAPABILITIES = Capabilities(
     library_size=80, plan_size=24, handover=True, slotted_uplinks=True, short_reports=True, timed_hints=True
 )
-# Cuesta's newest firmware, which adds corrections and group delivery.
+# This describes Cuesta's newest firmware, which adds corrections and group delivery.
 GROUP_CAPABILITIES = structs.replace(REFERENCE_CAPABILITIES, corrections=True, groups=True)

@@ -60,7 +60,8 @@ from cuesta.protocol.tags import (
     compute_receipt_tag,
 )
 
-# Ends fast polling when the backend is gone, and clears a partial transfer with a corrupt version.
+# This timeout ends fast polling when the backend is gone, and clears a partial transfer with a corrupt
+# version.
 TRANSFER_TIMEOUT_S = 12 * 3600
 
 
@@ -72,7 +73,7 @@ class Collar:
         self.dev_eui = dev_eui
         self.is_protocol_2 = capabilities is not None
         self.capabilities = capabilities or NO_CAPABILITIES
-        self.clock_offset_s: float | None = 0.0  # None while the collar has no valid time.
+        self.clock_offset_s: float | None = 0.0  # This is None while the collar has no valid time.
         # These two are in the secure element, and survive the loss of fence storage.
         self._key = key
         self._highest_active_version = 0
@@ -83,7 +84,7 @@ class Collar:
         """Lose all state in RAM."""
         self._set_progress(NO_TRANSFER)
         self._transfer_deadline = 0.0
-        # The key and identity that verify the checksum. They depend on how the last fragment arrived.
+        # This key and identity verify the checksum. They depend on how the last fragment arrived.
         self._checksum_signer = self._key, self.dev_eui
         self._has_heard_group = False
         self._take_hint(NO_HINT)
@@ -207,7 +208,7 @@ class Collar:
 
     @property
     def is_next_report_timed(self) -> bool:
-        """Whether `get_report_interval` is exact, so that no jitter may be applied."""
+        """Return whether `get_report_interval` is exact, so that no jitter may be applied."""
         return self._hint.next_uplink_s is not None and not self._reports_since_hint
 
     def get_report_interval(self, idle_interval_s: float, transfer_interval_s: float) -> float:

@@ -98,7 +98,7 @@ def encode_shape(fence: Fence, is_raw: bool, base: Fence | None) -> BitWriter:
 
 
 def read_shape(reader: BitReader, is_raw: bool, library: Iterable[Fence] | None) -> Fence:
-    """With a `library`, read a delta."""
+    """Read a shape, which is a delta if `library` is given."""
     ring_count = reader.read(_RING_COUNT_BITS)
     ring_sizes = [reader.read(_CORNER_INDEX_BITS) + MIN_RING_CORNERS for _ in range(ring_count)]
     corner_count = sum(ring_sizes)

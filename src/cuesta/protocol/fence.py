@@ -14,7 +14,7 @@ MAX_VERSION = 2**28 - 1
 MAX_PREDECESSOR_COUNT = 16
 REFERENCE_BITS = 16
 
-Point = tuple[int, int]  # Longitude and latitude in grid units.
+Point = tuple[int, int]  # A point is a longitude and a latitude in grid units.
 Ring = tuple[Point, ...]
 
 _POINT = struct.Struct(">ii")
@@ -78,7 +78,7 @@ class Fence:
 
     @cached_property
     def fingerprint(self) -> int:
-        """Names a delta's base. A collision is harmless, because the checksum then fails."""
+        """Return the CRC-32 that names a delta's base. A collision is harmless: the checksum then fails."""
         return zlib.crc32(self.to_bytes())
 
     @cached_property
@@ -104,7 +104,7 @@ class Fence:
 
     @cached_property
     def _edges(self) -> list[tuple[int, int, int, int]]:
-        """Edges as (x0, y0, x1, y1) with y0 <= y1, relative to the first corner."""
+        """Return the edges as (x0, y0, x1, y1) with y0 <= y1, relative to the first corner."""
         edges = []
         for ring in self.rings:
             offsets = [subtract_points(corner, self.rings[0][0]) for corner in ring]
@@ -131,20 +131,20 @@ NO_FENCE = Fence(())
 class Assignment:
     version: int
     fence: Fence
-    activate_at: int | None = None  # Unix seconds; None activates on arrival.
+    activate_at: int | None = None  # The time is in Unix seconds. With None, the move activates on arrival.
     # These two affect scheduling only, and are not transmitted.
     urgent: bool = False
-    assigned_at: float = 0.0  # On the backend's clock.
+    assigned_at: float = 0.0  # This time is on the backend's clock.
     # A handover keeps the collar's fences open until the animal has entered `fence`, if one of them is a
     # predecessor. A move names either one predecessor or a set of them, never both. Tags cover these fields.
     previous_fingerprint: int | None = None
     # The set needs the `corrections` capability. Only the reference of each fingerprint is transmitted.
     predecessor_set: tuple[int, ...] = ()
-    is_correction: bool = False  # Only with a set.
+    is_correction: bool = False  # This can be true only if the move has a `predecessor_set`.
 
     @property
     def predecessors(self) -> tuple[int, ...]:
-        """The fingerprints that the move names, in either form. Empty if it has no handover."""
+        """Return the fingerprints that the move names in either form, or none if it has no handover."""
         return self.predecessor_set if self.previous_fingerprint is None else (self.previous_fingerprint,)
 
     def has_predecessor(self, fence: Fence) -> bool:

@@ -14,20 +14,22 @@ _UNASSIGNED = Assignment(0, NO_FENCE)
 class Flash:
     active: Assignment = _UNASSIGNED
     has_entered: bool = False  # The collar is enforcing `enforced_fences`.
-    stored_moves: tuple[Assignment, ...] = ()  # In activation order.
-    library: tuple[Fence, ...] = ()  # Most recently accepted first.
-    open_fences: tuple[OpenFence, ...] = ()  # Newest first. Empty except during a handover.
-    armed_zones: frozenset[int] = frozenset()  # Of the active fence, during a handover.
+    stored_moves: tuple[Assignment, ...] = ()  # The moves are in activation order.
+    library: tuple[Fence, ...] = ()  # The most recently accepted fence is first.
+    # The newest fence is first. The tuple is empty except during a handover.
+    open_fences: tuple[OpenFence, ...] = ()
+    # These are the armed zones of the active fence during a handover.
+    armed_zones: frozenset[int] = frozenset()
     membership: Membership | None = None
 
     @property
     def stored(self) -> Assignment | None:
-        """The newest stored move."""
+        """Return the newest stored move."""
         return self.stored_moves[-1] if self.stored_moves else None
 
     @property
     def enforced_fences(self) -> tuple[OpenFence, ...]:
-        """The active fence and then the open ones."""
+        """Return the active fence and then the open ones."""
         return OpenFence(self.active.fence, self.armed_zones), *self.open_fences
 
     def add_to_library(self, moves: Sequence[Assignment], library_size: int) -> "Flash":

@@ -21,14 +21,14 @@ from cuesta.protocol.tags import (
     compute_move_list_checksum,
 )
 
-PORT = 10  # The LoRaWAN FPort, in both directions.
-MAX_FRAGMENT_BYTES = MIN_DOWNLINK_BYTES  # What every collar accepts.
+PORT = 10  # Both uplinks and downlinks use this LoRaWAN FPort.
+MAX_FRAGMENT_BYTES = MIN_DOWNLINK_BYTES  # Every collar accepts this size.
 SHORT_HEADER_BYTES = 4  # A long version takes one byte more.
 TIMED_HINT_BYTES = 2
 HINT_INTERVALS_S = (None, 60, 120, 300)
 HINT_ACKNOWLEDGEMENT_COUNTS = (1, 2, 4, 8)
 POWER_REDUCTION_DB = 10
-LOW_POWER_REPORT_COUNT = 12  # Counted from the hint, with the acknowledgements.
+LOW_POWER_REPORT_COUNT = 12  # The count starts at the hint, and includes the acknowledgements.
 
 _INDEX_BITS = 3
 _HINT_FIELD_BITS = 2
@@ -47,9 +47,11 @@ class PollHint(NamedTuple):
     """When the collar reports after this fragment."""
 
     interval_s: int | None = None  # None selects the collar's own transfer interval.
-    acknowledgement_count: int = 1  # Reports at that interval once the transfer is complete.
+    # The collar sends this many reports at `interval_s` once the transfer is complete.
+    acknowledgement_count: int = 1
     # These two need the `timed_hints` capability, and TIMED_HINT_BYTES more in the fragment.
-    next_uplink_s: int | None = None  # The exact first interval, from the start of the answered uplink.
+    # This is the exact first interval, from the start of the answered uplink.
+    next_uplink_s: int | None = None
     lowers_power: bool = False  # The reports after the acknowledgements use POWER_REDUCTION_DB less power.
 
 
@@ -67,11 +69,11 @@ class Fragment(NamedTuple):
 class TransferPlan(NamedTuple):
     """An encoded body. It lacks only the checksum, which differs for each collar."""
 
-    compute_checksum: Callable[[bytes, str], bytes]  # From a key and a DevEUI.
+    compute_checksum: Callable[[bytes, str], bytes]  # The function takes a key and a DevEUI.
     transfer: Transfer
     encoded: bytes
-    data_bytes: int  # Of the body in each fragment; the last one may have fewer.
-    payload_bytes: int  # The same with the header.
+    data_bytes: int  # Each fragment has this many bytes of the body. The last one may have fewer.
+    payload_bytes: int  # This is `data_bytes` plus the size of the header.
 
     def build_payload(self, key: bytes, dev_eui: str, fragment_index: int, hint: PollHint = NO_HINT) -> bytes:
         header = _encode_header(self.transfer, fragment_index, hint)
@@ -187,7 +189,7 @@ def encode_fragment(fragment: Fragment) -> bytes:
     return _encode_header(fragment.transfer, fragment.fragment_index, fragment.hint) + fragment.data
 
 
-@lru_cache(4096)  # A herd's collars share a few.
+@lru_cache(4096)  # A herd's collars share a few results.
 def _encode_header(transfer: Transfer, fragment_index: int, hint: PollHint) -> bytes:
     writer = BitWriter()
     is_timed = bool(hint.next_uplink_s or hint.lowers_power)

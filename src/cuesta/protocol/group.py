@@ -20,7 +20,7 @@ from cuesta.protocol.tags import (
 MAX_MEMBER_COUNT = 32
 LABEL_BITS = 7
 SEED_BITS = 23
-TIME_UNIT_MS = 100  # The unit of the phase, the window offset and the window spacing.
+TIME_UNIT_MS = 100  # This is the unit of the phase, the window offset and the window spacing.
 SETUP_TRANSFER = Transfer(version=0, is_raw=False, fragment_count=1)
 
 _SETUP_PREFIX = bytes([0x34])
@@ -31,16 +31,16 @@ _MIN_SPREADING_FACTOR = min(SLOT_DURATIONS_MS)
 
 
 class Group(Struct, frozen=True, gc=False):
-    """What all members of a group hold. A group never changes; the backend replaces it."""
+    """All members of a group hold these values. A group never changes; the backend replaces it."""
 
-    label: int  # Members repeat it in their reports. It is never 0.
-    address: int  # The DevAddr of the LoRaWAN multicast session.
+    label: int  # Members repeat the label in their reports. It is never 0.
+    address: int  # This is the DevAddr of the LoRaWAN multicast session.
     key: bytes
-    max_version: int  # The highest version that `key` can authorize.
+    max_version: int  # This is the highest version that `key` can authorize.
     member_count: int
     schedule: BurstSchedule
-    frequency_hz: int  # The frequency of group frames.
-    spreading_factor: int  # The spreading factor of group frames, at the region's downlink bandwidth.
+    frequency_hz: int  # This is the frequency of group frames.
+    spreading_factor: int  # This is the spreading factor of group frames, at the region's downlink bandwidth.
     tolerance_ms: int  # A member receives a frame that starts within this time of a window's nominal start.
 
     def derive_session_keys(self) -> tuple[bytes, bytes]:

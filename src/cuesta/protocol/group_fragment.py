@@ -20,7 +20,8 @@ _VERSION_DISTANCE_BITS = 13
 _FIXED_HEADER_BYTES = 3
 
 AUTHORIZED_VERSION_COUNT = 1 << _VERSION_DISTANCE_BITS
-TEST_FRAME_PAYLOAD = bytes(1)  # It is no fragment. Members only report that they have heard a frame.
+# This payload is no fragment. Members only report that they have heard a frame.
+TEST_FRAME_PAYLOAD = bytes(1)
 
 
 def get_max_unicast_bytes(group: Group) -> int:

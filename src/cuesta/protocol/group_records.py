@@ -15,16 +15,17 @@ class GroupRecord(Struct, frozen=True):
     """It never changes, so a member index is never given to another collar under the same key."""
 
     group: Group
-    dev_euis: tuple[str, ...]  # The members, by member index.
+    dev_euis: tuple[str, ...]  # These are the members, in the order of their member indices.
     member_key_digest: bytes  # It shows whether a member has been given another key since.
-    queue_address: str  # That of one member. It identifies the network server's application.
+    # This is the queue address of one member. It identifies the network server's application.
+    queue_address: str
     created_at: float
     is_retired: bool = False  # The record remains only until the multicast session has been deleted.
 
 
 class RanchGroups(Struct, frozen=True):
     records: tuple[GroupRecord, ...]  # The oldest is first.
-    last_version: int  # The ranch's version counter.
+    last_version: int  # This is the ranch's version counter.
 
 
 class Regrouping(Struct, frozen=True):

@@ -13,13 +13,13 @@ from cuesta.protocol.group import LABEL_BITS
 from cuesta.protocol.tags import TAG_BYTES
 
 MAX_PROTOCOL_1_REPORT_BYTES = 29
-MAX_FULL_REPORT_BYTES = 36  # Of protocol 2, without earlier receipts.
+MAX_FULL_REPORT_BYTES = 36  # This is the size of the largest protocol 2 report without earlier receipts.
 MAX_REPORT_BYTES = 51
 MAX_EARLIER_RECEIPT_COUNT = 7
 MAX_OFFSET_UNITS = 2048
 
 _BATTERY_BITS = 7
-_GROUP_MARKER = 3  # In place of the handover state, it announces the group fields.
+_GROUP_MARKER = 3  # In place of the handover state, this value announces the group fields.
 _OFFSET_BITS = 12
 _SMALL_VERSION_BITS = 13
 
@@ -48,7 +48,7 @@ class Receipt(Struct, frozen=True, gc=False):
     """A version that the collar holds, with the tag that proves it. Version 0 means none."""
 
     version: int = 0
-    tag: bytes = bytes(TAG_BYTES)  # Empty in a short report, which proves nothing.
+    tag: bytes = bytes(TAG_BYTES)  # The tag is empty in a short report, which proves nothing.
 
 
 class ActiveSection(Struct, frozen=True, gc=False):
@@ -58,14 +58,15 @@ class ActiveSection(Struct, frozen=True, gc=False):
 
 class TransferSection(Struct, frozen=True, gc=False):
     state: TransferState = TransferState.IDLE
-    transfer: Transfer | None = None  # None exactly when `state` is IDLE.
+    transfer: Transfer | None = None  # This is None exactly when `state` is IDLE.
     bitmap: int = 0  # Bit i is set if fragment i is held.
 
 
 class TelemetrySection(Struct, frozen=True, gc=False):
     position: Point | None
     battery_percent: int | None  # Only a full report of protocol 2 has it.
-    offset: Point | None = None  # Replaces `position`. It is relative to the active fence's first corner.
+    # This replaces `position`. It is relative to the active fence's first corner.
+    offset: Point | None = None
 
 
 class StatusSection(Struct, frozen=True, gc=False):
@@ -73,7 +74,7 @@ class StatusSection(Struct, frozen=True, gc=False):
 
     has_valid_time: bool
     handover: HandoverState
-    capabilities: Capabilities | None = None  # In full reports and announcements.
+    capabilities: Capabilities | None = None  # This is present in full reports and announcements.
     group_label: int = 0  # It is 0 if the collar is in no group.
     has_heard_group: bool = False  # The collar has received a frame of that group since it joined or booted.
 
@@ -84,11 +85,12 @@ class Report(Struct, frozen=True, gc=False):
     stored: Receipt | None = None
     telemetry: TelemetrySection | None = None
     status: StatusSection | None = None
-    earlier_stored: tuple[Receipt, ...] = ()  # Of stored moves before the newest, which is `stored`.
+    # These are the receipts of the stored moves before the newest, which is `stored`.
+    earlier_stored: tuple[Receipt, ...] = ()
 
     @property
     def is_whole_protocol_1(self) -> bool:
-        """Whether only a protocol 1 collar can have sent this."""
+        """Return whether only a protocol 1 collar can have sent this report."""
         return not self.status and bool(self.active and self.progress and self.stored and self.telemetry)
 
 

@@ -19,7 +19,7 @@ from cuesta.protocol.report import (
     encode_report,
 )
 
-FULL_REPORT_INTERVAL_S = 1440  # With one more report interval and its jitter, under 30 minutes.
+FULL_REPORT_INTERVAL_S = 1440  # With one more report interval and its jitter, this stays under 30 minutes.
 BOOT_FULL_REPORT_COUNT = 3
 TAGGED_REPORT_COUNT = 12  # After each change, because the collar cannot know which report was heard.
 
@@ -32,7 +32,7 @@ class Reporter:
         self._remaining_tagged_reports = 0
         self._remaining_boot_reports = BOOT_FULL_REPORT_COUNT
         self._full_report_due_at = -inf
-        self._receipt_cursor = 0  # The version of the last earlier receipt that was sent.
+        self._receipt_cursor = 0  # This is the version of the last earlier receipt that was sent.
         self._reported_status: StatusSection | None = None
         self._reported = Report()
         self._section_rotation = list(_SECTION_NAMES)

@@ -1,6 +1,6 @@
 """The grid on which slotted uplinks start. Frames then overlap only if they share a slot."""
 
-# By spreading factor at 125 kHz. journal/collar-protocol-2.md compares other lengths.
+# The key is the spreading factor at 125 kHz. journal/collar-protocol-2.md compares other lengths.
 SLOT_DURATIONS_MS = {7: 100, 8: 160, 9: 260, 10: 460, 11: 880, 12: 1740}
 
 
