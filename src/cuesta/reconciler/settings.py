@@ -17,36 +17,39 @@ class SchedulerName(StrEnum):
 
 
 class EncodingName(StrEnum):
-    DELTA = "delta"  # Compact, or one fragment relative to a fence that the collar holds.
+    # This uses the compact encoding, or one fragment relative to a fence that the collar holds.
+    DELTA = "delta"
     COMPACT = "compact"
     RAW = "raw"
 
 
-@dataclass(frozen=True, eq=False)  # Hashed by identity, because each uplink uses it as a cache key.
+# An instance is hashed by identity, because each uplink uses it as a cache key.
+@dataclass(frozen=True, eq=False)
 class DeliverySettings:
     network_server: ServerName = "tts"
     region: RegionName = "EU868"
     rx2_spreading_factor: int = 9
-    rx1_delay_s: int = 5  # Of the devices. With 0, no enqueue is delayed to select RX2.
-    rx_window: int = 0  # ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
-    max_downlinks_per_minute: int = 0  # Per gateway. With 0, each gateway's limit is learned, if it has one.
+    rx1_delay_s: int = 5  # This is the devices' RX1 delay. With 0, no enqueue is delayed to select RX2.
+    rx_window: int = 0  # This is ChirpStack's setting: 1 for RX1 only, 2 for RX2 only, and 0 for both.
+    # The limit applies to each gateway. With 0, each gateway's limit is learned, if it has one.
+    max_downlinks_per_minute: int = 0
     duty_cycle_model: DutyCycleModel = "sliding_hour"
     basics_station: bool = False  # The gateways run LoRa Basics Station, which enforces off times of its own.
-    # Whether the network server or its gateways refuse a frame beyond the duty cycle, and then try RX2.
-    # None selects the server's default: The Things Stack does, and ChirpStack does not.
+    # This says whether the network server or its gateways refuse a frame beyond the duty cycle, and then try
+    # RX2. None selects the server's default: The Things Stack does, and ChirpStack does not.
     network_enforces_duty_cycle: bool | None = None
     scheduler: SchedulerName = SchedulerName.AIRTIME
     encoding: EncodingName = EncodingName.DELTA
     poll_hints: bool = True
     group_delivery: bool = True
-    # Sizes fragments for protocol 1 collars to the data rate, up to 242 bytes, so that most fences take one
-    # downlink. It is off because those collars cannot announce that they accept such frames. Turn it on if
-    # all of them do. See journal/large-fragments.md.
+    # This sizes fragments for protocol 1 collars to the data rate, up to 242 bytes, so that most fences take
+    # one downlink. It is off because those collars cannot announce that they accept such frames. Turn it on
+    # if all of them do. See journal/large-fragments.md.
     large_fragments: bool = False
 
     @property
     def max_downlink_rate(self) -> float:
-        """A gateway's limit in downlinks per second."""
+        """Return a gateway's limit in downlinks per second."""
         return self.max_downlinks_per_minute / 60 or inf
 
     @cached_property
@@ -55,7 +58,7 @@ class DeliverySettings:
 
     @cached_property
     def must_enforce_duty_cycle(self) -> bool:
-        """Whether the region has a duty cycle that only the backend can keep."""
+        """Return whether the region has a duty cycle that only the backend can keep."""
         sub_bands = REGIONS[self.region].sub_bands
         return not self.is_duty_cycle_enforced and any(sub_band.duty_cycle < 1 for sub_band in sub_bands)
 

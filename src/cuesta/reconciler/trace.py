@@ -9,7 +9,8 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.downlinks.tracker import HISTORY_LENGTH, DownlinkQueue
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# The fields of TracedUplink, with an index for the gateway. As objects they would take six times the memory.
+# These are the fields of TracedUplink, with an index for the gateway. As objects they would take six times
+# the memory.
 _UPLINK_RECORD = struct.Struct("<dIB?IIff")
 _REASONS_BY_STATE = {
     DownlinkState.SENT: WaitingReason.AWAITING_REPORT,
@@ -48,7 +49,7 @@ class DeliveryTrace(Struct, frozen=True):
     target_version: int | None
     fragment_count: int
     held_fragment_indices: list[int]
-    uplinks: list[TracedUplink]  # Newest first, like the next.
+    uplinks: list[TracedUplink]  # The lists of a trace have the newest entry first.
     downlinks: list[TracedDownlink]
 
 

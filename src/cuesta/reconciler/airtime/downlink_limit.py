@@ -21,8 +21,9 @@ _LIMITS = (30, 24, 20, 15, 12, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1)
 _SENT_BEYOND_LIMIT_PENALTY = 2.0
 _TIME_TOLERANCE_S = 2.0  # A frame's window is only predicted, and sent events are not in its order.
 _ACCEPTED_PENALTY = 1.5  # The estimate is the highest limit within this of the best hypothesis.
-_PENALTY_DECAY = 0.9995  # Per outcome, so that new evidence can outweigh the old.
-_MAX_MINUTES_BEFORE_TEST = 60  # At full load. A low limit is the likelier and costlier error, and has fewer.
+_PENALTY_DECAY = 0.9995  # The decay applies per outcome, so that new evidence can outweigh the old.
+# This applies at full load. A low limit is the likelier and costlier error, so it is tested sooner.
+_MAX_MINUTES_BEFORE_TEST = 60
 _TEST_BACKOFF_FACTOR = 4
 _REFUTING_SENT_COUNT = 3
 
@@ -30,17 +31,21 @@ _REFUTING_SENT_COUNT = 3
 class DownlinkLimitEstimator:
     def __init__(self) -> None:
         self.limit: float = inf
-        self.test_excess = 0  # Downlinks per minute to offer beyond `limit`.
+        self.test_excess = 0  # This many downlinks per minute are offered beyond `limit`.
         self.has_evidence = False
-        self._full_count = 0  # Items that have filled the gateway since the last test.
+        self._full_count = 0  # This counts the items that have filled the gateway since the last test.
         self._confirmation_count = 0
-        self._excess_sent_count = 0  # Less the unsent ones.
+        # This counts the excess downlinks that were sent, minus those that were not.
+        self._excess_sent_count = 0
         self._penalties = [0.0] * len(_LIMITS)
         self._no_limit_penalty = 0.0
 
     @cached_property
     def sent_times(self) -> list[deque[float]]:
-        """Under each hypothesis. They take 10 KB, which a gateway with a configured limit never needs."""
+        """Return the sent times under each hypothesis.
+
+        They take 10 KB, which a configured limit never needs.
+        """
         return [deque([-inf] * limit, 2 * limit) for limit in _LIMITS]
 
     def restore_limit(self, limit: int) -> None:
@@ -98,7 +103,9 @@ def update_limits(estimators: Sequence[DownlinkLimitEstimator], time: float, is_
             if is_sent:
                 if has_capacity := sent_times[-limit] + MINUTE_S <= time:
                     sent_times.append(time)
-            else:  # It is known only after a timeout. The items that were sent meanwhile did not displace it.
+            # An unsent item is known only after a timeout. The items that were sent meanwhile did not
+            # displace it.
+            else:
                 has_capacity = (
                     sum(time - MINUTE_S < each <= time + RX2_OFFSET_S for each in sent_times) < limit
                 )

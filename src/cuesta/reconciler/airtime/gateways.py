@@ -24,12 +24,15 @@ _LONG_BACKLOG_S = 1800.0
 class GatewayLoad(Struct, frozen=True):
     gateway_id: str
     last_seen_at: float
-    pending_collar_count: int  # The ranch's collars with fragments to receive that this gateway hears best.
+    # This counts the ranch's collars with fragments to receive that this gateway hears best.
+    pending_collar_count: int
     pending_fragment_count: int
     downlinks_per_minute: float
-    utilization: float  # Used fraction of the tightest limit: downlinks per minute or a duty cycle.
-    uplink_delivery_ratio: float | None  # Of the collars that it hears best, from frame counter gaps.
-    total_pending_fragment_count: int = 0  # Of all ranches.
+    # This is the used fraction of the tightest limit: downlinks per minute or a duty cycle.
+    utilization: float
+    # This covers the collars that the gateway hears best, and is computed from frame counter gaps.
+    uplink_delivery_ratio: float | None
+    total_pending_fragment_count: int = 0  # This counts the fragments of all ranches.
     downlink_limit_per_minute: int | None = None
     backlog_s: float | None = None
 
@@ -38,38 +41,38 @@ class Gateway:
     def __init__(self, gateway_id: str, settings: DeliverySettings, is_leased: bool) -> None:
         self.gateway_id = gateway_id
         self.last_seen_at = 0.0
-        self.fragment_needed_at = (
-            0.0  # The latest uplink that it could have answered with a unicast fragment.
-        )
+        # This is the time of the latest uplink that the gateway could have answered with a unicast fragment.
+        self.fragment_needed_at = 0.0
         self.location: Location | None = None
         self.frame_gap = RecentMean()
-        self.pending_fragment_count = 0  # Of all ranches.
+        self.pending_fragment_count = 0  # This counts the fragments of all ranches.
         self.neighbours: set[Gateway] = set()  # They have heard an uplink that this one could answer.
         self.schedule = TransmitSchedule(settings.basics_station or settings.duty_cycle_model == "off_time")
         self.accounts: dict[SubBand, AirtimeAccount] = {}
         self.limit_estimator = DownlinkLimitEstimator()
-        self.duty_cycle_interval_s = RecentMean(0.0)  # Between fragments, if only the duty cycle limits them.
+        # This is the interval between fragments, if only the duty cycle limits them.
+        self.duty_cycle_interval_s = RecentMean(0.0)
         self.expected_uplinks = ExpectedUplinks()
-        self.last_enqueue_at = 0.0  # Of the items that are delayed for RX2.
-        self.last_booked_slot_at = 0.0  # The latest time at which a collar has been told to report.
+        self.last_enqueue_at = 0.0  # This is the latest enqueue time of the items that are delayed for RX2.
+        self.last_booked_slot_at = 0.0  # This is the latest time at which a collar has been told to report.
         self._settings = settings
         self._is_leased = is_leased
 
     @property
     def downlink_limit(self) -> float:
-        """Downlinks per minute, as configured or else as learned."""
+        """Return the limit in downlinks per minute, as configured or else as learned."""
         estimator = self.limit_estimator
         return self._settings.max_downlinks_per_minute or estimator.limit + estimator.test_excess
 
     @property
     def backlog_s(self) -> float:
-        """The time that the waiting fragments take at the rate that the gateway can sustain."""
+        """Return the time that the waiting fragments take at the rate that the gateway can sustain."""
         interval_s = max(MINUTE_S / self.downlink_limit, self.duty_cycle_interval_s.value)
         return self.pending_fragment_count * interval_s
 
     @property
     def is_short_of_airtime(self) -> bool:
-        """Whether the waiting fragments need much of an hour's allowance."""
+        """Return whether the waiting fragments need much of an hour's allowance."""
         return self.pending_fragment_count * self.duty_cycle_interval_s.value > _LONG_BACKLOG_S
 
     def is_idle(self, sub_band: SubBand, time: float) -> bool:
@@ -127,7 +130,8 @@ class GatewayLink(Struct):
 
     gateway: Gateway
     last_seen_at: float = 0.0
-    last_preferred_at: float = 0.0  # The latest uplink for which it was the first choice.
+    # This is the time of the latest uplink for which the gateway was the first choice.
+    last_preferred_at: float = 0.0
     pending_collar_count: int = 0
     pending_fragment_count: int = 0
 
@@ -160,8 +164,9 @@ class RanchGateways(dict[str, GatewayLink]):
 
     def __init__(self, table: GatewayTable) -> None:
         self.table = table
-        self.heard_count = 0  # The links with an uplink that this node has handled.
-        self.account_use_times: dict[AirtimeAccount, float] = {}  # Of those to report to the other nodes.
+        self.heard_count = 0  # This counts the links with an uplink that this node has handled.
+        # This has the latest time of use of each account that must be reported to the other nodes.
+        self.account_use_times: dict[AirtimeAccount, float] = {}
 
     def __missing__(self, gateway_id: str) -> GatewayLink:
         link = self[gateway_id] = GatewayLink(self.table[gateway_id])

@@ -14,17 +14,19 @@ from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge, MeasuredA
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import SubBand
 
-# The part of each allowance that is never leased. Nodes share it while the database is unavailable.
+# This fraction of each allowance is never leased. Nodes share it while the database is unavailable.
 RESERVE_FRACTION = 0.045
-# Of the allowance. A failed node's lease is lost for an hour, so it grows only with what the node has spent.
+# These are fractions of the allowance. A failed node's lease is lost for an hour, so it grows only with what
+# the node has spent.
 MIN_LEASE_FRACTION, MAX_LEASE_FRACTION = 0.02, 0.15
 LEASE_DURATION_S = 600.0
-MAX_ITEM_LIFETIME_S = 700.0  # Two idle intervals with their jitter.
-TRANSMIT_DELAY_S = 20.0  # From the last read of a queue to the end of the frame, with any RX1 delay.
+MAX_ITEM_LIFETIME_S = 700.0  # This spans two idle intervals with their jitter.
+# This covers the time from the last read of a queue to the end of the frame, with any RX1 delay.
+TRANSMIT_DELAY_S = 20.0
 FRAME_CHARGE_DURATION_S = TRANSMIT_DELAY_S + HOUR_S
 LEASE_CHARGE_DURATION_S = LEASE_DURATION_S + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S
 _REPORT_INTERVAL_S = 60.0
-_EXPIRY_STEP_S = 20.0  # Rounding expiry times up to this bounds the size of an account.
+_EXPIRY_STEP_S = 20.0  # Rounding expiry times up to a multiple of this bounds the size of an account.
 
 
 class Charges:
@@ -33,7 +35,7 @@ class Charges:
     __slots__ = ("_airtimes_s", "_next_expiry", "_total_s")
 
     def __init__(self, charges: Iterable[Charge] = ()) -> None:
-        self._airtimes_s: dict[float, float] = {}  # By expiry time.
+        self._airtimes_s: dict[float, float] = {}  # The key is the expiry time.
         self._next_expiry = inf
         self._total_s = 0.0
         for charge in charges:
@@ -68,10 +70,12 @@ class AirtimeAccount:
         self.own = Charges()
         self.others = Charges()
         self.paid_from_reserve = Charges()
-        self.unread = Charges()  # Frames that the network server may just have sent by itself.
+        # These charges are for frames that the network server may just have sent by itself.
+        self.unread = Charges()
         self.needs_measurement = False
         self._measured: MeasuredAirtime | None = None
-        self.paid_airtime_s = self.unpaid_airtime_s = 0.0  # Of the latest such reservations.
+        # These are the airtimes of the latest paid and unpaid reservations.
+        self.paid_airtime_s = self.unpaid_airtime_s = 0.0
         self.lease_s, self._lease_expires_at = (0.0, -inf) if is_leased else (inf, inf)
         self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
         self._max_lease_s = MAX_LEASE_FRACTION * self.allowance_s * is_leased
@@ -137,7 +141,7 @@ class AirtimeAccount:
         )
 
     def apply_grant(self, report: AirtimeReport, grant: AirtimeGrant) -> None:
-        """What the lease has paid since `report` was built stays deducted."""
+        """Apply `grant`. The airtime that the lease has paid since `report` was built stays deducted."""
         self.others, self._reported_at = Charges(grant.other_charges), report.now
         self.needs_measurement = grant.needs_measurement
         if self._max_lease_s:

@@ -30,11 +30,11 @@ _UPLINKS_PER_HOUR = 12
 
 class _UnreadUplink(Struct, gc=False):
     received_at: float
-    timestamp: float  # On the network server's clock.
+    timestamp: float  # This time is on the network server's clock.
     frame_counter: int
-    gateways: tuple[Gateway, ...]  # The server draws one, with weights that only its operator knows.
+    gateways: tuple[Gateway, ...]  # The server draws one of these, with weights that only its operator knows.
     window: Window
-    reservation: Reservation | None  # That of the downlink that should answer it.
+    reservation: Reservation | None  # This is the reservation of the downlink that should answer the uplink.
 
     def add_unread_airtime(self, sign: int) -> None:
         airtime_s = sign * self.window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES)
@@ -46,13 +46,13 @@ class _UnreadUplink(Struct, gc=False):
 class _Device(Struct, gc=False):
     session_id: str = ""
     frame_counter: int = -1
-    counters: DownlinkCounters | None = None  # As last read in this session.
+    counters: DownlinkCounters | None = None  # These are the counters that were last read in this session.
     first_unread_counter: int = 0  # The answers to uplinks with a lower frame counter are charged.
-    reported_counters: tuple[int, ...] = ()  # Of the sent events since the last read.
+    reported_counters: tuple[int, ...] = ()  # These are the counters of the sent events since the last read.
     unread_uplinks: tuple[_UnreadUplink, ...] = ()
     latest_uplink: _UnreadUplink | None = None
-    join_count: int = 0  # Not charged yet.
-    logged_join_timestamp: float = 0.0  # Of the latest join accept that is charged.
+    join_count: int = 0  # This counts the joins that are not charged yet.
+    logged_join_timestamp: float = 0.0  # This is the timestamp of the latest join accept that is charged.
 
 
 class CounterRead(Struct, frozen=True):
@@ -60,9 +60,10 @@ class CounterRead(Struct, frozen=True):
 
     device: _Device
     uplink_counters: range
-    uplinks: Sequence[_UnreadUplink]  # Those that this node has handled. They still count as answered.
+    uplinks: Sequence[_UnreadUplink]  # This node has handled these uplinks. They still count as answered.
     reported_counters: tuple[int, ...]
-    frame_count: float  # Neither reported nor reserved. Without `uplinks` it is an estimate.
+    # This counts the frames that are neither reported nor reserved. Without `uplinks` it is an estimate.
+    frame_count: float
     join_count: int
 
 
@@ -200,7 +201,7 @@ class OtherDownlinks:
         device = self._devices.get(dev_eui)
         if device is None:
             if len(self._devices) >= MAX_DEVICE_COUNT:
-                self._devices.clear()  # Their unread uplinks stay charged.
+                self._devices.clear()  # The unread uplinks of the removed devices stay charged.
             device = self._devices[dev_eui] = _Device()
         return device
 

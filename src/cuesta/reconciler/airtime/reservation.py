@@ -15,7 +15,7 @@ class Transmission(Struct, gc=False):
     is_multicast: ClassVar[bool] = False
     gateway: Gateway
     window: Window
-    start: float  # Less the RX1 delay, so that a frame in RX1 has the time of its uplink.
+    start: float  # The RX1 delay is subtracted, so that a frame in RX1 has the time of its uplink.
     airtime_s: float
 
     @property
@@ -34,10 +34,12 @@ def charge_capacity(transmissions: Sequence[Transmission]) -> None:
 
 
 class Reservation(Struct, gc=False):
-    transmissions: Sequence[Transmission]  # Each takes a slot of its gateway. Not empty.
-    airtimes_s: dict[AirtimeAccount, float]  # The most that the downlink can take from each account.
+    # Each transmission takes a slot of its gateway. There is at least one.
+    transmissions: Sequence[Transmission]
+    # This is the most airtime that the downlink can take from each account.
+    airtimes_s: dict[AirtimeAccount, float]
     charged_until: float
-    candidates: Sequence[Gateway] = ()  # Those among which the server chooses. A group frame has none.
+    candidates: Sequence[Gateway] = ()  # The server chooses among these gateways. A group frame has none.
     is_delayed: bool = False  # The write is delayed to select RX2.
     covers_later_uplinks: bool = False
     is_paid: bool = False

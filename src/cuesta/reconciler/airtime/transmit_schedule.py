@@ -9,20 +9,20 @@ from cuesta.lorawan.regions import RX2_OFFSET_S
 
 _RATE_INTERVAL_S = 300.0
 _MAX_AIRTIME_S = 3.0
-_TRANSMIT_GAP_S = 0.0325  # The packet forwarder's margin between two transmissions.
+_TRANSMIT_GAP_S = 0.0325  # This is the packet forwarder's margin between two transmissions.
 
 
 class Frame(NamedTuple):
     start: float
     airtime_s: float
-    sub_band_hz: int  # The lower edge.
-    channel: tuple[int, int]  # Frequency and spreading factor.
+    sub_band_hz: int  # This is the lower edge of the sub-band.
+    channel: tuple[int, int]  # A channel is a frequency and a spreading factor.
     is_multicast: bool
 
 
 class TransmitSchedule:
     def __init__(self, has_off_times: bool) -> None:
-        self._frames: list[Frame] = []  # Sorted.
+        self._frames: list[Frame] = []  # The list is sorted.
         self._history_s = HOUR_S if has_off_times else _RATE_INTERVAL_S
 
     def add_frame(self, frame: Frame) -> None:

@@ -35,34 +35,41 @@ _get_preference = attrgetter("rank", "signal_dbm")
 class CollarState(Struct, gc=False):
     record: CollarRecord
     last_seen_at: float = 0.0  # It never falls.
-    plan_time: float = 0.0  # The highest reading of the backend's clock, which decides what is due.
+    plan_time: float = 0.0  # This is the highest reading of the backend's clock, which decides what is due.
     order: UplinkOrder = field(default_factory=UplinkOrder)
-    uplink_at: float = 0.0  # The time of the latest uplink that this node accepted.
-    uplink_timestamp: float = 0.0  # The same on the network server's clock.
+    uplink_at: float = 0.0  # This is the time of the latest uplink that this node accepted.
+    # This is the time of the latest accepted uplink on the network server's clock.
+    uplink_timestamp: float = 0.0
     link: LinkHistory = field(default_factory=LinkHistory)
-    # The server's first choice first. Unlike a list, a tuple of them is not tracked by the garbage collector.
+    # The reception that the server prefers is first. Unlike a list, a tuple of them is not tracked by the
+    # garbage collector.
     receptions: tuple[Reception, ...] = ()
     has_separate_copies: bool = False  # The network server sends one webhook per gateway.
-    low_power_counters: range = _NO_COUNTERS  # The uplinks that the latest hint tells to use less power.
+    # These are the uplinks that the latest hint tells to use less power.
+    low_power_counters: range = _NO_COUNTERS
     frequency_hz: int = 0
     spreading_factor: int = 0
     bandwidth_hz: int = 0
     active: ActiveSection | None = None
-    reports_without_active: int = 0  # The number of consecutive latest reports that lack that section.
+    # This counts the consecutive latest reports that lack the active section.
+    reports_without_active: int = 0
     progress: TransferSection = NO_TRANSFER
-    reported_transfer: Transfer | None = None  # Of the latest report that had a progress section.
+    # This is the transfer of the latest report that had a progress section.
+    reported_transfer: Transfer | None = None
     stored: Receipt | None = None
-    status: StatusSection | None = None  # None unless the collar has reported in protocol 2.
+    status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     announced_capabilities: Capabilities | None = None
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # It is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
-    late_since: float = 0.0  # The time of the first report that showed a due move as not active.
-    late_activation_s: int = 0  # From then to the latest such report.
-    # Verdicts that `record` does not show, so that repeating the acknowledgement costs no query.
+    late_since: float = 0.0  # This is the time of the first report that showed a due move as not active.
+    # This is the time from `late_since` to the latest report that showed a due move as not active.
+    late_activation_s: int = 0
+    # These receipts have verdicts that `record` does not show, so that repeating the acknowledgement costs no
+    # query.
     settled_receipts: tuple[Receipt, ...] = ()
     settled_loss_version: int = 0
-    reissued_at: float = 0.0  # Of the latest reissue for versions that the collar ignored.
+    reissued_at: float = 0.0  # This is the time of the latest reissue for versions that the collar ignored.
     invalid_receipt: Receipt | None = None  # Its tag does not match the registered key.
 
     @property
@@ -293,7 +300,7 @@ def merge_receptions(receptions: tuple[Reception, ...], others: Iterable[Recepti
 
 
 def _sort_receptions(receptions: Iterable[Reception]) -> tuple[Reception, ...]:
-    """Keep each gateway's best. A gateway reports an uplink once for each of its antennas."""
+    """Sort the receptions, and keep each gateway's best. A gateway reports one for each antenna."""
     best: dict[str, Reception] = {}
     for reception in sorted(receptions, key=_get_preference, reverse=True):
         best.setdefault(reception.gateway_id, reception)

@@ -24,10 +24,10 @@ class Answer(Struct, gc=False):
 
     collar: CollarState
     queue_address: str
-    arrived_at: float  # The time of its webhook.
+    arrived_at: float  # This is the arrival time of the uplink's webhook.
     windows: tuple[Window, ...]
     receptions: Sequence[Reception]
-    candidates: Sequence[Reception]  # Those that the network server considers, in its order.
+    candidates: Sequence[Reception]  # The network server considers these receptions, in this order.
     routes: Sequence[Route] = ()
 
 

@@ -93,21 +93,22 @@ class FragmentKey(NamedTuple):
 class Downlink(Struct, gc=False):
     """A `timestamp` is on the network server's clock, and every other time on the backend's."""
 
-    queue_key: str  # The DevEUI, or the name of a group.
-    decided_at: float  # For an answer to an uplink, the time of that uplink.
+    queue_key: str  # This is the DevEUI, or the name of a group.
+    decided_at: float  # For an answer to an uplink, this is the time of that uplink.
     timeout_at: float  # Any sent event should have come by then.
     payload_bytes: int
-    reservation: Reservation | None = None  # None if no route was predicted.
+    reservation: Reservation | None = None  # This is None if no route was predicted.
     request: QueueUpdate | MulticastFrame | None = None  # It is dropped once it cannot be written again.
     fragment: FragmentKey | None = None
-    success_probability: float = 0.0  # That the collar hears it on the predicted route.
+    # This is the probability that the collar hears the downlink on the predicted route.
+    success_probability: float = 0.0
     uplink_timestamp: float = 0.0
-    lifetime_s: float = inf  # From the uplink. The server then discards the item.
+    lifetime_s: float = inf  # The server discards the item this long after the uplink.
     write_deadline: float = inf
     downlink_id: int = 0
     state: DownlinkState = DownlinkState.NEW
     is_superseded: bool = False
-    may_retry_write: bool = True  # After the removal of an item that prevented it.
+    may_retry_write: bool = True  # A write may be retried after the removal of an item that prevented it.
     accepted_at: float = inf
     sent_timestamp: float | None = None
     gateway_id: str | None = None  # As predicted, unless its sent event names one.

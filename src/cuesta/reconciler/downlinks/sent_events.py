@@ -10,7 +10,8 @@ from cuesta.reconciler.settings import DeliverySettings
 SENT_EVENT_TIMEOUT_S = 8.0  # Some gateways acknowledge only after RX2, 6 s after the uplink.
 _MISS_RATIO_WEIGHT = 0.25  # Three misses in a row take the ratio above one half.
 _DELAYED_MISS_RATIO_WEIGHT = 0.1
-_DELAYED_MISS_RATIO_DECAY = 0.998  # For each undelayed item, so that about one in 50 tries again.
+# The decay applies for each undelayed item, so that about one item in 50 is delayed again.
+_DELAYED_MISS_RATIO_DECAY = 0.998
 
 
 class SentEvents:
@@ -26,12 +27,12 @@ class SentEvents:
 
     @property
     def are_enqueues_late(self) -> bool:
-        """Whether most recent items were not sent in the windows for which they were enqueued."""
+        """Return whether most recent items were not sent in the windows for which they were enqueued."""
         return self._miss_ratio > 0.5
 
     @property
     def are_delayed_items_sent(self) -> bool:
-        """Whether an item that is enqueued after RX1 usually leaves in RX2."""
+        """Return whether an item that is enqueued after RX1 usually leaves in RX2."""
         return self.are_enabled and self._delayed_miss_ratio < 0.5
 
     def record_windows(self, is_sent: bool, is_delayed: bool) -> None:

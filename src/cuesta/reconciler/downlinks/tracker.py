@@ -33,13 +33,15 @@ _UNACCEPTED_STATES = DownlinkState.REFUSED, DownlinkState.REJECTED
 
 
 class DownlinkQueue(Struct, gc=False):
-    address: str = ""  # Empty for a group, whose frames do not wait for each other.
-    downlinks: tuple[Downlink, ...] = ()  # The latest, oldest first.
+    address: str = ""  # The address is empty for a group, whose frames do not wait for each other.
+    downlinks: tuple[Downlink, ...] = ()  # These are the latest downlinks, the oldest first.
     may_hold_unknown_item: bool = False  # Another node may have written one.
     needs_removal: bool = False  # Its item is superseded, and the server can delete it.
-    carried_over: Downlink | None = None  # An earlier downlink that probably answers the latest uplink.
-    unsent_count: int = 0  # Consecutive uplinks that should have taken the same fragment, and did not.
-    is_displaced: bool = False  # MAC commands seem to leave no room for its items.
+    # This is an earlier downlink that probably answers the latest uplink.
+    carried_over: Downlink | None = None
+    # This counts the consecutive uplinks that should have taken the same fragment, and did not.
+    unsent_count: int = 0
+    is_displaced: bool = False  # If this is true, MAC commands seem to leave no room for the queue's items.
 
     @property
     def misses_windows(self) -> bool:
@@ -57,7 +59,7 @@ class DownlinkQueue(Struct, gc=False):
         )
 
     def may_hold_fragment(self, fragment: FragmentKey) -> bool:
-        """Like `may_hold_item`, but a collar that now needs `fragment` has received any other."""
+        """Act like `may_hold_item`, but assume that a collar that needs `fragment` has received any other."""
         return self.may_hold_item and (not self.downlinks or self.downlinks[-1].fragment == fragment)
 
     def find_downlink(self, downlink_id: int) -> Downlink | None:
@@ -68,13 +70,13 @@ class Wakeup(NamedTuple):
     """The queue's writer must run: at once, or after `record_due` at `due_at`."""
 
     queue_key: str
-    downlink_id: int = 0  # 0 for a removal.
+    downlink_id: int = 0  # The id is 0 for a removal.
     due_at: float | None = None
 
 
 class Write(NamedTuple):
     queue_key: str
-    downlink_id: int  # 0 for a removal for which no downlink waits.
+    downlink_id: int  # The id is 0 for a removal for which no downlink waits.
     request: QueueUpdate | MulticastFrame
     unpaid_reservation: Reservation | None = None  # It must be paid first.
 
@@ -85,7 +87,7 @@ class DownlinkTracker:
         self.wakeups: list[Wakeup] = []
         self._can_delete_items = settings.profile.can_delete_items
         self._queues: dict[str, DownlinkQueue] = {}
-        self._timeouts: list[tuple[float, int, Downlink]] = []  # A heap.
+        self._timeouts: list[tuple[float, int, Downlink]] = []  # This list is a heap.
         self._last_id = 0
 
     def get_queue(self, queue_key: str) -> DownlinkQueue:

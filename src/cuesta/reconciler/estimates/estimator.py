@@ -11,10 +11,11 @@ from cuesta.reconciler.scheduling.dispatcher import Dispatcher
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.delivery import Delivery
 
-SAMPLE_SIZE = 28  # Collars per version.
+SAMPLE_SIZE = 28  # This many collars are sampled for each version.
 _CACHE_LIFETIME_S = 10.0
 _SILENCE_S = 3600.0  # A collar unheard for this long since its assignment is not waited for.
-_UNRESPONSIVE_NOTICE_S = 12 * 3600.0  # How long before its time a move that such a collar lacks is at risk.
+# A move that an unresponsive collar lacks is at risk from this long before its time.
+_UNRESPONSIVE_NOTICE_S = 12 * 3600.0
 
 
 class CompletionEstimator:

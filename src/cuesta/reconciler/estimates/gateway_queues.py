@@ -12,18 +12,20 @@ from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.reconciler.estimates.workload import Workload
 from cuesta.reconciler.settings import DeliverySettings
 
-OFFER_INTERVAL_S = 320.0  # Between the uplinks on which a missing fragment can be sent.
+OFFER_INTERVAL_S = 320.0  # This is the interval between the uplinks on which a missing fragment can be sent.
 SHARING_EXPONENT = 0.06  # Several gateways of one herd leave some of each other's slots unused.
 DUTY_CYCLE_BURST = 20.0  # A gateway can spend its hourly airtime this many times faster than it earns it.
-CONGESTION_S = 12.5  # Per fragment, for each uplink that collides per one heard.
-_TYPICAL_GATEWAY_COUNT = 1.2  # Of a herd that has not been heard.
-_TYPICAL_DUTY_CYCLE_RATE = 0.3  # What EU868 sustains with RX2 at SF9.
+# This delay applies per fragment, for each uplink that collides per uplink that is heard.
+CONGESTION_S = 12.5
+_TYPICAL_GATEWAY_COUNT = 1.2  # This is assumed for a herd that has not been heard.
+_TYPICAL_DUTY_CYCLE_RATE = 0.3  # EU868 sustains this rate with RX2 at SF9.
 
 
 class Service(NamedTuple):
     end_s: float  # When the last fragment is sent, if no later version takes a slot.
-    fragment_rate: float  # Delivered per second by one of its gateways.
-    shares: dict[str, float]  # By gateway id. Their sum is 1, unless the herd has not been heard.
+    fragment_rate: float  # One of the herd's gateways delivers this many fragments per second.
+    # The key is the gateway id. The shares sum to 1, unless the herd has not been heard.
+    shares: dict[str, float]
     busy_s: float  # `get_busy_s` of `shares`, when this version was the last.
 
 
@@ -38,8 +40,9 @@ class GatewayQueues:
         self._congestion_s = CONGESTION_S * congestion
         self._delivery_ratio = delivery_ratio
         self._busy_s: defaultdict[str, float] = defaultdict(float)
-        self._common_busy_s = 0.0  # The work of unheard herds, spread over all gateways.
-        self._spent_allowances: defaultdict[str, float] = defaultdict(float)  # In hours of duty cycle.
+        self._common_busy_s = 0.0  # This is the work of unheard herds, spread over all gateways.
+        # The values are in hours of duty cycle.
+        self._spent_allowances: defaultdict[str, float] = defaultdict(float)
 
     def get_busy_s(self, shares: dict[str, float]) -> float:
         """Return the weighted mean of the times at which the gateways of `shares` become free."""

@@ -20,14 +20,15 @@ from cuesta.reconciler.settings import DeliverySettings
 
 TYPICAL_LOSS = 0.09
 PRIOR_FRAME_COUNT = 400.0
-TYPICAL_PERSISTENCE = 0.5  # The probability that a loss follows a loss.
+TYPICAL_PERSISTENCE = 0.5  # This is the probability that a loss follows a loss.
 PRIOR_LOSS_COUNT = 10.0
-COLLISION_FACTOR = 3.0  # Collided uplinks per one heard, for each unit of load on a gateway's channel.
-OVERTAKING_FACTOR = 9.5  # Scales the share of later work that precedes a version's last collars.
-RECENT_EDIT_S = 340.0  # The time constant of an edit's weight in the extrapolation.
-RUSH_FACTOR = 12.5  # Collars that are expected to get an edit, for each one that recently has.
+# This many uplinks collide per uplink heard, for each unit of load on a gateway's channel.
+COLLISION_FACTOR = 3.0
+OVERTAKING_FACTOR = 9.5  # This scales the share of later work that precedes a version's last collars.
+RECENT_EDIT_S = 340.0  # This is the time constant of an edit's weight in the extrapolation.
+RUSH_FACTOR = 12.5  # This many collars are expected to get an edit, for each collar that recently got one.
 RETRY_EXPONENT = 2.0  # Losses come in bursts, and slow the poll hints.
-POLL_S = 7.5  # For each fragment, beyond its time in the queue.
+POLL_S = 7.5  # Each fragment takes this time in addition to its time in the queue.
 P90_QUEUE_WEIGHT = 0.93
 LAST_QUEUE_WEIGHT = 1.2
 LAST_TAIL_WEIGHT = 0.95
@@ -46,7 +47,7 @@ class Estimate(NamedTuple):
     """Seconds from now."""
 
     p90_s: float
-    last_s: float  # The median for the last collar.
+    last_s: float  # This is the median time for the last collar.
     last_min_s: float
     last_max_s: float
 
@@ -57,14 +58,15 @@ class QueuedVersion(NamedTuple):
     is_urgent: bool
     queued_at: float
     workload: Workload
-    total_count: int  # Its collars, with those that have it already.
+    total_count: int  # This counts the version's collars, including those that already have it.
     age_s: float
-    burst_delays_s: tuple[float, ...] = ()  # With group frames, the time until each sampled member's burst.
+    # With group frames, these are the times until each sampled member's burst.
+    burst_delays_s: tuple[float, ...] = ()
 
 
 class CellSummary(NamedTuple):
     collar_count: int
-    gateway_count: int  # Like the channels, those with an uplink.
+    gateway_count: int  # This counts only the gateways that have received an uplink.
     channel_count: int
     link_counts: LinkCounts
 

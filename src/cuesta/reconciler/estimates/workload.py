@@ -21,9 +21,9 @@ _MIN_SUCCESS = 0.05
 
 
 class GatewayReach(NamedTuple):
-    uplink_fraction: float  # Of the version's uplinks, those that it can answer.
+    uplink_fraction: float  # The gateway can answer this fraction of the version's uplinks.
     success_probability: float  # That its downlink is strong enough.
-    max_frame_rate: float  # Per second, like the next.
+    max_frame_rate: float  # The rates of this class are per second.
     duty_cycle_rate: float
 
 
@@ -33,7 +33,8 @@ class Workload(NamedTuple):
     frames_per_uplink: float
     success_probability: float  # That a downlink of the best gateway is strong enough.
     uplink_airtime_s: float
-    reaches: dict[str, GatewayReach]  # By gateway id. Empty if no collar has been heard.
+    # The key is the gateway id. The dictionary is empty if no collar has been heard.
+    reaches: dict[str, GatewayReach]
     collars_per_frame: float = 1.0
 
 

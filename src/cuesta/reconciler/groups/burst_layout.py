@@ -21,7 +21,7 @@ MAX_MEMBERS_PER_SLOT = 3  # Every region has at least three uplink channels.
 
 _RX2_TIMEOUT_MS = 400  # An empty RX2 window has closed after this time at any data rate.
 _MIN_PHASE_STEP_MS = 2000
-_FRAME_DURATION_MS = 700  # The longest airtime of a group frame.
+_FRAME_DURATION_MS = 700  # This is the longest airtime of a group frame.
 _TRANSFER_ROUND_COUNT = 3  # A typical transfer has two fragments and an acknowledgement.
 
 

@@ -30,7 +30,8 @@ from cuesta.reconciler.settings import DeliverySettings
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# Groups are formed this long after a collar without one was heard. By then, so was the rest of its herd.
+# Groups are formed this long after a collar without one was heard. By then, the rest of its herd has been
+# heard too.
 _FORMATION_DELAY_S = 2.1 * CYCLE_S
 _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
@@ -48,7 +49,7 @@ class GroupCoordinator:
     ) -> None:
         self.roster = Roster(REGIONS[settings.region], collars)
         self._window = select_group_window(settings)
-        self.is_supported = True  # The caller clears it if the configuration rules out group frames.
+        self.is_supported = True  # The caller clears this flag if the configuration rules out group frames.
         self.wakeup_at = inf
         self._is_configured = settings.group_delivery
         self._backlog = backlog

@@ -25,18 +25,20 @@ from cuesta.reconciler.settings import DeliverySettings
 
 WINDOW_TOLERANCE_MS = 20
 
-_MAX_NEW_GROUP_COUNT = 16  # The limit of one regrouping, which keeps it to a few milliseconds.
+_MAX_NEW_GROUP_COUNT = 16  # This limit keeps one regrouping to a few milliseconds.
 _MIN_VERSION_HEADROOM = 1000
-# Replacing a group costs a downlink per member. One that still works is kept for at least this time.
+# Replacing a group costs a downlink per member. A group that still works is kept for at least this time.
 _MIN_LIFETIME_S = 6 * 3600.0
-_MIN_FITTING_FRACTION = 0.75  # The members that must still share a herd, a gateway and a slot length.
+# This fraction of the members must still share a herd, a gateway and a slot length.
+_MIN_FITTING_FRACTION = 0.75
 _SMALL_MEMBER_COUNT = 8
 _MAX_SMALL_GROUP_COUNT = 2  # A herd with more small groups has them merged.
 
 
 class Formation:
     def __init__(self, settings: DeliverySettings, roster: Roster, window: Window) -> None:
-        self.queue_address = ""  # That of the latest uplink. It identifies the server's application.
+        # This is the queue address of the latest uplink. It identifies the server's application.
+        self.queue_address = ""
         self._roster = roster
         self._window = window
         self._layout = BurstLayout(settings)
@@ -72,7 +74,7 @@ class Formation:
         return [collar for collar in collars if collar and collar.record.herd_id]
 
     def _is_usable(self, state: GroupState) -> bool:
-        """A member that has left the ranch, or that needed a new key, can have disclosed the group's."""
+        """A member that has left the ranch, or that needed a new key, can have disclosed the group key."""
         collar_keys = (collar.record.key for collar in self._list_collars(state.record))
         return compute_member_key_digest(
             collar_keys

@@ -9,8 +9,10 @@ from cuesta.reconciler.groups.coverage import Coverage
 from cuesta.reconciler.groups.demand import Need
 from cuesta.reconciler.groups.roster import CYCLE_S
 
-TYPICAL_LOSS = 0.1  # The share of frames that are lost although their signal is strong enough.
-REPEATED_LOSS = 0.4  # The same on a link that has just lost one, because loss comes in bursts.
+TYPICAL_LOSS = 0.1  # This is the share of frames that are lost although their signal is strong enough.
+# This is the share of frames that are lost on a link that has just lost one. It is higher because loss comes
+# in bursts.
+REPEATED_LOSS = 0.4
 
 
 class FragmentChoice(NamedTuple):

@@ -11,11 +11,12 @@ _MAX_MISS_COUNT = 2
 
 class MemberTransfer(Struct, gc=False):
     delivery: Delivery
-    progress: TransferSection | None = None  # That of the member's latest report during this delivery.
-    sent_bitmap: int = 0  # The fragments that have named the member since that report.
+    # This is the progress section of the member's latest report during this delivery.
+    progress: TransferSection | None = None
+    sent_bitmap: int = 0  # These fragments have named the member since its latest report.
     last_named_round: int = 0
     tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
-    miss_count: int = 0  # The consecutive reports that showed no progress, whatever was sent.
+    miss_count: int = 0  # This counts the consecutive reports that showed no progress, whatever was sent.
 
     @property
     def needs_unicast(self) -> bool:

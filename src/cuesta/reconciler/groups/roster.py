@@ -40,7 +40,7 @@ class GroupState:
     record: GroupRecord
     session: MulticastSession
     members: list[Member] = field(default_factory=list)
-    needs_session: bool = False  # A member awaits its set-up.
+    needs_session: bool = False  # This is true while a member awaits its set-up.
     has_session: bool = False  # This node knows that the network server has `session`.
 
     @property
@@ -55,8 +55,8 @@ class GroupState:
 class Roster:
     def __init__(self, region: Region, collars: Mapping[str, CollarState]) -> None:
         self.collars = collars
-        self.groups: dict[int, GroupState] = {}  # The groups in use, by address.
-        self.members: dict[str, Member] = {}  # Each collar's newest membership, by DevEUI.
+        self.groups: dict[int, GroupState] = {}  # These are the groups in use, by address.
+        self.members: dict[str, Member] = {}  # This maps each DevEUI to the collar's newest membership.
         self.retired_sessions: list[MulticastSession] = []
         self.last_version = 0
         self._region = region

@@ -47,8 +47,9 @@ class GroupSender:
         # A lost receipt costs four minutes. Where slots are scarce, a second one would collide with others.
         self._hint = PollHint(acknowledgement_count=2 if self._schedule.members_per_slot == 1 else 1)
         self._queue_key = f"group-{state.group.address:08X}"
-        self._reservations: dict[int, Downlink] = {}  # Those of first windows, by round index.
-        self._needs: list[Need] = []  # Those that the earlier windows of this round have left.
+        # These are the reservations of first windows, by round index.
+        self._reservations: dict[int, Downlink] = {}
+        self._needs: list[Need] = []  # The earlier windows of this round have left these needs.
         self._untested: list[tuple[Member, CollarState]] = []
         self._start_round(now)
 

@@ -17,8 +17,8 @@ _SAMPLE_LIMIT = 50
 
 class Trials:
     def __init__(self) -> None:
-        self.suspended_until = 0.0  # The suspension of the whole ranch.
-        self._suspended_fraction = RecentMean()  # Among the members whose tests have ended.
+        self.suspended_until = 0.0  # The whole ranch is suspended until this time.
+        self._suspended_fraction = RecentMean()  # This is measured among the members whose tests have ended.
 
     def apply_report(self, member: Member, collar: CollarState, now: float) -> None:
         """Evaluate the test that followed the member's previous report, if there was one."""

@@ -10,7 +10,7 @@ from cuesta.reconciler.collars.state import CollarState
 
 _MAX_LOSS_RUN = 20  # A longer run is an outage, or the animal has left the gateway's range.
 _SWITCH_MARGIN_DB = 8.0
-_MAX_FRAME_COUNT = 20_000  # About two days. All counts are then halved.
+_MAX_FRAME_COUNT = 20_000  # This takes about two days. All counts are then halved.
 _SAMPLE_SIZE = 32
 _INITIAL_SAMPLE_SIZE = 512  # A new owner needs the loss for its first estimates.
 _INITIAL_FRAME_COUNT = 2000
@@ -22,7 +22,7 @@ class LinkCounts(Struct):
     heard_count: float = 0.0
     lost_count: float = 0.0
     burst_count: float = 0.0
-    fading_variance_sum: float = 0.0  # In dB squared, with one term for each heard frame.
+    fading_variance_sum: float = 0.0  # The sum is in dB squared, with one term for each heard frame.
     ended_burst_count: float = 0.0
 
 
@@ -34,7 +34,7 @@ class CollarObservation(Struct, frozen=True, array_like=True, gc=False):
     dev_eui: str
     frequency_hz: int
     spreading_factor: int
-    signals_dbm: dict[str, float]  # Of its latest uplink, by gateway id.
+    signals_dbm: dict[str, float]  # These are the signals of the collar's latest uplink, by gateway id.
     has_heard_group: bool = False
 
 
@@ -53,7 +53,8 @@ class LinkSurvey:
     def __init__(self) -> None:
         self._sample_size = _INITIAL_SAMPLE_SIZE
         self.counts = LinkCounts()
-        self.frequencies_hz: set[int] = set()  # Of each sampled collar's first uplink.
+        # These are the frequencies of each sampled collar's first uplink.
+        self.frequencies_hz: set[int] = set()
         self._links: dict[str, _Link] = {}
 
     def record_uplink(self, collar: CollarState, frame_gap: int) -> None:

@@ -12,7 +12,7 @@ _MAX_FRAME_GAP = 20  # A longer gap is an outage or a new session, and says noth
 _SIGNAL_CLASS_WIDTH_DB = 4
 _CLASS_SAMPLE_LIMIT = 100
 _COLLAR_SAMPLE_LIMIT = 8
-_CLASS_WEIGHT = 3  # In samples of the collar's own.
+_CLASS_WEIGHT = 3  # The weight equals this many of the collar's own samples.
 
 
 class RecentMean(Struct, gc=False):
@@ -28,11 +28,12 @@ class RecentMean(Struct, gc=False):
 
 
 class LinkHistory(Struct, gc=False):
-    signal_dbm: RecentMean = field(default_factory=RecentMean)  # At the best gateway.
+    signal_dbm: RecentMean = field(default_factory=RecentMean)  # This is the signal at the best gateway.
     frame_gap: RecentMean = field(default_factory=RecentMean)
-    timestamp_age_s: float = 0.0  # Of the latest uplink on its arrival; 0 if the timestamp was plausible.
+    # This is the age of the latest uplink on its arrival, or 0 if its timestamp was plausible.
+    timestamp_age_s: float = 0.0
     is_webhook_late: bool = False  # It arrived after the receive windows had closed.
-    uplink_records: bytes = b""  # For the delivery trace.
+    uplink_records: bytes = b""  # The delivery trace reads these records.
 
 
 class UplinkLossModel:

@@ -19,17 +19,18 @@ _STATION_DUTY_CYCLES = {865_000_000: 0.001}
 
 
 class Window(Struct, frozen=True, gc=False):
-    offset_s: float  # From the opening of RX1.
+    offset_s: float  # The offset is measured from the opening of RX1.
     frequency_hz: int
     data_rate: DataRate
     sub_band: SubBand
     payload_limit: int
-    # The uplink signal at which half of the downlinks arrive. Path loss is equal in both directions.
+    # This is the uplink signal at which half of the downlinks arrive. Path loss is equal in both directions.
     threshold_dbm: float
     # After a frame, the sub-band is blocked for a multiple of its airtime.
     off_time_factor: float  # The next window is tried instead.
     gateway_off_time_factor: float  # The frame is dropped.
-    compute_airtime_s: Callable[[int], float]  # From the payload's length. An enqueue calls it 20 times.
+    # The function takes the payload's length. An enqueue calls it 20 times.
+    compute_airtime_s: Callable[[int], float]
 
     def predict_success(self, reception: Reception) -> float:
         return erfc((self.threshold_dbm - reception.signal_dbm) / _ERFC_SCALE_DB) / 2

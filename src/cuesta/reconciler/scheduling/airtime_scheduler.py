@@ -23,14 +23,15 @@ from cuesta.reconciler.scheduling.scheduler import Opportunity, Scheduler
 from cuesta.reconciler.transfers.delivery import Delivery
 
 # Priority is first in, first out by edit, which keeps a herd together. Its terms are in seconds of waiting.
-SUCCESS_WEIGHT_S = 500.0  # Times the logarithm of the chance that the downlink arrives.
+SUCCESS_WEIGHT_S = 500.0  # This weight multiplies the logarithm of the probability that the downlink arrives.
 # A started collar returns in 30 s, so the last unstarted ones go first when the backlog is about to end.
 ENDING_PENALTY_S = 330.0
 ENDING_BACKLOG_S = 600.0
-# Where uplinks collide, finishing a transfer ends its polling. For each frame that is lost per uplink heard.
+# Where uplinks collide, finishing a transfer ends its polling. The bonus applies for each frame that is lost
+# per uplink heard.
 CONGESTED_STARTED_BONUS_S = 600.0
 UNCONGESTED_FRAMES_PER_UPLINK = 1.1
-STRAGGLER_BONUS_S = 150.0  # For an edit's last unstarted collars.
+STRAGGLER_BONUS_S = 150.0  # An edit's last unstarted collars get this bonus.
 STRAGGLER_COUNT = 40.0
 
 # An uplink yields a gateway's last slot if the expected uplinks lead it by more than this in sum.
@@ -38,10 +39,11 @@ YIELD_THRESHOLD_S = 300.0
 FREE_SLOT_EXPONENT = 2.0
 MAX_LEAD_S = 3000.0
 MAX_CONTESTED_SLOT_COUNT = 12
-URGENT_SLOT_COUNT = 6.0  # Kept free for each urgent uplink that is expected within a minute.
+# This many slots are kept free for each urgent uplink that is expected within a minute.
+URGENT_SLOT_COUNT = 6.0
 URGENT_TOLERANCE = 0.1
 
-MIN_FALLBACK_SUCCESS = 0.4  # For any gateway but the collar's best.
+MIN_FALLBACK_SUCCESS = 0.4  # This applies to any gateway but the collar's best.
 _MIN_SUCCESS = 0.01
 
 

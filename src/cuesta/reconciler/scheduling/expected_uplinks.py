@@ -27,7 +27,7 @@ class ExpectedUplink(Struct, gc=False):
 
 class ExpectedUplinks:
     def __init__(self) -> None:
-        self._uplinks: list[ExpectedUplink] = []  # Sorted by `earliest_at`.
+        self._uplinks: list[ExpectedUplink] = []  # The list is sorted by `earliest_at`.
 
     def add_uplink(self, uplink: ExpectedUplink, now: float) -> None:
         """To withdraw `uplink`, set its `latest_at` to 0."""

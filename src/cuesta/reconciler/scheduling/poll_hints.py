@@ -16,10 +16,11 @@ from cuesta.reconciler.scheduling.scheduler import Opportunity
 _CONGESTED_FRAMES_PER_UPLINK = 1.5
 _SLOW_POLL_MARGIN = 12.0
 _WEAKNESS_EXPONENT = 3
-_REPEAT_BACKLOG_S = 2400.0  # Per frame per uplink. With more backlog, a regular report acknowledges in time.
-_ACCEPTED_LOSS_FACTOR = 0.2  # Relative to the frames that the cell loses per uplink.
+# This is the backlog per frame per uplink. With more backlog, a regular report acknowledges in time.
+_REPEAT_BACKLOG_S = 2400.0
+_ACCEPTED_LOSS_FACTOR = 0.2  # This is relative to the frames that the cell loses per uplink.
 _MIN_ACCEPTED_LOSS = 0.004
-_PROMPT_UPLINK_S = 10  # Just after the receive windows have closed.
+_PROMPT_UPLINK_S = 10  # This is just after the receive windows have closed.
 _MIN_PROMPT_SLOT_COUNT = 3  # With fewer free slots, the next fragment would probably have to wait.
 _SLOT_MARGIN_S = 0.1  # The next report may be shorter, and so end earlier.
 _COLLIDING_FRAMES_PER_UPLINK = 1.08

@@ -22,11 +22,11 @@ class Opportunity(Struct, frozen=True, gc=False):
     frames_per_uplink: float
     windows: tuple[Window, ...]
     payload_bytes: int
-    candidates: Sequence[Reception]  # In the network server's order.
-    routes: list[Route]  # Empty if no gateway has capacity.
+    candidates: Sequence[Reception]  # The receptions are in the network server's order.
+    routes: list[Route]  # The list is empty if no gateway has capacity.
     router: Router
     gateways: GatewayTable
-    version_pending_count: int  # Collars that still await this version.
+    version_pending_count: int  # This counts the collars that still await this version.
 
     @property
     def has_started(self) -> bool:
@@ -38,7 +38,7 @@ class Opportunity(Struct, frozen=True, gc=False):
 
     @property
     def backlog_s(self) -> float:
-        """The time that the best gateway's waiting fragments take. An urgent edit waits for none of them."""
+        """Return the time that the best gateway's waiting fragments take. An urgent edit waits for none."""
         return 0.0 if self.delivery.assignment.urgent else self.best_gateway.backlog_s
 
     def predict_success(self, reception: Reception) -> float:
@@ -68,7 +68,7 @@ class WindowScheduler(Scheduler):
     """Limits the half-received collars of each gateway, and so their fast polling."""
 
     WINDOW_SIZE = 12
-    MEMBERSHIP_TIMEOUT_S = 100.0  # Three polls.
+    MEMBERSHIP_TIMEOUT_S = 100.0  # This spans three polls.
 
     def __init__(self) -> None:
         self._windows: defaultdict[str, dict[str, float]] = defaultdict(dict)
