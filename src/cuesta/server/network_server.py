@@ -19,7 +19,8 @@ from cuesta.server.observability.metrics import Metrics
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 
-# Per request. With the recommended RX1 delay, an enqueue that takes longer has missed both receive windows.
+# The timeout applies to each request. With the recommended RX1 delay, an enqueue that takes longer has missed
+# both receive windows.
 ENQUEUE_TIMEOUT_S = 5.5
 
 

@@ -73,7 +73,8 @@ class Node:
 
     def __init__(self, settings: NodeSettings, clock: Clock) -> None:
         self.settings = settings
-        self.clock = VerifiedClock(clock)  # For every decision. Estimates and gauges read `clock` itself.
+        # Every decision uses the verified clock. Estimates and gauges read `clock` itself.
+        self.clock = VerifiedClock(clock)
         self.is_serving = False
         self.metrics = metrics = Metrics()
         self._is_registered = self._is_draining = self._has_clock_fault = False

@@ -23,21 +23,23 @@ WEBHOOK_BUDGET_S = 5.0
 HEARTBEAT_INTERVAL_S = 0.1 * WEBHOOK_BUDGET_S
 SILENCE_TIMEOUT_S = 0.4 * WEBHOOK_BUDGET_S
 CATCH_UP_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
-WRITE_ALLOWANCE_S = 0.3 * WEBHOOK_BUDGET_S  # For an enqueue. A commit also gets the time that is left.
+# An enqueue gets this time. A commit also gets the time that is left.
+WRITE_ALLOWANCE_S = 0.3 * WEBHOOK_BUDGET_S
 RESPONSE_TIMEOUT_S = SILENCE_TIMEOUT_S + CATCH_UP_TIMEOUT_S + WRITE_ALLOWANCE_S
-LOOKUP_TIMEOUT_S = CATCH_UP_TIMEOUT_S / 2  # For the database, and again for the peers.
+LOOKUP_TIMEOUT_S = CATCH_UP_TIMEOUT_S / 2  # The timeout applies once to the database, and again to the peers.
 # A receipt or an escape stays in a queue for as long as it could still be committed in time.
 DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
 # Other webhooks wait out a burst. Once that was not enough, a long queue would only make every fragment late,
 # so the short timeout applies until the node has room for all that waits.
 QUEUE_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
 SHEDDING_QUEUE_TIMEOUT_S = 0.02 * WEBHOOK_BUDGET_S
-TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # The resolution of these timeouts.
+TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webhook timeouts.
 
-# Webhooks.
-MAX_QUEUE_LENGTH = 8192  # Of each queue. A further webhook displaces one of a lower priority, or is refused.
-# The webhooks that one connection may have waiting in a node. The node varies it between these limits, so
-# that its queue holds at most a tick's work and the excess waits in the ingress.
+# The following limits apply to webhooks.
+# The limit applies to each queue. A further webhook displaces one of a lower priority, or is refused.
+MAX_QUEUE_LENGTH = 8192
+# These bound the webhooks that one connection may have waiting in a node. The node varies it between these
+# limits, so that its queue holds at most a tick's work and the excess waits in the ingress.
 MIN_CREDIT, MAX_CREDIT = 16, 512
 # A node handles batches for this long per iteration of its event loop, which delays each database round trip.
 MAX_BATCH_TIME_S = 0.002
@@ -46,28 +48,31 @@ MAX_BATCH_SIZE = 8
 MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
 MAX_AWAITED_QUEUE_UPDATES = 64
-MAX_CONTACT_DEFERRAL_S = 300.0  # One idle report interval, and far below the limit for a silent collar.
+MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below the limit for a silent collar.
 CONTACT_BACKLOG_PAUSE_RATIO = 2  # After an overload, contacts are written for a third of the time.
-DELIVERY_POOL_SIZE = 8  # Database connections. Loads and rollout checks each use at most three.
+DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
 
-# The public API.
+# The following limits apply to the public API.
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one at a time.
 # Without spare CPU time, receipts and urgent requests go ahead of the other workers.
 INTERACTIVE_WORKER_NICENESS = 5
 BULK_WORKER_NICENESS = 10
-WORKER_POOL_SIZE = 4  # Database connections.
-MAX_REQUESTS_PER_WORKER = 6144  # Event streams included.
+WORKER_POOL_SIZE = 4  # This counts database connections.
+MAX_REQUESTS_PER_WORKER = 6144  # This includes event streams.
 MAX_REQUESTS_PER_RANCH = 4096
 # These bound the time that the node's event loop spends on a worker in one iteration to about 1 ms.
 MAX_WORKER_MESSAGES_PER_ITERATION = 16
 MAX_RELAYED_CHUNK_BYTES = 128 * 1024
 MAX_INTERACTIVE_BODY_BYTES = 256 * 1024
-API_BODY_TIMEOUT_S = 30.0  # Between two parts of a body, so that a stalled upload releases its slot.
+# This applies between two parts of a body, so that a stalled upload releases its slot.
+API_BODY_TIMEOUT_S = 30.0
 MAX_CONCURRENT_UPLOADS = 2  # Each may start a parser process that uses a core and 1 GiB.
-MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # Of running and waiting uploads.
-UPLOAD_QUEUE_TIMEOUT_S = 15.0  # Below the load balancer's read timeout.
-MAX_CONCURRENT_PROOFS = 2  # Each of another ranch. Half of the bulk worker's connections stay free.
-PROOF_QUEUE_TIMEOUT_S = 5.0  # For the ranch's slot, and again for one of the node's.
+MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # This limits the total size of running and waiting uploads.
+UPLOAD_QUEUE_TIMEOUT_S = 15.0  # This is below the load balancer's read timeout.
+# Each proof must be of a different ranch. Half of the bulk worker's connections stay free.
+MAX_CONCURRENT_PROOFS = 2
+# The timeout applies once to the ranch's slot, and again to one of the node's slots.
+PROOF_QUEUE_TIMEOUT_S = 5.0
 
 _BULK_PATH = re.compile(
     r"/v1(/ranches/[^/]+)?/(imports|exports|proofs?|forecasts?|collar-keys|events/stream|edits/[^/]+/proof)\b"

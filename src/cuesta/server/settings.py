@@ -58,7 +58,7 @@ class TlsFiles:
 class NodeSettings:
     host: str
     port: int
-    node_address: str  # The host:port by which the load balancer and the peers reach this node.
+    node_address: str  # This is the host:port by which the load balancer and the peers reach this node.
     database_url: str
     admin_token: str
     webhook_token: str
@@ -68,8 +68,9 @@ class NodeSettings:
     admin_token_alternate: str | None = None
     webhook_token_alternate: str | None = None
     node_token_alternate: str | None = None
-    tls: TlsFiles | None = None  # The port and the requests to peers then use only TLS.
-    tls_server_name: str | None = None  # In the peers' certificates. By default, that is their address.
+    tls: TlsFiles | None = None  # If this is set, the port and the requests to peers use only TLS.
+    # This is the name in the peers' certificates. By default, it is their address.
+    tls_server_name: str | None = None
     network_server_url: str | None = None
     network_server_urls: Mapping[str, str] = field(default_factory=dict)
     network_server_key: str = ""

@@ -18,9 +18,9 @@ class HerdFacts(NamedTuple):
     herd_id: str
     dev_euis: list[str]
     capabilities: list[int | None]
-    longitude: int | None  # The median, in grid units.
+    longitude: int | None  # This is the median longitude, in grid units.
     latitude: int | None
-    held_fences: tuple[Fence, ...]  # Of most of its collars, the latest first.
+    held_fences: tuple[Fence, ...]  # Most of the herd's collars hold these fences. The latest is first.
 
 
 @dataclass(frozen=True, slots=True)

@@ -123,11 +123,11 @@ async def _get_staff_caller(request: Request) -> Access:
     return (await _get_accesses(request))[0]
 
 
-# The token's access to the ranch of the request's path.
+# This is the token's access to the ranch of the request's path.
 Caller = Annotated[Access, Depends(_get_caller)]
 # The token's access to the cooperative if it has one, whichever ranch the path names.
 StaffCaller = Annotated[Access, Depends(_get_staff_caller)]
-# Every access of the token. That to the cooperative comes first.
+# This lists every access of the token. The access to the cooperative comes first.
 Accesses = Annotated[list[Access], Depends(_get_accesses)]
 
 

@@ -61,12 +61,12 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     app = _Application(
         title="Cuesta",
         version=version("cuesta"),
-        # Both pages load scripts from a CDN.
+        # Both documentation pages are off, because they load scripts from a CDN.
         docs_url=None,
         redoc_url=None,
         # A redirect built behind the load balancer could downgrade to http.
         redirect_slashes=False,
-        # That check protects cookies from cross-site requests, and the API uses none.
+        # The content type check protects cookies from cross-site requests, and the API uses no cookies.
         strict_content_type=False,
         generate_unique_id_function=lambda route: route.name,
     )
@@ -98,7 +98,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
         app.include_router(
             router,
-            # Only documents the scheme: GuardedRoute authenticates.
+            # This only documents the scheme. GuardedRoute authenticates the requests.
             dependencies=[Depends(HTTPBearer(auto_error=False))],
             responses={"4XX": _PROBLEM_RESPONSE, 503: _PROBLEM_RESPONSE},
         )

@@ -34,11 +34,12 @@ from cuesta.storage.ranches.ranch_records import fetch_ranch
 from cuesta.storage.ranches.transactions import RanchSnapshot
 from cuesta.time_zones import load_time_zone
 
-# Allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd now.
+# This allows for clock skew and retries. An earlier time is probably a wrong date, and would move the herd
+# now.
 _MAX_ACTIVATION_LAG_S = 300
-_POSITION_SAMPLE_SIZE = 101  # For the median distance of the animals from a fence.
+_POSITION_SAMPLE_SIZE = 101  # The sample gives the median distance of the animals from a fence.
 _DRAWING_CODES = ("no_water", "acute_corner", "narrow_corridor")
-# The warnings of a draft that stay on its move.
+# These warnings of a draft stay on its move.
 LASTING_DRAFT_CODES = (*_DRAWING_CODES, "clock_change")
 
 

@@ -16,7 +16,7 @@ from cuesta.storage.errors import StoreUnavailableError
 _MAX_SEQUENCE = 2**63 - 1
 _BATCH_SIZE = 1000
 _POLL_INTERVAL_S = 1.0
-_POLLS_PER_TASK = 5  # Bounds the polling after the last stream has closed.
+_POLLS_PER_TASK = 5  # This bounds the polling after the last stream has closed.
 # The client then reconnects, which checks its token again and lets a node shut down.
 _STREAM_DURATION_S = 30.0
 

@@ -29,7 +29,7 @@ _ESTIMATED_COUNT = 2  # Only the due fence and the next move can be in delivery.
 
 class HerdRecord(NamedTuple):
     status: HerdStatus
-    edits: Sequence[EditStatus | None]  # The due one first.
+    edits: Sequence[EditStatus | None]  # The due edit is first.
     last_change: ChangeHeader | None
     risks: StandingRisks
 

@@ -22,7 +22,8 @@ from cuesta.storage.ranches.transactions import RanchSnapshot, lock_ranch
 
 class MapRisks(NamedTuple):
     warnings: Sequence[RiskWarning] = ()
-    conflicts: Sequence[HazardConflict] = ()  # The warnings about hazards, for each hazard and move.
+    # These are the warnings about hazards, for each hazard and move.
+    conflicts: Sequence[HazardConflict] = ()
 
 
 async def assess_features(

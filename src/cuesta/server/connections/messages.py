@@ -10,7 +10,7 @@ from cuesta.server.settings import NODE_ADDRESS_PATTERN
 from cuesta.server.webhooks.webhook import Priority
 
 INGRESS_PATH = "/internal/ingress-1"  # Raise the number after an incompatible change of a message or event.
-MAX_MESSAGE_BYTES = 2**27  # Above a whole credit of the largest webhooks.
+MAX_MESSAGE_BYTES = 2**27  # This is above a whole credit of the largest webhooks.
 PLACEMENT_PROCEDURE = "get_placement"
 
 NodeAddress = Annotated[str, msgspec.Meta(pattern=NODE_ADDRESS_PATTERN)]
@@ -58,7 +58,8 @@ class Request(Struct, omit_defaults=True):
     webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each starts with its ranch id.
     calls: list[Call] = []
     is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
-    outcome_counts: dict[str, int] = {}  # Of the webhooks that an ingress has answered itself.
+    # These are the outcomes of the webhooks that an ingress has answered itself.
+    outcome_counts: dict[str, int] = {}
 
 
 class Response(Struct, omit_defaults=True):

@@ -67,15 +67,16 @@ class OutboundConnection:
         outcomes: OutcomeCounts,
     ) -> None:
         self.address = address
-        self.status: NodeStatus | None = None  # None unless the node is reachable.
+        self.status: NodeStatus | None = None  # This is None unless the node is reachable.
         self.failure_reason = "no connection was attempted"
-        self.is_rejected = False  # A server answers at the address, but not to this path and token.
+        # If this is true, a server answers at the address but refuses this path and token.
+        self.is_rejected = False
         self._settings = settings
         self._listener = listener
         self._outcomes = outcomes
         refusal = overload.build_overload_error(f"node {address} is behind, and has more urgent webhooks")
         self._queue = WebhookQueue(partial(outcomes.refuse_webhook, refusal))
-        self._sent: dict[int, Webhook] = {}  # Those without a response, by number.
+        self._sent: dict[int, Webhook] = {}  # These webhooks have no response yet. The key is their number.
         self._replies: dict[int, asyncio.Future[Reply | None]] = {}
         self._call_ids = count()
         self._request = Request()
@@ -87,7 +88,7 @@ class OutboundConnection:
 
     @property
     def is_live(self) -> bool:
-        """Whether the node can own ranches."""
+        """Return whether the node can own ranches."""
         return self.status is not None and self.status.is_serving and self.status.address == self.address
 
     def send_webhook(self, webhook: Webhook) -> None:
@@ -197,7 +198,7 @@ class OutboundConnection:
             websocket.transport.abort()
 
     async def _send_requests(self, websocket: ClientConnection) -> None:
-        with suppress(ConnectionClosed):  # The reader reports it.
+        with suppress(ConnectionClosed):  # The reader reports the closed connection.
             while True:
                 await self._has_output.wait()
                 self._has_output.clear()

@@ -31,7 +31,7 @@ class CounterReads:
         self._tasks = tasks
         self._clock = clock
         self._running: set[OtherDownlinks] = set()
-        self._unknown_devices: dict[str, OtherDownlinks] = {}  # By the ranch in the webhook's URL.
+        self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
 
     def record_unknown_device(self, ranch_id: str, event: NetworkEvent) -> None:
         """Account for a device that shares an application with collars, and is not registered."""

@@ -23,7 +23,7 @@ from cuesta.storage.gateways.airtime import exchange_airtime, release_reserve, r
 
 REPORT_INTERVAL_S = 0.5
 _RESERVE_RENEWAL_INTERVAL_S = 30.0
-_RESERVE_SHARE_COUNT = 4  # Three nodes, and one that has crashed within the hour.
+_RESERVE_SHARE_COUNT = 4  # The shares are for three nodes and for one that has crashed within the hour.
 _BATCH_SIZE = 100  # Building a batch blocks the event loop for a few milliseconds.
 # An enqueue without a lease waits for the first of these, then tries the reserve, and then waits for the
 # second. ChirpStack's default leaves 100 ms for the enqueue.

@@ -26,11 +26,12 @@ class GatewayLinks:
         self._ranches = ranches
         self._coordinator = coordinator
         self._clock = clock
-        self._writes: dict[str, tuple[float, int]] = {}  # The time and link count of each ranch's latest.
+        # These are the time and the link count of each ranch's latest write.
+        self._writes: dict[str, tuple[float, int]] = {}
         self._owned_since: dict[str, float] = {}
-        self._link_revision: object = None  # That of the loaded cells.
+        self._link_revision: object = None  # This is the revision of the loaded cells.
         self._cell_lock = asyncio.Lock()
-        self._polled_at = 0.0  # On the monotonic clock.
+        self._polled_at = 0.0  # This time is on the monotonic clock.
 
     async def write_contacts(self, min_interval_s: float = _CONTACT_RESOLUTION_S) -> None:
         """Write a ranch's contacts at once if it has a new gateway, and otherwise after `min_interval_s`."""

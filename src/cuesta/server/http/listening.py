@@ -10,10 +10,11 @@ from starlette.types import ASGIApp
 from cuesta.server.overload import LISTEN_QUEUE_LENGTH
 
 KEEP_ALIVE_TIMEOUT_S = (
-    100  # Above that of nginx and of both network servers, so that the client closes first.
+    100  # This exceeds the timeouts of nginx and of both network servers, so that the client closes first.
 )
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
-GRACEFUL_SHUTDOWN_TIMEOUT_S = 6  # Above the database timeout. It ends event streams, which clients resume.
+# This is above the database timeout. It ends event streams, which clients resume.
+GRACEFUL_SHUTDOWN_TIMEOUT_S = 6
 _LISTENER_COUNT = 64
 
 

@@ -14,7 +14,8 @@ from cuesta.server.ingress.router import IngressRouter
 from cuesta.server.observability.logs import logger
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
 
-# Per iteration of the event loop, so that the nodes' responses and credit are read during a flood.
+# This limit applies per iteration of the event loop, so that the nodes' responses and credit are read during
+# a flood.
 _MAX_BATCH_SIZE = 256
 
 

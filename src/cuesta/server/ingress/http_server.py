@@ -21,14 +21,14 @@ from cuesta.server.http.listening import KEEP_ALIVE_TIMEOUT_S, duplicate_listene
 from cuesta.server.overload import LISTEN_QUEUE_LENGTH, TICK_INTERVAL_S, WEBHOOK_BUDGET_S
 from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
 
-_MAX_REQUEST_BYTES = 2 * MAX_WEBHOOK_BYTES  # With its head and its chunk headers.
+_MAX_REQUEST_BYTES = 2 * MAX_WEBHOOK_BYTES  # This includes the request's head and its chunk headers.
 _NO_CONTENT = b"HTTP/1.1 204 No Content\r\n\r\n"
 
 
 class HttpRequest(Struct, gc=False):
     method: bytes = b""
     target: bytes = b""
-    headers: dict[bytes, bytes] = {}  # By lowercase name.
+    headers: dict[bytes, bytes] = {}  # The key is the lowercase header name.
     body: bytes = b""
     keeps_alive: bool = True
 
@@ -46,7 +46,7 @@ class HttpConnection(asyncio.Protocol):
     def __init__(self, server: "HttpServer") -> None:
         self.requests: deque[HttpRequest] = deque()  # Complete and unanswered.
         self.deadline = time.monotonic() + KEEP_ALIVE_TIMEOUT_S
-        self.partial_byte_count = 0  # Of the request that is being read.
+        self.partial_byte_count = 0  # This counts the bytes of the request that is being read.
         self._server = server
         self._request = HttpRequest()
         self._parser = httptools.HttpRequestParser(self)

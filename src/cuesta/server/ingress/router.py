@@ -36,7 +36,8 @@ class IngressRouter:
         self._seed_addresses = seed_addresses
         self._classifier = classifier
         self._outcomes = outcomes
-        self._ranch_ids: dict[str, str] = {}  # By DevEUI, for collars whose URL does not name their ranch.
+        # The keys are the DevEUIs of the collars whose URL does not name their ranch.
+        self._ranch_ids: dict[str, str] = {}
         self._unrouted = WebhookQueue(self._refuse_unrouted)
         self._get_connection = lru_cache(_MAX_CACHED_ROUTE_COUNT)(self._select_connection)
 

@@ -39,12 +39,12 @@ class IngressSettings:
 
 def bind_sockets(settings: IngressSettings) -> list[socket.socket]:
     """Return a socket for each worker. The kernel spreads connections evenly over them."""
-    bind_socket(settings.host, settings.port).close()  # Fails if another ingress has the port.
+    bind_socket(settings.host, settings.port).close()  # This fails if another ingress has the port.
     return [bind_socket(settings.host, settings.port, is_shared=True) for _ in range(settings.worker_count)]
 
 
 def run_ingress(settings: IngressSettings, sockets: list[socket.socket]) -> bool:
-    """Return whether every worker has exited normally. The exit of one stops the others."""
+    """Return whether every worker has exited normally. The exit of one worker stops the others."""
     classifier = Classifier()
     gc.freeze()
     context = multiprocessing.get_context("fork")

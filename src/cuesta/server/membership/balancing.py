@@ -7,8 +7,9 @@ from typing import NamedTuple
 
 from cuesta.server.membership.placement import CellPlacement, Placement
 
-LOAD_TOLERANCE = 0.1  # Of the mean: the accepted difference between the busiest node and the least busy.
-MIN_LOAD_DIFFERENCE = 10.0  # Webhooks per second. A smaller difference costs a node no noticeable time.
+LOAD_TOLERANCE = 0.1  # The busiest node and the least busy one may differ by this fraction of the mean load.
+# The unit is webhooks per second. A smaller difference costs a node no noticeable time.
+MIN_LOAD_DIFFERENCE = 10.0
 # A new owner knows nothing of the fragments in flight. So a cell in which more than this share of the collars
 # is pending moves only to a node with less than `_UNDERFILLED_RATIO` of the mean number of collars.
 _MAX_QUIET_PENDING_RATIO = 0.1

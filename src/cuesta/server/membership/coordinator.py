@@ -22,21 +22,22 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import fetch_placement, replace_placement
 
 LOAD_PROCEDURE = "build_load_report"
-UPDATE_INTERVAL_S = 0.5  # At most one cell moves in each.
+UPDATE_INTERVAL_S = 0.5  # At most one cell moves in each interval.
 _MEASUREMENT_INTERVAL_S = 2.0
 _RATE_TIME_CONSTANT_S = 300.0  # Every collar reports within this time, which also gives the first estimate.
 _RETURN_TIMEOUT_S = 60.0  # A node that returns within this time, as after a restart, finds no cell moved.
 
 
 class RanchCounts(Struct, frozen=True, array_like=True, gc=False):
-    webhook_count: int  # Since the previous report.
+    webhook_count: int  # This counts the webhooks since the previous report.
     collar_count: int
     pending_count: int
 
 
 class LoadReport(Struct, frozen=True):
     duration_s: float
-    was_disturbed: bool  # By an overload or a pause, so the counts do not show the normal load.
+    # After an overload or a pause, this is true and the counts do not show the normal load.
+    was_disturbed: bool
     ranches: dict[str, RanchCounts]
 
 

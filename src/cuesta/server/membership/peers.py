@@ -47,7 +47,7 @@ class Peers:
         self._outcomes = outcomes
         self._tasks = tasks
         self._connection_tasks: dict[str, asyncio.Task[None]] = {}
-        self._is_live_by_address: dict[str, bool] = {}  # Of the reachable nodes.
+        self._is_live_by_address: dict[str, bool] = {}  # This holds only the reachable nodes.
         self._is_fetching_placement = False
 
     def get_statuses(self) -> dict[str, NodeStatus | None]:

@@ -12,12 +12,12 @@ COPY_COUNT = 2
 
 class CellPlacement(Struct, frozen=True, array_like=True, gc=False):
     cell_id: str
-    addresses: tuple[str, ...]  # The owner, then the standby.
+    addresses: tuple[str, ...]  # The owner is first, and the standby is second.
 
 
 class Placement(Struct, frozen=True):
-    version: int = 0  # Of two tables, the one with the higher version applies.
-    cells: dict[str, CellPlacement] = {}  # By ranch id.
+    version: int = 0  # Between two tables, the one with the higher version applies.
+    cells: dict[str, CellPlacement] = {}  # The key is the ranch id.
 
     def find_nodes(self, ranch_id: str, live_addresses: Collection[str]) -> list[str]:
         """Return the ranch's acting owner and standby. Other live nodes replace those that are not live."""

@@ -36,11 +36,11 @@ class RanchHealthMonitor(Collector):
         self._database = database
         self._ranches = ranches
         self._clock = clock
-        self._checked_at: dict[str, float] = {}  # On the monotonic clock, by ranch id.
-        self._values: dict[str, dict[str, int]] = {}  # By ranch id and metric name.
+        self._checked_at: dict[str, float] = {}  # This maps each ranch id to a time on the monotonic clock.
+        self._values: dict[str, dict[str, int]] = {}  # The keys are the ranch id and then the metric name.
 
     async def check_next_ranch(self) -> None:
-        """Check the ranch that has waited longest. One whose check fails does not block the others."""
+        """Check the ranch that has waited longest. A ranch whose check fails does not block the others."""
         owned = {ranch.ranch_id: ranch for ranch in self._ranches.list_owned()}
         self._checked_at = {ranch_id: self._checked_at.get(ranch_id, -inf) for ranch_id in owned}
         self._values = {ranch_id: values for ranch_id, values in self._values.items() if ranch_id in owned}

@@ -38,7 +38,7 @@ class GroupRunner:
         self._clock = clock
         self._tasks = tasks
         self._sender_index = 0
-        self._maintained_ranch_ids: set[str] = set()  # The ranches with a pass in progress.
+        self._maintained_ranch_ids: set[str] = set()  # These ranches have a pass in progress.
         self._refusal_warning = ThrottledWarning("multicast_refused")
 
     def set_nodes(self, own_address: str, other_addresses: list[str]) -> None:

@@ -24,10 +24,11 @@ class RanchView(Struct, frozen=True):
 
     owner: str
     time: float
-    estimates: dict[int, Estimate | None]  # By requested version.
-    gateway_loads: list[GatewayLoad]  # Only if no version was requested.
-    completion_time: float | None = None  # Of all versions. Only if no version was requested.
-    trace: DeliveryTrace | None = None  # Only if it was requested.
+    estimates: dict[int, Estimate | None]  # The key is the requested version.
+    gateway_loads: list[GatewayLoad]  # This is filled only if no version was requested.
+    # This covers all versions, and is set only if no version was requested.
+    completion_time: float | None = None
+    trace: DeliveryTrace | None = None  # The trace is set only if it was requested.
 
 
 class Proposal(Struct, frozen=True):

@@ -31,7 +31,7 @@ SURVEY_PROCEDURE = "build_survey"
 class RanchQuery(Struct, frozen=True):
     ranch_id: str
     min_version: int  # The owner loads this version before it answers.
-    versions: list[int]  # Those to estimate.
+    versions: list[int]  # The owner estimates these versions.
     proposal: Proposal | None = None  # Its estimate is that of version 0.
     traced_dev_eui: str | None = None
 

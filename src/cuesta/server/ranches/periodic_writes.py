@@ -27,7 +27,7 @@ from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
 CONDITION_PASS_DURATION_S = 59.0
-CONDITION_INTERVAL_S = 1.0  # Between passes.
+CONDITION_INTERVAL_S = 1.0  # This is the interval between passes.
 CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for a few milliseconds.
 
 
@@ -47,7 +47,7 @@ class PeriodicWrites:
         self._loop_monitor = loop_monitor
         self._contacts_written_at = time.monotonic()
         self._check_slots = RanchSlots()
-        self._checked_ranch_ids: set[str] = set()  # Those with a check in progress.
+        self._checked_ranch_ids: set[str] = set()  # These ranches have a check in progress.
 
     async def write_contacts_unless_overloaded(self) -> None:
         """Write contacts with a part of the spare capacity, so that their backlog causes no new overload."""

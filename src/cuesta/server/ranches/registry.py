@@ -44,21 +44,23 @@ UNOWNED_IDLE_TIMEOUT_S = 5.0
 class LoadedRanch:
     ranch_id: str
     reconciler: RanchReconciler
-    # Loaded, but not yet in the reconciler, by DevEUI. A standby keeps them here, in a third of the memory.
+    # These records, by DevEUI, are loaded but not yet in the reconciler. A standby keeps them here, in a
+    # third of the memory.
     unapplied_records: dict[str, CollarRecord] = field(default_factory=dict)
-    revision: int | None = None  # None until the first load.
+    revision: int | None = None  # This is None until the first load.
     loaded_version: int = 0  # Every assignment up to this version is known to be loaded.
-    is_active: bool = False  # This node handles the ranch's uplinks. False on the standby.
+    # This is true if this node handles the ranch's uplinks, and false on the standby.
+    is_active: bool = False
     is_stale: bool = True
     needs_complete_load: bool = True  # Receipts and contacts may have changed, which no revision shows.
     invalidation_count: int = 0
     catch_up_deadline: float | None = None
     used_at: float = 0.0
-    webhook_count: int = 0  # Since the latest load report.
+    webhook_count: int = 0  # This counts the webhooks since the latest load report.
     waiting_webhook_count: int = 0
     load_task: asyncio.Task[None] | None = None
     is_load_requested: bool = False
-    group_timer_at: float = inf  # The expiry of the timer that runs the ranch's group delivery.
+    group_timer_at: float = inf  # This is the expiry of the timer that runs the ranch's group delivery.
 
     @property
     def needs_group_timer(self) -> bool:
@@ -66,7 +68,7 @@ class LoadedRanch:
 
     @property
     def can_deliver(self) -> bool:
-        """Whether the reconciler is as current as it can be, so that it may decide without an uplink."""
+        """Return whether the reconciler is as current as possible, so that it may act without an uplink."""
         has_given_up = time.monotonic() >= (self.catch_up_deadline or inf)
         return self.is_active and not self.unapplied_records and (not self.is_stale or has_given_up)
 
@@ -98,8 +100,9 @@ class Ranches:
     ) -> None:
         self.is_store_available = True
         self.complete_load_count = 0
-        self.owned_counts = (0, 0)  # Ranches and collars, as of the latest poll.
-        self.unwritten_contacts: dict[str, Contact] = {}  # Drained from reconcilers, by DevEUI.
+        self.owned_counts = (0, 0)  # These are the ranch count and the collar count at the latest poll.
+        # These contacts were drained from reconcilers. The key is the DevEUI.
+        self.unwritten_contacts: dict[str, Contact] = {}
         self.gateway_table = GatewayTable(settings.delivery, is_shared=True)
         self.gateways: dict[str, RanchGateways] = defaultdict(lambda: RanchGateways(self.gateway_table))
         self._settings = settings
@@ -112,7 +115,8 @@ class Ranches:
         self._hints = hints
         self._pause_check: asyncio.Task[None] | None = None
         self._started_at = time.monotonic()
-        self._unloaded_use_times: dict[str, float] = {}  # The `used_at` of each ranch that was unloaded.
+        # This keeps the `used_at` of each ranch that was unloaded.
+        self._unloaded_use_times: dict[str, float] = {}
         database.add_change_listener(self._handle_notification)
 
     def list_all(self) -> list[LoadedRanch]:

@@ -51,7 +51,8 @@ class VerifiedClock:
 
     def __init__(self, source: Clock) -> None:
         self._source = source
-        self.offset_bounds_s = (-inf, inf)  # Of the database's clock minus the monotonic clock.
+        # These are the bounds of the database's clock minus the monotonic clock.
+        self.offset_bounds_s = (-inf, inf)
         self._skewed_until = self._outvoted_until = 0.0
         self._peer_reports: dict[str, tuple[float, bool]] = {}
 

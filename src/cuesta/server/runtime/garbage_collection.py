@@ -8,7 +8,8 @@ import asyncio
 import gc
 
 YOUNG_COLLECTION_INTERVAL_S = 0.05
-YOUNG_COLLECTIONS_PER_FULL = 2400  # Two minutes. A full collection takes about 50 ms with 84,000 collars.
+# This takes two minutes. A full collection takes about 50 ms with 84,000 collars.
+YOUNG_COLLECTIONS_PER_FULL = 2400
 
 
 def limit_collection_pauses() -> None:

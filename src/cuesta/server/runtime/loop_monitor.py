@@ -23,7 +23,7 @@ class LoopMonitor:
         on_pause: Callable[[float], None],
     ) -> None:
         self.is_overloaded = False  # Some of this node's webhooks are being shed.
-        self.disturbed_at = -inf  # The time of the latest overload or pause.
+        self.disturbed_at = -inf  # This is the time of the latest overload or pause.
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
         self._queue = queue

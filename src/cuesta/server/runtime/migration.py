@@ -12,7 +12,7 @@ RETRY_INTERVAL_S = 0.5
 
 
 async def wait_and_migrate(database_url: str, own_address: str) -> None:
-    """Uses its own connections, because the node's pool would load ranches that outdated nodes change."""
+    """Migrate on separate connections: the node's pool would load ranches that outdated nodes change."""
     logged_reason = None
     async with Database(database_url) as database:
         while True:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-SHARED_SLOT_COUNT = 2  # So that one slow ranch does not block the others before it has failed.
+SHARED_SLOT_COUNT = 2  # With two slots, one slow ranch does not block the others before it has failed.
 
 
 class RanchSlots:

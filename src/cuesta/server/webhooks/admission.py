@@ -37,7 +37,8 @@ class Admission:
         self._handle_batch = handle_batch
         self._max_batch_interval_s = max_batch_interval_s
         self._is_batch_scheduled = False
-        self._handled_count = self._min_queue_length = 0  # Since the previous tick.
+        # Both values cover the time since the previous tick.
+        self._handled_count = self._min_queue_length = 0
         self._window_count, self._window_started_at = 0, 0.0
 
     def add_webhook(self, webhook: Webhook) -> None:

@@ -18,7 +18,8 @@ from cuesta.server.observability.metrics import Metrics
 from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.tasks import BackgroundTasks
 
-MAX_CONCURRENT_REMOVALS = 8  # Per edit, so that a redraw of a large herd leaves connections for enqueues.
+# The limit applies per edit, so that a redraw of a large herd leaves connections for enqueues.
+MAX_CONCURRENT_REMOVALS = 8
 _REMOVAL_RETRY_DELAYS_S = (1, 4, 15, 40, 60, 60, 60, 60)  # The next uplink would be too late to repair one.
 
 
@@ -36,7 +37,8 @@ class QueueWriters:
         self._clock = clock
         self._tasks = tasks
         self._metrics = metrics
-        # By ranch id and queue key. They outlive a reload of the ranch, and so does a request in flight.
+        # The key is the ranch id and the queue key. The locks outlive a reload of the ranch, as a request in
+        # flight does.
         self._locks: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
 
     @property

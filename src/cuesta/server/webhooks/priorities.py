@@ -13,7 +13,7 @@ from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import Containment, Receipt, decode_report
 from cuesta.server.webhooks.webhook import Priority
 
-_COLLAR_SLOT_COUNT = 2**22  # Of a million collars, a ninth are displaced by another.
+_COLLAR_SLOT_COUNT = 2**22  # With a million collars, a ninth are displaced by another collar.
 _UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
 _HASH_BYTES = 8
 

@@ -24,7 +24,8 @@ from cuesta.storage.errors import StoreUnavailableError
 
 # A transaction costs the node and the database as much as tens of claims.
 MIN_COMMIT_INTERVAL_S = 0.025
-_MAX_PAUSE_BATCH_COUNT = 3  # Intervals between batches of webhooks, after a slow transaction.
+# This counts the intervals between batches of webhooks that the pause after a slow transaction may last.
+_MAX_PAUSE_BATCH_COUNT = 3
 
 
 class Receipts:

@@ -36,8 +36,8 @@ _RANCH_PATH = re.compile(r"/v1/ranches/([^/]+)")
 
 class _Worker:
     def __init__(self, fork_server: ForkServer, node: Node, niceness: int) -> None:
-        self.request_counts: Counter[str] = Counter()  # In progress, by ranch.
-        self._assigned_at: dict[str, float] = {}  # By ranch.
+        self.request_counts: Counter[str] = Counter()  # This counts the requests in progress, by ranch.
+        self._assigned_at: dict[str, float] = {}  # The key is the ranch id.
         self._fork_server = fork_server
         self._node = node
         self._niceness = niceness

@@ -79,7 +79,7 @@ class ApiWorker:
     async def handle_request(
         self, request_id: int, scope: Scope, clock_offset_bounds_s: tuple[float, float]
     ) -> list[Message]:
-        """Return the response's last messages. Earlier ones wait until the client has room for them."""
+        """Return the response's last messages. Earlier messages wait until the client has room for them."""
         self._clock.offset_bounds_s = clock_offset_bounds_s
         messages: list[Message] = []
 

@@ -40,7 +40,7 @@ class Position(Struct, frozen=True, array_like=True):
     """A pass reads, page by page, what has changed after `since`: everything if that is None."""
 
     since: Checkpoint | None = None
-    pass_start: Checkpoint | None = None  # None before the first page.
+    pass_start: Checkpoint | None = None  # This is None before the first page.
     after: Annotated[str, Meta(pattern=r"\A[0-9A-F]{0,16}\Z")] = ""
 
 
@@ -52,7 +52,10 @@ class Changes(NamedTuple):
 
 
 async def read_changes(ranch: RanchSnapshot, position: Position, limit: int) -> Changes:
-    """Return the changes after `position`. A collar that changes during a pass is repeated by the next."""
+    """Return the changes after `position`.
+
+    A collar that changes during a pass is repeated by the next pass.
+    """
     query = "SELECT counter_floor, pg_snapshot_xmin(pg_current_snapshot())::text::bigint FROM installation"
     [(counter_floor, horizon)] = await ranch.connection.fetch(query)
     present = Checkpoint(ranch.ranch_id, counter_floor, horizon, ranch.now)

@@ -70,8 +70,9 @@ _INSERT_RECEIPTS = f"""
 
 class _ValidClaim(ReceiptClaim, frozen=True):
     has_handover: bool
-    previous_fingerprint: int | None  # If the tag covers only this one of the version's set of predecessors.
-    fingerprint: int  # The fence's, reduced to fit an SQL integer.
+    # This is set if the tag covers only one fingerprint of the version's set of predecessors.
+    previous_fingerprint: int | None
+    fingerprint: int  # This is the fence's fingerprint, reduced to fit an SQL integer.
 
 
 async def record_claims(

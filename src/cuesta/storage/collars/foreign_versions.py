@@ -73,7 +73,7 @@ async def list_overtaken_ranches(
     """Select the ranches for which `skip_foreign_versions` has work, and forget collars with a receipt."""
     async with database.write() as connection:
         if not await connection.fetchval("SELECT EXISTS (SELECT FROM refused_receipts)"):
-            return []  # The usual case. Planning the next statement takes 7 ms.
+            return []  # This is the usual case. Planning the next statement takes 7 ms.
         rows = await connection.fetch(
             f"""
             WITH verified AS (

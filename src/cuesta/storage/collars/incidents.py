@@ -11,7 +11,7 @@ from cuesta.storage.connection.database import Connection
 IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded"]
 
 _IS_UNFENCED = f"containment IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
-# True for a row of `contacts` whose unfenced period has started or ended.
+# This is true for a row of `contacts` whose unfenced period has started or ended.
 HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
 
 _UPDATE_UNFENCED_PERIODS = f"""
@@ -34,7 +34,7 @@ class Incident(NamedTuple):
     dev_eui: str
     kind: IncidentKind
     started_at: float
-    ended_at: float  # Infinite while it lasts.
+    ended_at: float  # This is infinite while the incident lasts.
     version: int | None
     position: list[int] | None
     end_position: list[int] | None

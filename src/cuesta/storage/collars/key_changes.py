@@ -13,7 +13,7 @@ from cuesta.storage.ranches.transactions import LockedRanch
 async def admit_keys(
     ranch: LockedRanch, author: str, registrations: Sequence[Registration], consent: KeyConsent
 ) -> None:
-    """Call before the rows are written. A key that a collar already has is always accepted."""
+    """Call this before the rows are written. A key that a collar already has is always accepted."""
     if not any(each.key for each in registrations):
         return
     rows = await ranch.connection.fetch(

@@ -25,7 +25,7 @@ from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
 
-TIMEOUT_PER_COLLAR_S = 0.001  # About 10 times the cost of registering one.
+TIMEOUT_PER_COLLAR_S = 0.001  # This is about 10 times the cost of registering one collar.
 
 
 async def register_collars(

@@ -14,7 +14,7 @@ from cuesta.storage.ranches.transactions import LockedRanch
 
 
 class Registration(Struct, frozen=True, gc=False):
-    """None keeps the `key` or `animal_id` of a registered collar. An empty `animal_id` clears it."""
+    """A `key` or `animal_id` of None keeps a registered collar's value. An empty `animal_id` clears it."""
 
     dev_eui: str
     herd_id: str

@@ -43,8 +43,8 @@ from cuesta.storage.errors import (
 
 __all__ = ["BULK_TIMEOUT_S", "Connection", "Database"]
 
-TIMEOUT_S = 5.0  # For a whole transaction, including the wait for a connection.
-BULK_TIMEOUT_S = 60.0  # For transactions whose size is that of a ranch.
+TIMEOUT_S = 5.0  # This applies to a whole transaction, including the wait for a connection.
+BULK_TIMEOUT_S = 60.0  # This applies to transactions whose size is that of a ranch.
 RECONNECT_INTERVAL_S = 0.25
 DISK_FULL_DURATION_S = 120.0
 
@@ -61,7 +61,7 @@ class Database:
     """
 
     def __init__(self, url: str, pool_size: int = 8) -> None:
-        self.disk_full_at = -inf  # The monotonic time at which the server last reported a full disk.
+        self.disk_full_at = -inf  # This is the monotonic time at which the server last reported a full disk.
         self._finder = PrimaryFinder(url, pool_size)
         self._primary: Primary | None = None
         self._discovery: asyncio.Task[Primary] | None = None
@@ -152,7 +152,8 @@ class Database:
                 except SESSION_LOSS_ERRORS as error:
                     if priority != "preemptible":
                         raise
-                    await primary.wait_for_replication()  # Raises if the whole server has failed.
+                    # This raises an error if the whole server has failed.
+                    await primary.wait_for_replication()
                     raise PreemptedError(f"the transaction was aborted: {error}") from error
                 is_commit_sent = True
                 await execute_commit(connection, f"{WRITE_WAL}; COMMIT")

@@ -45,7 +45,8 @@ class PrimaryFinder:
     def __init__(self, url: str, pool_size: int) -> None:
         self._urls = split_hosts(url)
         self._pool_size = pool_size
-        self._standbys: dict[str, tuple[Connection, asyncio.TimerHandle]] = {}  # With their idle timers.
+        # Each connection is paired with its idle timer.
+        self._standbys: dict[str, tuple[Connection, asyncio.TimerHandle]] = {}
 
     def close(self) -> None:
         for url in list(self._standbys):

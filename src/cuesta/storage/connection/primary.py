@@ -30,7 +30,7 @@ CHANGE_CHANNEL = "ranch_changed"
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
 
-# Errors that describe the server or the network, and not the statement. TimeoutError is an OSError.
+# These errors describe the server or the network, and not the statement. TimeoutError is an OSError.
 SERVER_ERRORS = (
     OSError,
     asyncpg.InterfaceError,

@@ -16,7 +16,7 @@ from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.errors import InvalidInputError
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-MAX_ENTRY_COUNT = 50_000  # Of a proof's assignments, and of its incidents.
+MAX_ENTRY_COUNT = 50_000  # This limits a proof's assignments, and separately its incidents.
 _MAX_RECEIPTS_PER_ENTRY = 4
 _MAX_VERSIONS_PER_ENTRY = 200  # Most versions of a plan that is often reissued are ruled out quickly.
 
@@ -46,7 +46,8 @@ class CollarHistory:
 
     confirmed_times: dict[int, float] = field(default_factory=dict)
     stored_times: dict[int, float] = field(default_factory=dict)
-    activation_times: dict[int, float] = field(default_factory=dict)  # The earliest possible ones.
+    # These are the earliest possible activation times.
+    activation_times: dict[int, float] = field(default_factory=dict)
     intervals: dict[int, Interval] = field(default_factory=dict)
 
     def get_confirmed_version(self, time: float) -> int:

@@ -17,8 +17,9 @@ from cuesta.storage.collars.collar_states import (
 from cuesta.storage.edits.edit_records import EDIT_COLUMNS, Edit, decode_fence, fetch_edit, parse_edit
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-# For each edit, the collars that were assigned it, with the highest version that each was assigned and the
-# highest that it confirmed. OFFSET 0 keeps each lookup an index scan, whatever the statistics say.
+# This selects, for each edit, the collars that were assigned it, with the highest version that each was
+# assigned and the highest that it confirmed. OFFSET 0 keeps each lookup an index scan, whatever the
+# statistics say.
 _SELECT_GROUPS = f"""
     SELECT edit_id, edit_versions, groups.* FROM unnest($3::text[]) AS e (edit_id), LATERAL (
         SELECT array_agg(DISTINCT version) AS edit_versions FROM versions WHERE edit_id = e.edit_id
@@ -50,7 +51,7 @@ _SELECT_GROUPS = f"""
 @dataclass(frozen=True, slots=True)
 class Progress:
     counts: Counter[AssignmentState] = field(default_factory=Counter)
-    versions: set[int] = field(default_factory=set)  # Those by which the collars were counted.
+    versions: set[int] = field(default_factory=set)  # The collars were counted by these versions.
 
     def add(self, state: AssignmentState, version: int, collar_count: int) -> None:
         self.counts[state] += collar_count
@@ -72,7 +73,8 @@ class AssignmentGroup(NamedTuple):
     version: int
     is_due: bool
     state: AssignmentState
-    may_still_switch: bool  # If the edit is a scheduled move: the collars may hold it, although withdrawn.
+    # For a scheduled move, this is true if the collars may hold it although it was withdrawn.
+    may_still_switch: bool
 
 
 class CollarProgress(NamedTuple):
@@ -82,7 +84,7 @@ class CollarProgress(NamedTuple):
     may_still_switch: bool
     stored_at: float | None
     confirmed_at: float | None
-    collar: Collar | None  # None if the collar now belongs to another ranch.
+    collar: Collar | None  # This is None if the collar now belongs to another ranch.
 
 
 async def fetch_edit_status(ranch: RanchSnapshot, edit_id: str) -> EditStatus:
@@ -109,7 +111,7 @@ async def list_edits(
 async def fetch_assignment_groups(
     ranch: RanchSnapshot, edit_ids: Collection[str], *, with_dev_euis: bool
 ) -> list[AssignmentGroup]:
-    """Of a collar's versions of an edit, one in its schedule counts first, then a confirmed one."""
+    """Among a collar's versions of an edit, one in its schedule counts first, then a confirmed one."""
     rows = await ranch.connection.fetch(_SELECT_GROUPS, ranch.ranch_id, ranch.now, edit_ids, with_dev_euis)
     plans = await fetch_collar_plans(ranch.connection, {row["cohort_id"] for row in rows})
     groups = []

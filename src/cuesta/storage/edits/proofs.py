@@ -40,7 +40,8 @@ class ReceiptEvidence(NamedTuple):
     received_at: float
     gateway_ids: list[str]
     has_handover: bool
-    previous_fingerprint: int | None  # If the tag covers only this one of the version's set of predecessors.
+    # This is set if the tag covers only one fingerprint of the version's set of predecessors.
+    previous_fingerprint: int | None
 
 
 @dataclass(slots=True)
@@ -50,7 +51,8 @@ class AssignmentEvidence:
     receipts: list[ReceiptEvidence]
     replaced_at: float | None
     handover: Handover
-    possible_from: float | None = None  # The earliest time at which the collar can have activated it.
+    # This is the earliest time at which the collar can have activated the version.
+    possible_from: float | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from cuesta.storage.connection.database import Database
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 
-SILENCE_S = 900.0  # Three idle report intervals.
+SILENCE_S = 900.0  # This spans three idle report intervals.
 # A gateway that has not been the first choice for any of a ranch's uplinks within this time only overhears
 # it.
 _RELIANCE_S = 86_400.0
@@ -20,7 +20,7 @@ class GatewayContact(NamedTuple):
     last_preferred_at: float
     longitude: float | None
     latitude: float | None
-    learned_downlink_limit: int | None  # 0 for no limit; None if this node has no evidence.
+    learned_downlink_limit: int | None  # This is 0 for no limit, and None if this node has no evidence.
 
 
 _BATCH = """

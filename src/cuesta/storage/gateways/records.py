@@ -21,7 +21,8 @@ class LinkRecord(GatewayRecord):
     ranch_id: str
     is_silent: bool
     ranch_count: int
-    pending_counts: dict[str, int]  # Of the collars that it last heard best, by herd id.
+    # This counts, by herd id, the pending collars that the gateway last heard best.
+    pending_counts: dict[str, int]
 
 
 _SELECT_LINKS = f"""

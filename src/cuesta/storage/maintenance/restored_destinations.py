@@ -15,7 +15,7 @@ _QUALIFIED_ID = "ranch_id || '/' || destination_id"
 
 
 class SuspendedDestination(NamedTuple):
-    qualified_id: str  # RANCH/NAME.
+    qualified_id: str  # The format is RANCH/NAME.
     service: str
 
 

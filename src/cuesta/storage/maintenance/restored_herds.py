@@ -12,8 +12,8 @@ from cuesta.storage.ranches.transactions import read_ranch
 class UnsettledHerd(NamedTuple):
     ranch_id: str
     herd_id: str
-    ahead_count: int  # Collars that report a version which the restore has lost.
-    unreported_count: int  # Collars that have not reported since the restore.
+    ahead_count: int  # This counts the collars that report a version which the restore has lost.
+    unreported_count: int  # This counts the collars that have not reported since the restore.
 
 
 async def is_restore_recent(database: Database) -> bool:

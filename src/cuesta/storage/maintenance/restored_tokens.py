@@ -14,7 +14,7 @@ from cuesta.storage.people.tokens import TOKEN_COLUMNS, TokenRecord, log_token_c
 
 class SuspendedToken(NamedTuple):
     id: str
-    ranch_id: str | None  # None for the staff.
+    ranch_id: str | None  # This is None for the staff.
     name: str
     role: str
 

@@ -43,7 +43,7 @@ async def exclude_outdated_nodes(connection: Connection) -> None:
 
 
 async def list_outdated_nodes(database: Database) -> dict[str, float]:
-    """Like `list_nodes`, but empty for the current schema. A node registers only after it has migrated."""
+    """Act like `list_nodes`, but list none for the current schema. A node registers after it migrates."""
     async with database.read() as connection:
         is_outdated = await _is_schema_outdated(connection)
     return await list_nodes(database) if is_outdated else {}

@@ -16,13 +16,13 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import read_ranch
 
 LEASE = timedelta(seconds=20)
-MESSAGE_INTERVAL = timedelta(seconds=10)  # Events within it share the next message.
+MESSAGE_INTERVAL = timedelta(seconds=10)  # Events within this interval share the next message.
 RETRY_STEP = timedelta(seconds=5)  # The delay grows by this much with each consecutive failure.
 MAX_RETRY_DELAY = timedelta(minutes=5)
 MAX_EVENTS_PER_MESSAGE = 1000
 PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try every size twice.
 
-# Whether the destination `d` belongs to the ranch, or to a person who still has access to it.
+# This tests whether the destination `d` belongs to the ranch, or to a person who still has access to it.
 HAS_ACCESS = """(d.person_id IS NULL
     OR EXISTS (SELECT FROM tokens WHERE person_id = d.person_id AND grants_access(tokens)))"""
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"

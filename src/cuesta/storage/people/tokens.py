@@ -18,7 +18,7 @@ TOKEN_COLUMNS = """token_id::text AS id, ranch_id,
     (SELECT name FROM ranches WHERE ranch_id = tokens.ranch_id), person_id::text, name, role, device_name,
     get_token_status(tokens), created_at, expires_at, invitation_expires_at, revoked_at, last_used_at,
     created_by::text"""
-# Selects the tokens of the ranch $1, or those of the staff if $1 is NULL.
+# This selects the tokens of the ranch $1, or those of the staff if $1 is NULL.
 IS_IN_RANCH = "coalesce(ranch_id, '') = coalesce($1, '')"
 
 
@@ -30,7 +30,7 @@ class NewToken(NamedTuple):
     secret_hash: bytes
     created_by: str | None = None
     device_name: str | None = None
-    creator_role: str | None = None  # When the request was authorized.
+    creator_role: str | None = None  # This was the creator's role when the request was authorized.
 
 
 @dataclass(frozen=True, slots=True)

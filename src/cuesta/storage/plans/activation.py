@@ -47,7 +47,8 @@ async def activate_due_moves(
             if len(versions) > MIN_MOVE_HORIZON and start_times[-1] < last_move_at:
                 herd_keys.add(herd_key)
     if updates:
-        # All of them, because the transaction may go on to lock others, which must not be out of order.
+        # This locks all of the rows, because the transaction may lock others later, and must not do so out of
+        # order.
         await connection.execute(
             "SELECT FROM collars WHERE ranch_id = $1 ORDER BY dev_eui FOR NO KEY UPDATE", ranch_id
         )

@@ -33,12 +33,12 @@ class ChangeSummary(Struct, frozen=True):
     """It does not depend on the edits, which data retention may delete first."""
 
     change_set: ChangeSet = ChangeSet()
-    edits: dict[str, EditSummary] = {}  # Those that `change_set` names, by id.
+    edits: dict[str, EditSummary] = {}  # These are the edits that `change_set` names, by id.
     is_urgent: bool = False
-    dev_eui: str = ""  # For a change of one collar.
-    created_count: int = 0  # Of collars.
+    dev_eui: str = ""  # This is set for a change of one collar.
+    created_count: int = 0  # This counts the created collars.
     warnings: list[RiskWarning] = []
-    reverted_changes: list[ChangeHeader] = []  # Of an undo, the latest first.
+    reverted_changes: list[ChangeHeader] = []  # An undo reverted these changes. The latest is first.
 
 
 @dataclass(frozen=True, slots=True)

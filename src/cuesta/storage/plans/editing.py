@@ -24,11 +24,11 @@ class Target:
     """Exactly one of `herd_id` and `dev_euis` is set."""
 
     herd_id: str | None = None
-    dev_euis: Sequence[str] | None = None  # Or ear tags.
+    dev_euis: Sequence[str] | None = None  # An element can also be an ear tag.
     expected_version: int | None = None
     scheduled_moves: ScheduledMovePolicy | None = None
-    ends_pens: bool = False  # For a herd.
-    ends_at: float | None = None  # For collars.
+    ends_pens: bool = False  # This applies only if the target is a herd.
+    ends_at: float | None = None  # This applies only if the target is a list of collars.
 
 
 async def save_edit(ranch: LockedRanch, submission: Submission, target: Target, draft: EditDraft) -> Outcome:

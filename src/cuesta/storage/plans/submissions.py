@@ -22,7 +22,7 @@ class Submission:
     idempotency_key: str | None = None
     request_hash: bytes = b""
     is_dry_run: bool = False
-    expected_digest: str | None = None  # Of the change set.
+    expected_digest: str | None = None  # This is the expected digest of the change set.
     attempt: Attempt | None = None
     is_urgent: bool = False
 
@@ -30,7 +30,7 @@ class Submission:
 @dataclass(frozen=True, slots=True)
 class Outcome:
     change: ChangeRecord
-    edits: Sequence[Edit]  # The new ones.
+    edits: Sequence[Edit]  # These are the new edits.
 
 
 @asynccontextmanager

@@ -19,7 +19,7 @@ _UPSERT_HERD = """
     ON CONFLICT (herd_key) DO UPDATE SET (herd_id, moves, version) = ($3, $4, $5)
 """
 
-# Returns the new versions that have no handover to take over from an existing one.
+# The statement returns the new versions that have no handover to take over from an existing one.
 _UPSERT_COHORT = """
     WITH cohort AS (
         INSERT INTO cohorts VALUES ($2, $1, $3, $4, $5, $6, $7)

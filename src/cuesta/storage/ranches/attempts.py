@@ -26,8 +26,8 @@ _RECORD_REFUSAL = """
 
 
 class Attempt(NamedTuple):
-    request_id: bytes  # Equal for all attempts of a request.
-    sent_at: float  # Orders them.
+    request_id: bytes  # The id is equal for all attempts of a request.
+    sent_at: float  # This time orders the attempts of a request.
 
 
 async def claim_request(connection: Connection, attempt: Attempt | None) -> bool:

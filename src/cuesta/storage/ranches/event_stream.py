@@ -37,7 +37,7 @@ _SELECT_EVENTS = """
 class EventFilter(NamedTuple):
     types: tuple[EventType, ...] = ()
     ranch_id: str | None = None
-    animal: str | None = None  # An ear tag or a DevEUI.
+    animal: str | None = None  # This is an ear tag or a DevEUI.
     since: float | None = None
     until: float | None = None
 

@@ -11,7 +11,8 @@ from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
 
-# Returns the time at which the last collar will have confirmed a version, or None if that is unknown.
+# The function returns the time at which the last collar will have confirmed a version, or None if that is
+# unknown.
 EstimateCompletion = Callable[[int], float | None]
 
 _SELECT_ROLLOUTS = """
@@ -50,7 +51,7 @@ class _Rollout(NamedTuple):
     is_delayed: bool
     is_delay_announced: bool
     waiting_count: int
-    completion_time: float | None  # None behind a silent gateway.
+    completion_time: float | None  # This is None behind a silent gateway.
 
 
 async def check_health(

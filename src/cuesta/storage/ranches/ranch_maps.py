@@ -8,7 +8,7 @@ from cuesta.risk.inputs import MapFeature, RanchMap
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-# In characters of GeoJSON. A map takes about twice as many bytes.
+# The size is in characters of GeoJSON. A map takes about twice as many bytes.
 _CACHE_SIZE = 32 * 2**20
 _MIN_ENTRY_SIZE = 2**13
 

@@ -6,7 +6,7 @@ from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError, NotFoundError
 from cuesta.storage.ranches.attempts import Attempt, claim_request
 
-DEFAULT_QUEUE_LIMIT = 10_000  # Twice the collars of the cooperative's largest ranch.
+DEFAULT_QUEUE_LIMIT = 10_000  # This is twice the collars of the cooperative's largest ranch.
 DEFAULT_TIME_ZONE = "UTC"
 
 

@@ -25,7 +25,7 @@ class LockedRanch(RanchSnapshot):
 
     revision: int
     queue_limit: int
-    version_floor: int  # The highest version that can have been issued before a restore.
+    version_floor: int  # This is the highest version that can have been issued before a restore.
 
 
 @asynccontextmanager

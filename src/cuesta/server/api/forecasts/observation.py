@@ -90,7 +90,7 @@ async def _observe_ranch(
 async def _resolve_moves(
     context: ApiContext, moves: Sequence[ForecastMove], herd_ids: Sequence[str]
 ) -> dict[str, HerdMove]:
-    """Return each herd's move. Of several, the last applies."""
+    """Return each herd's move. If a herd has several moves, the last one applies."""
     herd_moves: dict[str, HerdMove] = {}
     for move in moves:
         if move.herd_id and move.herd_id not in herd_ids:
