@@ -15,7 +15,8 @@ from cuesta.checker.index import RanchHistory
 
 _HOUR_S = 3600.0
 _TOLERANCE_S = 1e-6
-# ETSI EN 300 220-2: the edges of each sub-band in Hz, and the seconds per hour that one transmitter may use.
+# This maps the edges of each sub-band of ETSI EN 300 220-2, in Hz, to the seconds per hour that one
+# transmitter may use.
 _ALLOWANCES_S = {
     (863_000_000, 865_000_000): 3.6,
     (865_000_000, 868_000_000): 36.0,

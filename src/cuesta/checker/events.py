@@ -72,7 +72,7 @@ class EditRequest(_RanchEvent, frozen=True):
     """A farmer's first attempt to save an edit. Every retry has the same key and body."""
 
     idempotency_key: str
-    herd_id: str | None  # None for the emergency release of the ranch.
+    herd_id: str | None  # This is None for the emergency release of the ranch.
     dev_euis: list[str]
     geometry: Geometry
     simulated_s: float
@@ -92,10 +92,10 @@ class EditResponse(_RanchEvent, frozen=True):
     idempotency_key: str
     started_at: float
     simulated_s: float
-    status: int | None  # None if no response arrived.
+    status: int | None  # This is None if no response arrived.
     retry_after_s: float | None = None
     edit: SavedEdit | None = None
-    saved_s: float | None = None  # The edit's `created_at`.
+    saved_s: float | None = None  # This is the edit's `created_at`.
     warnings: tuple[RiskWarning, ...] = ()
 
 
@@ -109,8 +109,8 @@ class OperationsStart(_RanchEvent, frozen=True):
     """All herd edits are saved. From now on one farmer performs operations, one at a time."""
 
     shapes: dict[str, Geometry]
-    change_ids: list[str]  # Of all changes so far.
-    version: int  # The highest of any edit so far.
+    change_ids: list[str]  # These are the ids of all changes so far.
+    version: int  # This is the highest version of any edit so far.
 
 
 class OperationResponse(_RanchEvent, frozen=True):
@@ -154,7 +154,7 @@ class Enforcement(_RanchEvent, frozen=True):
     dev_eui: str
     version: int
     geometry: Geometry
-    open_geometries: tuple[Geometry, ...] = ()  # The earlier fences that a handover keeps open.
+    open_geometries: tuple[Geometry, ...] = ()  # These are the earlier fences that a handover keeps open.
     simulated_s: float = 0.0
 
 
@@ -184,7 +184,7 @@ class AnimalListing(_RanchEvent, frozen=True):
     simulated_s: float
     unfenced_count: int
     escaped_count: int
-    escape_event_counts: dict[str, int]  # By DevEUI.
+    escape_event_counts: dict[str, int]  # The key is the DevEUI.
     # A fault near the end of the run can lose the latest contacts, which no later report then replaces.
     may_lack_contacts: bool = False
 
@@ -213,7 +213,7 @@ class WebhookResponse(_RanchEvent, frozen=True):
     dev_eui: str
     kind: str
     status: int | None
-    confirmed_version: int = 0  # The version that the payload acknowledges as enforced.
+    confirmed_version: int = 0  # This is the version that the payload acknowledges as enforced.
 
 
 class StatusRead(_RanchEvent, frozen=True):
@@ -231,7 +231,8 @@ class Replay(_RanchEvent, frozen=True):
 
     webhook_count: int
     enqueued_dev_euis: list[str]
-    changes: list[tuple[dict[str, Any], dict[str, Any]]]  # API resources before and after.
+    # Each pair is an API resource before and after the replay.
+    changes: list[tuple[dict[str, Any], dict[str, Any]]]
 
 
 class Frame(NamedTuple):
@@ -242,7 +243,8 @@ class Frame(NamedTuple):
     spreading_factor: int
     bandwidth_hz: int
     phy_payload_bytes: int
-    is_from_backend: bool  # False for a join accept, MAC commands alone, or another service's payload.
+    # This is false for a join accept, MAC commands alone, or another service's payload.
+    is_from_backend: bool
 
 
 class GatewayLog(_RanchEvent, frozen=True):
@@ -256,7 +258,7 @@ class UplinkFlag(IntFlag):
     REPORT = 1  # The payload is a genuine report.
     HALF_RECEIVED = 2  # That report shows a partial transfer.
     IN_BURST = 4
-    MAC_REQUESTED = 8  # An extra uplink after a join accept or FPending.
+    MAC_REQUESTED = 8  # This marks an extra uplink after a join accept or FPending.
 
 
 class ReceivedFragment(NamedTuple):
@@ -269,10 +271,10 @@ class RadioLog(_RanchEvent, frozen=True):
     """The radio use of one collar whose firmware has groups. Three lists have one element per uplink."""
 
     dev_eui: str
-    max_unicast_bytes: int  # As the collar announces it.
-    start_times_ms: list[int]  # Simulated times, without the error of the collar's clock.
-    listen_delays_ms: list[int]  # From the end of the uplink to its last window.
-    flags: list[int]  # Of UplinkFlag.
+    max_unicast_bytes: int  # This is the size that the collar announces.
+    start_times_ms: list[int]  # These are simulated times, without the error of the collar's clock.
+    listen_delays_ms: list[int]  # Each delay runs from the end of an uplink to its last window.
+    flags: list[int]  # Each value is a combination of UplinkFlag bits.
     fragments: list[ReceivedFragment]
 
 
@@ -308,7 +310,7 @@ Event = (
 class Violation(Struct, frozen=True):
     promise: str
     message: str
-    events: list[Event]  # The evidence.
+    events: list[Event]  # These events are the evidence of the violation.
 
 
 class HistoryError(ValueError):

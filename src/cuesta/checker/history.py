@@ -17,7 +17,8 @@ from cuesta.checker.events import FORMAT_VERSION, Event, Footer, Header, History
 
 _BUFFER_BYTES = 1 << 16  # Compressing one buffer blocks the recorder for less than a millisecond.
 _COMPRESSION_LEVEL = 1
-_MAX_LINE_BYTES = 64 << 20  # An `EditListing` of 80,000 edits. Bounds the memory that a bad file can use.
+# This fits an `EditListing` of 80,000 edits, and bounds the memory that a malformed file can use.
+_MAX_LINE_BYTES = 64 << 20
 
 
 class Segment(msgspec.Struct, frozen=True):

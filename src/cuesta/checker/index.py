@@ -21,7 +21,8 @@ from cuesta.checker.polygons import compute_fingerprint
 class EditHistory:
     request: events.EditRequest
     responses: list[events.EditResponse] = field(default_factory=list)
-    success: events.EditResponse | None = None  # The first response that returned an id and a version.
+    # This is the first response that returned an id and a version.
+    success: events.EditResponse | None = None
 
     @property
     def saved(self) -> events.SavedEdit | None:
@@ -35,21 +36,22 @@ class EditHistory:
 @dataclass(slots=True)
 class CollarHistory:
     dev_eui: str
-    edits: list[EditHistory]  # Those that targeted it or that it inherited from its herd.
-    # How many versions the backend may assign without an edit: after a registration or a storage loss, for
-    # the due fence and each move of a collar with a wrong clock, to keep a scheduled move behind a later
-    # edit, and for each operation.
+    edits: list[EditHistory]  # These edits targeted the collar, or it inherited them from its herd.
+    # The backend may assign this many versions without an edit. It does so after a registration or a storage
+    # loss, for the due fence and each move of a collar with a wrong clock, to keep a scheduled move behind a
+    # later edit, and for each operation.
     reassignment_limit: int = 0
-    herd_id: str = ""  # As registered.
+    herd_id: str = ""  # The collar was registered in this herd.
     is_excluded: bool = False
     has_wrong_clock: bool = False
     registered_at: float = 0.0
     registration_confirmed_at: float = inf
     retired_at: float = inf
-    first_report_at: float = inf  # When the backend first accepted one.
+    first_report_at: float = inf  # The backend first accepted a report of the collar at this time.
     fence_changes: list[events.Enforcement | events.StorageLoss] = field(default_factory=list)
     acknowledgements: list[events.Acknowledgement] = field(default_factory=list)
-    ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)  # By confirmed version.
+    # The key is the confirmed version.
+    ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)
     reads: list[events.StatusRead] = field(default_factory=list)
     # Each with the enforcement that was in force; None before the first one and after a storage loss.
     animal_states: list[tuple[events.Enforcement | None, events.AnimalState]] = field(default_factory=list)
@@ -89,11 +91,12 @@ class RanchHistory:
         self.operation_log: list[events.OperationResponse | events.HazardResponse | events.HerdRead] = []
         self.registration_responses: list[events.RegistrationResponse] = []
         self.animal_listing: events.AnimalListing | None = None
-        self.saved_operations: dict[str, events.OperationResponse] = {}  # By change id.
+        self.saved_operations: dict[str, events.OperationResponse] = {}  # The key is the change id.
         self.listed_change_ids: list[str] = []
         self._listing: events.EditListing | None = None
         self._herd_edits: defaultdict[str, list[EditHistory]] = defaultdict(list)
-        self.geometries: dict[int, Geometry] = {}  # By version, as its first collar enforced it.
+        # This maps each version to the geometry that its first collar enforced.
+        self.geometries: dict[int, Geometry] = {}
         self._fingerprints: dict[int, tuple[bytes, ...]] = {}
         self._time = creation.time
 
@@ -171,7 +174,8 @@ class RanchHistory:
             case events.Acknowledgement():
                 collar.acknowledgements.append(event)
             case events.Enforcement():
-                shared = self.geometries.setdefault(event.version, event.geometry)  # One copy per herd.
+                # The collars of a herd share one copy of the geometry.
+                shared = self.geometries.setdefault(event.version, event.geometry)
                 collar.fence_changes.append(
                     replace(event, geometry=shared) if shared == event.geometry else event
                 )

@@ -28,7 +28,7 @@ _CHECKS = (
 
 
 class Verdict(NamedTuple):
-    violations: list[Violation]  # In order of promise.
+    violations: list[Violation]  # The violations are sorted by promise.
     unannounced_unfenced_animal_s: float
 
 

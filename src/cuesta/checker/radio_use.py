@@ -15,7 +15,7 @@ _MIN_TRANSFER_INTERVAL_MS = 27_000
 _ROUNDING_ERROR_MS = 1
 _MAX_LISTEN_DELAY_MS = 16_000
 _MAX_FRAGMENT_BYTES = 51
-_MAX_ACKNOWLEDGEMENT_COUNT = 8  # The interval after the last of them returns to the idle bursts.
+_MAX_ACKNOWLEDGEMENT_COUNT = 8  # After the last acknowledgement, the collar returns to its idle bursts.
 
 
 def check_radio_use(ranch: RanchHistory) -> Iterator[Violation]:
@@ -28,7 +28,7 @@ def check_radio_use(ranch: RanchHistory) -> Iterator[Violation]:
 def _find_early_reports(log: RadioLog) -> Iterator[str]:
     """Outside bursts the scenario and the backend's hints set the intervals, so only bursts are checked."""
     previous_start_ms = None
-    idle_report_count = 0  # Since the last sign of a transfer.
+    idle_report_count = 0  # This counts the reports since the last sign of a transfer.
     answered_indexes = {fragment.uplink_index for fragment in log.fragments}
     for index, (start_ms, flags) in enumerate(
         zip(log.start_times_ms, map(UplinkFlag, log.flags), strict=False)

@@ -11,7 +11,7 @@ from cuesta.lorawan.duty_cycle import DutyCycleModel
 from cuesta.lorawan.regions import REGIONS, RegionName
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 
-# The number of earlier fences that a herd needs, by shape.
+# This is the number of earlier fences that a herd needs, by shape.
 REQUIRED_FENCE_COUNTS = {"new": 0, "rotate": 0, "release": 0, "strip": 1, "redraw": 1, "return": 2}
 SPLIT_LEAD_TIME_S = 60  # With `fleet.split_herds`, the herds are split this long before time 0.
 

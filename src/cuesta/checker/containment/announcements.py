@@ -20,9 +20,10 @@ class Transition:
 
     fence: Fence
     time_s: float
-    held_version: int = 0  # What the collar enforced when the move was last seen in its plan.
+    held_version: int = 0  # The collar enforced this version when the move was last seen in its plan.
     allows_handover: bool = True
-    is_firmware_known: bool = False  # To the operation that saved the move.
+    # This is true if the operation that saved the move knew the collar's firmware.
+    is_firmware_known: bool = False
     # The fences from which an operation could foresee that the collar comes.
     planned_origins: set[Fence] = field(default_factory=set)
     held_origins: list[Geometry] = field(default_factory=list)

@@ -11,7 +11,7 @@ import shapely
 from cuesta.checker.containment.observations import Position
 from cuesta.checker.model.answers import Geometry
 
-MAX_TOLERANCE_M = 31.0  # How far beyond its outer boundary a fence can act during a handover.
+MAX_TOLERANCE_M = 31.0  # During a handover, a fence can act this far beyond its outer boundary.
 
 _METRES_PER_DEGREE = 111_195
 _MIN_OPENING_WIDTH_M = 30.0

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 from cuesta.checker.model.answers import Geometry
 
 Containment = Literal["no_fence", "not_entered", "contained", "escaped"]
-Position = tuple[float, float]  # Longitude and latitude.
+Position = tuple[float, float]  # A position is a longitude and a latitude.
 
 
 class Observation(NamedTuple):
@@ -27,10 +27,10 @@ class Observation(NamedTuple):
 
     @property
     def held_geometries(self) -> tuple[Geometry, ...]:
-        """The active fence, and then the open ones."""
+        """Return the active fence, and then the open ones."""
         return (self.geometry, *self.open_geometries) if self.geometry else ()
 
 
 class Finding(NamedTuple):
-    subject: str  # The rule that is broken.
+    subject: str  # This names the rule that is broken.
     detail: str

@@ -8,7 +8,7 @@ class ReportLog:
 
     def __init__(self) -> None:
         self.min_escape_count = 0
-        self._sent: dict[int, Containment] = {}  # By run number.
+        self._sent: dict[int, Containment] = {}  # The key is the run number.
         self._accepted: dict[int, Containment] = {}
 
     def record_attempt(self, run_number: int, containment: Containment) -> None:

@@ -4,13 +4,13 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-Geometry = dict[str, Any] | None  # A GeoJSON Polygon, or None for "no fence".
+Geometry = dict[str, Any] | None  # This is a GeoJSON Polygon, or None for "no fence".
 
 
 class ListedMove(NamedTuple):
     time_s: float
     has_fence: bool
-    paddock_name: str | None  # None for a transit fence.
+    paddock_name: str | None  # This is None for a transit fence.
 
 
 class FenceChange(Struct, frozen=True):
@@ -37,6 +37,6 @@ class HerdAnswer(Struct, frozen=True):
 class RiskWarning(Struct, frozen=True, omit_defaults=True):
     code: str
     herd_id: str | None = None
-    dev_euis: tuple[str, ...] = ()  # Empty for all collars of the herd.
-    move_times_s: tuple[float | None, ...] = ()  # None for the fence that is due.
+    dev_euis: tuple[str, ...] = ()  # An empty tuple means all collars of the herd.
+    move_times_s: tuple[float | None, ...] = ()  # None stands for the fence that is due.
     hazard_names: tuple[str, ...] = ()

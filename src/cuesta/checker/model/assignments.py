@@ -14,7 +14,7 @@ class AssignmentLog:
 
     def __init__(self) -> None:
         self._earliest_times_s: defaultdict[str, dict[Fence, float]] = defaultdict(dict)
-        self._fenced_dev_euis: set[str] = set()  # Collars that have enforced any fence.
+        self._fenced_dev_euis: set[str] = set()  # These collars have enforced at least one fence.
 
     def record_plans(self, ranch: RanchModel) -> None:
         for dev_eui, collar in ranch.collars.items():

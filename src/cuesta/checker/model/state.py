@@ -22,14 +22,14 @@ class Move(NamedTuple):
     fence: Fence = ()
     paddock_name: str | None = None
     time_s: float = -inf
-    sequence: int = 0  # The order of saving.
+    sequence: int = 0  # This gives the order in which moves were saved.
     author: str = ""
     is_scheduled: bool = False
     allows_handover: bool = True
     until_s: float = inf
     ends_at_herd_move: bool = False
-    destination_s: float | None = None  # Set for a transit fence.
-    release_label: str | None = None  # Set for the move of a release.
+    destination_s: float | None = None  # This is set only for a transit fence.
+    release_label: str | None = None  # This is set only for the move of a release.
 
 
 NO_MOVE = Move()
@@ -38,7 +38,7 @@ Timeline = tuple[Move, ...]
 
 class Collar(NamedTuple):
     herd_key: str
-    timeline_key: str  # Of its individual moves. A replacement takes it over.
+    timeline_key: str  # This is the key of the collar's individual moves. A replacement collar inherits it.
     animal_id: str | None
     joined_s: float = 0.0
 
@@ -51,7 +51,7 @@ class Delta(NamedTuple):
 class Change(NamedTuple):
     sequence: int
     author: str
-    deltas: dict[str, Delta]  # By timeline key.
+    deltas: dict[str, Delta]  # The key is the timeline key.
     is_undoable: bool
     is_individual: bool
     is_plan: bool
@@ -60,17 +60,19 @@ class Change(NamedTuple):
 @dataclass
 class RanchModel:
     now_s: float = 0.0
-    author: str = ""  # Of the operation that is being applied.
-    herd_keys: dict[str, str] = field(default_factory=dict)  # Timeline keys by herd id.
-    collars: dict[str, Collar] = field(default_factory=dict)  # The active ones.
+    author: str = ""  # This is the author of the operation that is being applied.
+    herd_keys: dict[str, str] = field(default_factory=dict)  # This maps each herd id to its timeline key.
+    collars: dict[str, Collar] = field(default_factory=dict)  # This holds only the active collars.
     retired_dev_euis: set[str] = field(default_factory=set)
-    former_keys: dict[str, str] = field(default_factory=dict)  # Timeline keys of collars that have left.
+    # These are the timeline keys of collars that have left.
+    former_keys: dict[str, str] = field(default_factory=dict)
     timelines: dict[str, Timeline] = field(default_factory=dict)
-    changes: dict[str, Change] = field(default_factory=dict)  # By label.
+    changes: dict[str, Change] = field(default_factory=dict)  # The key is the change's label.
     paddock_shapes: dict[str, str] = field(default_factory=dict)
-    # By move name: the author of the latest undo or cancellation that saved this due move as a new edit.
+    # This maps a move's name to the author of the latest undo or cancellation that saved this due move as a
+    # new edit.
     reassigning_authors: dict[str, str] = field(default_factory=dict)
-    max_move_count: int = 0  # Of any timeline so far.
+    max_move_count: int = 0  # This is the highest move count of any timeline so far.
 
     def copy(self) -> Self:
         return type(self)(**{name: copy(value) for name, value in vars(self).items()})

@@ -55,5 +55,5 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
         is_individual=deltas.keys().isdisjoint(ranch.herd_keys.values()),
         is_plan=isinstance(operation, operations.ReplacePlan),
     )
-    ranch.drop_ended_moves(ranch.collars.values())  # No undo restores these.
+    ranch.drop_ended_moves(ranch.collars.values())  # No undo restores an ended move.
     return ranch

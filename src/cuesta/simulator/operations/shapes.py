@@ -14,9 +14,10 @@ SHAPE_WIDTH_UNITS = 200
 _RADIUS_UNITS = SHAPE_WIDTH_UNITS // 2
 _REDRAWN_NORTH_EDGE_UNITS = 30
 _STAR_CORNER_COUNT = 32
-# By name: the paddock, and the west, south, east and north edges relative to its centre.
+# This maps each road's name to its paddock, and to its west, south, east and north edges relative to the
+# paddock's centre.
 _ROAD_BOUNDS = {
-    **{f"road-{name}": (name, (-50, 65, 50, 90)) for name in SQUARE_NAMES},  # A redraw excludes these.
+    **{f"road-{name}": (name, (-50, 65, 50, 90)) for name in SQUARE_NAMES},  # A redraw excludes these roads.
     "verge": ("B", (-50, 109, 50, 119)),  # Only the tolerance of a handover reaches it.
     "lane": ("C", (-15, -600, 15, 600)),  # Every walk past C crosses it.
 }

@@ -56,12 +56,12 @@ def parse_warnings(response: Json, epoch: float) -> tuple[RiskWarning, ...]:
 
 
 class Translator:
-    """For one ranch. `epoch` is the Unix time of simulated time 0."""
+    """A translator serves one ranch. `epoch` is the Unix time of simulated time 0."""
 
     def __init__(self, ranch_id: str, shapes: Shapes, epoch: float) -> None:
         self.ranch_path = f"/v1/ranches/{ranch_id}"
-        self.edit_ids: dict[str, str] = {}  # By edit name.
-        self.change_ids: dict[str, str] = {}  # By label.
+        self.edit_ids: dict[str, str] = {}  # The key is the edit's name.
+        self.change_ids: dict[str, str] = {}  # The key is the change's label.
         self._shapes = shapes
         self._epoch = epoch
 

@@ -54,14 +54,14 @@ class EstimateAccuracy(Struct, frozen=True):
     within_25_percent_ratio: float | None
     p90_within_25_percent_ratio: float | None
     last_within_range_ratio: float | None
-    unsuperseded_edit_count: int  # The denominator of the last two ratios.
+    unsuperseded_edit_count: int  # This is the denominator of the last two ratios.
 
 
 class Timeline(Struct, frozen=True):
     """Element i of each list covers the simulated time from i * `step_s` to (i + 1) * `step_s`."""
 
     step_s: int
-    assigned_counts: list[int]  # Cumulative, like the next two.
+    assigned_counts: list[int]  # This list and the next two are cumulative.
     delivered_counts: list[int]
     confirmed_counts: list[int]
     mean_downlinks_per_minute: list[float]
@@ -108,7 +108,7 @@ class Report(Struct, frozen=True):
     completion_estimates: EstimateAccuracy
     settings: dict[str, Any]
     scenario: Scenario
-    ranches: list[RanchSummary]  # The worst p99 first.
-    latency_quantiles_s: list[float]  # Percentiles 1 to 100, like the next.
+    ranches: list[RanchSummary]  # The ranch with the worst p99 is first.
+    latency_quantiles_s: list[float]  # This list and the next hold the percentiles 1 to 100.
     ideal_latency_quantiles_s: list[float]
     timeline: Timeline

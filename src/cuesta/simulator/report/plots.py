@@ -16,7 +16,7 @@ from cuesta.simulator.report.model import Report
 from cuesta.simulator.world.results import LossCause
 
 WORST_RANCH_COUNT = 12
-# From the Okabe-Ito palette, which remains distinct with colour vision deficiency.
+# The colours are from the Okabe-Ito palette, which remains distinct with colour vision deficiency.
 BLUE, SKY, GREEN, ORANGE, RED, PURPLE = "#0072b2", "#56b4e9", "#009e73", "#e69f00", "#d55e00", "#cc79a7"
 GREY, BLACK = "#7b8794", "#1f2933"
 LOSS_STYLES: dict[LossCause, tuple[str, str]] = {

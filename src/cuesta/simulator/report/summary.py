@@ -23,7 +23,8 @@ from cuesta.simulator.report.timeline import build_timeline
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.results import AssignmentResult, CellResult, EditResult, HandoverCounts
 
-# An SX1262 at 14 dBm. A collar that transmits with more power spends a smaller share on receiving.
+# This is the current of an SX1262 at 14 dBm. A collar that transmits with more power spends a smaller share
+# on receiving.
 TRANSMIT_CURRENT_MA = 25.5
 RECEIVE_CURRENT_MA = 4.6
 SWITCH_TOLERANCE_S = 5.0

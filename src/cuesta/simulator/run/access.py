@@ -8,7 +8,7 @@ from cuesta.client.api import CuestaClient
 from cuesta.client.transport import RetryPolicy
 from cuesta.cluster.local import LocalCluster
 
-# For callers that record and repeat each attempt themselves.
+# This policy is for callers that record and repeat each attempt themselves.
 SINGLE_ATTEMPT = RetryPolicy(timeout_s=0, attempt_timeout_s=10)
 
 
@@ -16,7 +16,7 @@ class BackendAccess(Struct, frozen=True):
     load_balancer_urls: list[str]
     webhook_url: str
     node_urls: list[str]  # These reach a node even while it is partitioned from the rest of the cluster.
-    node_authority: str | None  # The certificate that verifies `node_urls`, if they use TLS.
+    node_authority: str | None  # This certificate verifies `node_urls`, if they use TLS.
     admin_token: str
     webhook_token: str
     fleet_key: bytes

@@ -28,7 +28,7 @@ from cuesta.simulator.world.messages import (
 )
 
 _POLL_INTERVAL_S = 180
-_FOLLOW_UP_FACTOR = 1.1  # Covers the time until the next request of the same queue update.
+_FOLLOW_UP_FACTOR = 1.1  # This covers the time until the next request of the same queue update.
 
 
 class ConnectedCell:
@@ -40,7 +40,7 @@ class ConnectedCell:
         self.cell = cell
         self.layout = layout
         self.clock = CellClock(cell, self._handle_output, publish_time)
-        self.ranch_ids = {  # By DevEUI, for all devices that the network server knows.
+        self.ranch_ids = {  # The keys are the DevEUIs of all devices that the network server knows.
             collar.dev_eui: ranch.ranch_id
             for ranch in layout.ranches
             for collar in (

@@ -18,13 +18,15 @@ from cuesta.cluster.tasks import run_concurrently
 from cuesta.simulator.world.cell import RadioCell
 from cuesta.simulator.world.messages import Output
 
-# Below the shortest delay between a request to the cell and a webhook that it causes, so none is sent late.
+# This is below the shortest delay between a request to the cell and a webhook that it causes, so none is sent
+# late.
 _MAX_SLEEP_S = 0.05
-_MAX_SKIP_S = 10.0  # Keeps a cell without webhooks from blocking the event loop.
-_LOCKSTEP_INTERVAL_S = 0.5  # Wall-clock time, well below the console's refresh interval.
+_MAX_SKIP_S = 10.0  # This keeps a cell without webhooks from blocking the event loop.
+_LOCKSTEP_INTERVAL_S = 0.5  # This is wall-clock time, well below the console's refresh interval.
 
-_Waiter = tuple[float, int, asyncio.Future[None]]  # Simulated time, tie-breaker, and the future to resolve.
-# Takes the simulated time, and whether it advances from there at wall-clock speed.
+# A waiter is a simulated time, a tie-breaker and the future to resolve.
+_Waiter = tuple[float, int, asyncio.Future[None]]
+# A publisher takes the simulated time, and whether it advances from there at wall-clock speed.
 TimePublisher = Callable[[float, bool], None]
 _sequence = itertools.count()
 
@@ -74,7 +76,7 @@ class CellClock:
         self._wakeup = asyncio.Event()
         self._failure: BaseException | None = None
         self._is_running = False
-        self._wall_origin = 0.0  # The monotonic time that corresponds to simulated time 0.
+        self._wall_origin = 0.0  # This is the monotonic time that corresponds to simulated time 0.
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = self._loop.create_task(coroutine)

@@ -60,7 +60,8 @@ def configure_cluster(
         scenario.backend.database_node_count,
         environment={f"CUESTA_{name.upper()}": str(value) for name, value in settings.items()},
         partitionable=any(fault.action == "partition" for fault in scenario.faults),
-        is_encrypted=scenario.backend.database_node_count == REPLICATED_NODE_COUNT,  # As in production.
+        # A replicated cluster is encrypted, as in production.
+        is_encrypted=scenario.backend.database_node_count == REPLICATED_NODE_COUNT,
         ingress_worker_count=_INGRESS_WORKER_COUNT,
     )
     if node_clock:

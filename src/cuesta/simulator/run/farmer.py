@@ -25,7 +25,7 @@ from cuesta.simulator.world.layout import CollarLayout, HerdLayout, RanchLayout,
 from cuesta.simulator.world.results import PredictedTimes
 from cuesta.simulator.world.rollout import RolloutTracker
 
-_DEFAULT_RETRY_DELAY_S = 1.0  # After a failure that has no Retry-After.
+_DEFAULT_RETRY_DELAY_S = 1.0  # This applies after a failure that has no Retry-After.
 
 _logger = structlog.get_logger()
 
@@ -69,7 +69,7 @@ class Farmer:
         self._rollout = rollout
         self._ranch = ranch
         self._epoch = epoch
-        self.herd_ids = {  # By DevEUI, for the active collars.
+        self.herd_ids = {  # The keys are the DevEUIs of the active collars.
             collar.dev_eui: herd.herd_id for herd in ranch.herds for collar in herd.collars
         }
         self.saved_edits: list[EditHistory] = []

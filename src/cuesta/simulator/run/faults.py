@@ -36,7 +36,8 @@ class FaultInjector:
         self._probes = probes
         self._ranches = [ranch for layout in layouts for ranch in layout.ranches]
         self._stream = create_stream(scenario.seed, "fault_targets")
-        self._node_loads: Counter[str | None] = Counter()  # Collars by node address, with all nodes up.
+        # This counts the collars by node address, with all nodes up.
+        self._node_loads: Counter[str | None] = Counter()
         self._cluster_faults: list[cluster_faults.Fault] = []
         self._offline_gateway_ids: set[str] = set()
         self._network_server_fault_count = 0

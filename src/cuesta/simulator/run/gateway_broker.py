@@ -23,7 +23,7 @@ from cuesta.lorawan.regions import Channel
 from cuesta.simulator.run.queue_api import MulticastHandler
 from cuesta.simulator.world.messages import MulticastRequest
 
-_CONNECT_OPTION_BYTES = 4  # The protocol level, the flags and the keep-alive interval.
+_CONNECT_OPTION_BYTES = 4  # The options are the protocol level, the flags and the keep-alive interval.
 _PACKET_ID_BYTES = 2
 
 
@@ -55,7 +55,7 @@ async def _authenticate_client(
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter, password: str
 ) -> bool:
     packet_type, body = await _read_packet(reader)
-    _read_field(body)  # The protocol name.
+    _read_field(body)  # This skips the protocol name.
     body.read(_CONNECT_OPTION_BYTES)
     _client_id, _username, supplied_password = _read_field(body), _read_field(body), _read_field(body)
     is_valid = packet_type == MessageType.CONNECT and hmac.compare_digest(
@@ -104,7 +104,7 @@ def _execute_command(payload: bytes, handle_request: MulticastHandler) -> bytes 
 
 async def _read_packet(reader: asyncio.StreamReader) -> tuple[int, io.BytesIO]:
     header = await reader.readexactly(2)
-    while header[-1] & 0x80:  # The length continues.
+    while header[-1] & 0x80:  # The high bit means that the length field continues.
         header += await reader.readexactly(1)
     body_bytes, _ = VariableByteIntegers.decode(header[1:])  # type: ignore[no-untyped-call]
     return header[0] & 0xF0, io.BytesIO(await reader.readexactly(body_bytes))

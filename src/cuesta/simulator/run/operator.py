@@ -25,9 +25,10 @@ from cuesta.simulator.world.layout import RanchLayout
 from cuesta.simulator.world.randomness import create_stream
 
 _READ_INTERVAL_S = 180
-_MAP_CHANGE_PROBABILITY = 0.15  # Before each operation.
+_MAP_CHANGE_PROBABILITY = 0.15  # This applies before each operation.
 _FAULT_OFFSETS_S = (-0.05, 0.5)
-_MIN_OPERATION_INTERVAL_S = 1  # Exceeds the difference between the cell's clock and the nodes' reading of it.
+# This exceeds the difference between the cell's clock and the nodes' reading of it.
+_MIN_OPERATION_INTERVAL_S = 1
 
 
 class Operator:

@@ -35,7 +35,7 @@ class SuccessLog:
     """The monotonic times at which one kind of probe succeeded on one ranch."""
 
     def __init__(self) -> None:
-        self.latest_start = 0.0  # Of any successful probe.
+        self.latest_start = 0.0  # This is the latest start time of any successful probe.
         self._times: list[float] = []
 
     def record_success(self, started_at: float, succeeded_at: float) -> None:
@@ -58,12 +58,13 @@ class _ProbeRanch:
 class Probes:
     def __init__(self, scenario: Scenario) -> None:
         self.is_network_server_online = True
-        self.temporary_fault_count = 0  # Faults whose targets are still to return.
+        self.temporary_fault_count = 0  # This counts the faults whose targets are still to return.
         self._scenario = scenario
         self._ranches: list[_ProbeRanch] = []
         self._candidate_numbers = iter(range(_MAX_CANDIDATE_COUNT))
         self._ticks = itertools.count()
-        self._unanswered_uplinks: dict[str, tuple[SuccessLog, float]] = {}  # By DevEUI, with the start time.
+        # The key is the DevEUI, and each value includes the start time.
+        self._unanswered_uplinks: dict[str, tuple[SuccessLog, float]] = {}
 
     async def create_ranches(self, client: CuestaClient) -> None:
         """Create ranches until every node owns one. They can move, so call it before each fault."""

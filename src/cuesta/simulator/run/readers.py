@@ -18,7 +18,7 @@ _RECENT_READ_PROBABILITY = 0.8  # A stale or premature status is most likely jus
 _READ_BACK_SERVER = "load balancer"
 _CONTACT_TIMEOUT_S = 10.0
 _CONTACT_POLL_INTERVAL_S = 0.2
-_CONTACT_RECOVERY_S = 3600.0  # Of simulated time, in which every reachable collar is heard again.
+_CONTACT_RECOVERY_S = 3600.0  # Every reachable collar is heard again within this simulated time.
 
 
 async def poll_status(

@@ -15,20 +15,23 @@ from cuesta.simulator.world.layout import CollarLayout, RanchLayout
 from cuesta.simulator.world.messages import AnimalObserved, FenceEnforced, ReportedState, Webhook
 from cuesta.simulator.world.results import GatewayResult
 
-_RECENT_COLLAR_COUNT = 4  # Few enough that several nodes are asked about a collar while its status changes.
+# This is small enough that several nodes are asked about a collar while its status changes.
+_RECENT_COLLAR_COUNT = 4
 
 
 class Recorder(SegmentWriter):
     def __init__(self, path: Path, *, retains_webhooks: bool = False) -> None:
         super().__init__(path)
-        self.retained_webhooks: list[Webhook] = []  # Those that the backend accepted.
+        self.retained_webhooks: list[Webhook] = []  # The backend accepted these webhooks.
         self._retains_webhooks = retains_webhooks
-        # (ranch_id, dev_eui) of the collars whose status is about to change or has just changed.
+        # These are the ranch ids and DevEUIs of the collars whose status is about to change or has just
+        # changed.
         self.recent_collars: deque[tuple[str, str]] = deque(maxlen=_RECENT_COLLAR_COUNT)
         self.registered_dev_euis: set[str] = set()
         self.operated_ranch_ids: set[str] = set()
         self._reported_versions: set[tuple[str, int, int]] = set()
-        self._latest_reports: dict[str, ReportedState] = {}  # Of the newest accepted run, by DevEUI.
+        # These are the reports of the newest accepted run, by DevEUI.
+        self._latest_reports: dict[str, ReportedState] = {}
         self._reported_runs: set[tuple[str, int, bool]] = set()
 
     def record_ranch(self, ranch: RanchLayout, queue_limit: int) -> None:

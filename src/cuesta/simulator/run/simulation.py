@@ -37,10 +37,11 @@ from cuesta.simulator.world.layout import CellLayout, build_layout
 
 HISTORY_FILENAME = "history.jsonl.gz"
 
-_STATUS_READS_PER_SECOND = 25  # On each node, in wall-clock time.
+_STATUS_READS_PER_SECOND = 25  # The rate applies on each node, in wall-clock time.
 _PROGRESS_INTERVAL_S = 0.5
 _MAX_SETUP_S_PER_COLLAR = 1e-4
-# Keeps a node busy, with a queueing delay of a few milliseconds against enqueue deadlines of 100 ms or more.
+# This keeps a node busy, with a queueing delay of a few milliseconds against enqueue deadlines of 100 ms or
+# more.
 _CONCURRENT_CELLS_PER_NODE = 16
 
 

@@ -42,16 +42,16 @@ class WorkerPlan(Struct, frozen=True):
     edits: list[PlannedEdit]
     segment_path: Path
     queue_api_key: str
-    concurrent_cell_count: int  # Accelerated cells that may have requests outstanding at once.
+    concurrent_cell_count: int  # This many accelerated cells may have requests outstanding at once.
     status_interval_s: float  # The mean time between this worker's reads from one node.
     replays_webhooks: bool
     real_server: RealServer | None
-    node_clock: SharedClock | None  # None in real time, when the nodes read the system clock.
+    node_clock: SharedClock | None  # This is None in real time, when the nodes read the system clock.
 
 
 class WorkerProgress(Struct, frozen=True):
     confirmed_count: int
-    times_s: list[float]  # Of the cells that have not finished.
+    times_s: list[float]  # These are the times of the cells that have not finished.
 
 
 class WorkerResult(Struct, frozen=True):

@@ -21,8 +21,10 @@ from cuesta.simulator.udp.forwarder import (
 )
 from cuesta.simulator.udp.mac import LoRaWanMac
 
-_START_INTERVAL_S = 0.6  # Between the collars of one gateway: room for each one's three downlinks at SF7.
-_COLLARS_PER_SECOND = 5  # Over all gateways. An overloaded server answers every join request too late.
+# This interval between the collars of one gateway leaves room for each collar's three downlinks at SF7.
+_START_INTERVAL_S = 0.6
+# This rate applies to all gateways together. An overloaded server answers every join request too late.
+_COLLARS_PER_SECOND = 5
 _MAX_UPLINK_COUNT = 16
 _FINAL_UNANSWERED_COUNT = 2  # A single unanswered uplink can also mean that the server is busy.
 _DATA_RATE = DataRate(7)

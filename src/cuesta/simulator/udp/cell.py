@@ -58,8 +58,10 @@ class UdpCell(RadioCell):
             for device in ranch.list_devices()
         }
         self._first_ranch_id = context.layout.ranches[0].ranch_id
-        self._reports: dict[tuple[str, int], ReportedState | None] = {}  # By DevEUI and frame counter.
-        self._outcomes: dict[int, asyncio.Future[bool]] = {}  # By the object id of an outstanding webhook.
+        # The key is the DevEUI and the frame counter.
+        self._reports: dict[tuple[str, int], ReportedState | None] = {}
+        # The key is the object id of an outstanding webhook.
+        self._outcomes: dict[int, asyncio.Future[bool]] = {}
         for gateway_id, forwarder in forwarders.items():
             gateway = self._radio.gateways[gateway_id]
             forwarder.handle_timed_request = partial(self._transmit_group_frame, gateway)

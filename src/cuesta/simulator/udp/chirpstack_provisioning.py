@@ -36,7 +36,8 @@ async def provision_chirpstack(
             name=dev_eui,
         )
         await server.send_request(server.devices.Create, api.CreateDeviceRequest(device=device))
-        keys = api.DeviceKeys(dev_eui=dev_eui, nwk_key=app_key.hex())  # The AppKey of LoRaWAN 1.0.
+        # `nwk_key` holds the AppKey of LoRaWAN 1.0.
+        keys = api.DeviceKeys(dev_eui=dev_eui, nwk_key=app_key.hex())
         await server.send_request(server.devices.CreateKeys, api.CreateDeviceKeysRequest(device_keys=keys))
     return application_id
 

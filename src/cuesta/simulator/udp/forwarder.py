@@ -21,13 +21,13 @@ from cuesta.integrations.errors import NetworkServerUnavailableError
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
 
-CONNECT_TIMEOUT_S = 12.0  # Three keep-alive datagrams.
-_KEEP_ALIVE_INTERVAL_S = 5.0  # As in the reference forwarder.
-_MAX_WINDOW_DELAY_S = 16  # RX2 after the longest RX1 delay.
+CONNECT_TIMEOUT_S = 12.0  # This allows three keep-alive datagrams.
+_KEEP_ALIVE_INTERVAL_S = 5.0  # The reference forwarder uses the same interval.
+_MAX_WINDOW_DELAY_S = 16  # This is the time of RX2 after the longest RX1 delay.
 _TICKS_PER_SECOND = 1_000_000
 _TIMESTAMP_MODULUS = 1 << 32
 _PROTOCOL_VERSION = 2
-_HEADER = struct.Struct(">BHB")  # Version, token and type.
+_HEADER = struct.Struct(">BHB")  # The fields are the version, the token and the type.
 
 
 class _Type(IntEnum):
@@ -41,9 +41,10 @@ class _Type(IntEnum):
 class _TransmitPacket(msgspec.Struct):
     freq: float
     datr: Annotated[str, msgspec.Meta(pattern=r"\ASF([7-9]|1[0-2])BW(125|250|500)\Z")]
-    data: Annotated[str, msgspec.Meta(max_length=340)]  # 255 bytes in base64, with optional padding.
+    # The limit is 255 bytes in base64, with optional padding.
+    data: Annotated[str, msgspec.Meta(max_length=340)]
     tmst: int = 0
-    tmms: int | None = None  # Milliseconds of GPS time.
+    tmms: int | None = None  # This is GPS time in milliseconds.
 
 
 class _PullResponse(msgspec.Struct):
@@ -51,7 +52,7 @@ class _PullResponse(msgspec.Struct):
 
 
 class DownlinkRequest(NamedTuple):
-    delay_s: int  # From the end of the uplink.
+    delay_s: int  # The delay is measured from the end of the uplink.
     channel: Channel
     frame: bytes
 
@@ -59,7 +60,7 @@ class DownlinkRequest(NamedTuple):
 class TimedRequest(NamedTuple):
     """A downlink that answers no uplink."""
 
-    start_s: float  # On the gateway's clock.
+    start_s: float  # This time is on the gateway's clock.
     channel: Channel
     frame: bytes
 
@@ -70,7 +71,7 @@ DownlinkHandler = Callable[[DownlinkRequest], TransmitStatus]
 
 
 class ReceivedPacket(NamedTuple):
-    end_s: float  # On the gateway's clock, which must advance in real time.
+    end_s: float  # This time is on the gateway's clock, which must advance in real time.
     channel: Channel
     rssi_dbm: int
     snr_db: float
@@ -83,12 +84,12 @@ class PacketForwarder(asyncio.DatagramProtocol):
     def __init__(self, eui: str) -> None:
         self.is_online = True
         self.connected = asyncio.Event()
-        self.gps_origin_s: float | None = None  # The GPS time at which the gateway's clock showed 0.
+        self.gps_origin_s: float | None = None  # This is the GPS time at which the gateway's clock showed 0.
         self.handle_timed_request: Callable[[TimedRequest], TransmitStatus] = lambda request: "TOO_LATE"
         self._last_uplink_s = 0.0
         self._eui = bytes.fromhex(eui)
         self._tokens = itertools.count()
-        self._handlers: dict[int, DownlinkHandler] = {}  # By the timestamp of a recent uplink.
+        self._handlers: dict[int, DownlinkHandler] = {}  # The key is the timestamp of a recent uplink.
 
     def forward_uplink(self, packet: ReceivedPacket, handle_downlink: DownlinkHandler) -> None:
         """Send `packet` to the server. `handle_downlink` receives each downlink that answers it."""

@@ -16,7 +16,7 @@ _COLLARS_PER_ACTIVATION_GATEWAY = 25
 class Inventory(NamedTuple):
     name: str
     identities: list[Identity]
-    gateway_euis: dict[str, str]  # By the layout's gateway id.
+    gateway_euis: dict[str, str]  # The key is the layout's gateway id.
     activation_gateway_euis: list[str]
 
     def list_gateway_euis(self) -> list[str]:

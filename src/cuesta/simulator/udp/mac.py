@@ -32,7 +32,8 @@ _COMMAND_FORMATS: dict[int, tuple[int, bytes]] = {
     _Command.LINK_ADR: (4, b"\x07"),
     _Command.DUTY_CYCLE: (1, b""),
     _Command.RX_PARAM_SETUP: (4, b"\x07"),
-    _Command.DEV_STATUS: (0, b"\xff\x00"),  # Battery level unavailable, margin 0 dB.
+    # The answer means that the battery level is unavailable and the margin is 0 dB.
+    _Command.DEV_STATUS: (0, b"\xff\x00"),
     _Command.NEW_CHANNEL: (5, b"\x03"),
     _Command.RX_TIMING_SETUP: (1, b""),
     _Command.TX_PARAM_SETUP: (1, b""),

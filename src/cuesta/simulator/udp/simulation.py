@@ -34,9 +34,9 @@ from cuesta.simulator.world.layout import CellLayout, build_layout
 
 class ServerSettings(NamedTuple):
     access: ServerAccess
-    owner_id: str  # The user (The Things Stack) or tenant (ChirpStack) that owns the simulated fleet.
+    owner_id: str  # This is the user (The Things Stack) or tenant (ChirpStack) that owns the simulated fleet.
     gateway_address: tuple[str, int]
-    webhook_host: str  # A local address to which the server can connect.
+    webhook_host: str  # This is a local address to which the server can connect.
 
 
 class _ProvisionedCell(NamedTuple):
@@ -93,7 +93,7 @@ class _RealServer:
         self.key = settings.access.key
         self.broker_url = settings.access.broker_url
         self._settings = settings
-        self._cells: dict[int, _ProvisionedCell] = {}  # By cell index.
+        self._cells: dict[int, _ProvisionedCell] = {}  # The key is the cell index.
 
     async def provision_cell(
         self,

@@ -30,11 +30,12 @@ class GatewayReception(Struct, frozen=True, gc=False):
 class UplinkSignal(Signal, eq=False):
     links: Links
     eirp_dbm: float
-    powers_dbm: list[float] = field(default_factory=list)  # By gateway index.
-    loss_causes: list[LossCause | None] = field(default_factory=list)  # By gateway index.
+    powers_dbm: list[float] = field(default_factory=list)  # The list has one element per gateway index.
+    # The list has one element per gateway index.
+    loss_causes: list[LossCause | None] = field(default_factory=list)
     interferers: list[tuple[int, list[float]]] = field(
         default_factory=list
-    )  # The spreading factor and `powers_dbm` of each.
+    )  # Each element is the spreading factor and `powers_dbm` of one interferer.
 
     def get_loss_cause(self) -> LossCause | None:
         """Return None if any gateway decoded the frame, otherwise the cause at the strongest gateway."""

@@ -12,9 +12,11 @@ from cuesta.simulator.world.paddock_loop import Paddock
 from cuesta.simulator.world.projection import Position, Projection
 
 # These values are assumptions. They affect path loss and containment only.
-GRAZING_STEP_M = 1.5  # The largest step per axis in one second. It grows with the square root of time.
+# This is the largest step per axis in one second. It grows with the square root of time.
+GRAZING_STEP_M = 1.5
 DRIFT_SPEED_M_PER_S = 0.1
-ESCAPE_PROBABILITY = 0.02  # The animal crosses the fence despite the collar's stimulus.
+# With this probability, the animal crosses the fence despite the collar's stimulus.
+ESCAPE_PROBABILITY = 0.02
 WALK_SPEED_M_PER_S = 0.7
 # With one report interval, these two keep a walk within an hour of the change of fence.
 MAX_DEPARTURE_DELAY_S = 1800.0
@@ -35,7 +37,7 @@ class Animal:
 
     @property
     def is_walking(self) -> bool:
-        """Whether the animal is on its way through an opening to the next paddock."""
+        """Return whether the animal is on its way through an opening to the next paddock."""
         return False
 
     def advance_time(self, time_s: float, fence: Fence) -> None:
@@ -76,7 +78,7 @@ class RotatingAnimal(Animal):
     ) -> None:
         super().__init__(_draw_grazing_position(loop[0], stream), range_m, projection, stream, start_s)
         self._loop = loop
-        self._paddock_index = 0  # During a walk, its destination.
+        self._paddock_index = 0  # During a walk, this is the index of the destination.
         self._followed_fence: Fence | None = None
         self._walk: _Walk | None = None
 

@@ -10,7 +10,8 @@ from cuesta.protocol.report import Containment, Report, decode_report
 from cuesta.simulator.world.context import CellContext
 from cuesta.simulator.world.messages import AnimalObserved, ReportedState
 
-CONTAINMENT_NAMES: tuple[observations.Containment, ...] = get_args(observations.Containment)  # By value.
+# The index is the containment's value.
+CONTAINMENT_NAMES: tuple[observations.Containment, ...] = get_args(observations.Containment)
 
 
 def get_containment(collar: Collar) -> observations.Containment:

@@ -8,7 +8,7 @@ from cuesta.simulator.world.event_queue import EventQueue
 
 class Gap(NamedTuple):
     dev_eui: str
-    version: int  # The version whose activation started the gap.
+    version: int  # The activation of this version started the gap.
     duration_s: float
 
 
@@ -16,7 +16,8 @@ class ContainmentLog:
     def __init__(self, events: EventQueue) -> None:
         self._events = events
         self._enforcing_dev_euis: set[str] = set()
-        self._open_gaps: dict[str, tuple[int, float]] = {}  # Version and start time, by DevEUI.
+        # This maps each DevEUI to the version and the start time of its gap.
+        self._open_gaps: dict[str, tuple[int, float]] = {}
         self._closed_gaps: list[Gap] = []
 
     def record_state(self, dev_eui: str, flash: Flash) -> None:
@@ -33,7 +34,7 @@ class ContainmentLog:
                 self._open_gaps[dev_eui] = flash.active.version, self._events.time_s
 
     def list_gaps(self) -> list[Gap]:
-        """Return all gaps. One that is still open ends at the current time."""
+        """Return all gaps. A gap that is still open ends at the current time."""
         return [*self._closed_gaps, *map(self._measure_open_gap, self._open_gaps)]
 
     def _measure_open_gap(self, dev_eui: str) -> Gap:

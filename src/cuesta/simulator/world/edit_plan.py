@@ -30,12 +30,12 @@ class PlannedEdit(Struct, frozen=True):
     cell_index: int
     ranch_id: str
     herd_id: str
-    at_s: float  # The time of the farmer's first attempt.
-    ring: Ring  # Empty for a release.
+    at_s: float  # This is the time of the farmer's first attempt.
+    ring: Ring  # The ring is empty for a release.
     urgent: bool
     activate_at_s: float | None
     measured: bool
-    loop: tuple[Paddock, ...] = ()  # Set on the first edit of the herd that has shape "rotate".
+    loop: tuple[Paddock, ...] = ()  # This is set on the first edit of the herd that has shape "rotate".
     is_release: bool = False
 
     @property
@@ -53,7 +53,8 @@ class _HerdPlan:
     layout: HerdLayout
     projection: Projection
     ranch_center: Position
-    calls: list[tuple[float, int, int]] = field(default_factory=list)  # Time, wave index and repeat index.
+    # Each call is a time, a wave index and a repeat index.
+    calls: list[tuple[float, int, int]] = field(default_factory=list)
 
 
 def plan_edits(scenario: Scenario) -> list[PlannedEdit]:
@@ -134,7 +135,8 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
     }
     paddocks: Iterator[Paddock] | None = None
     opening_corners: set[Point] = set()
-    fences: list[tuple[Ring, Position]] = []  # Each with the position around which it was drawn.
+    # Each ring is paired with the position around which it was drawn.
+    fences: list[tuple[Ring, Position]] = []
     for at_s, wave_index, repeat_index in sorted(herd.calls):
         wave, stream = scenario.edits[wave_index], streams[wave_index]
         loop: tuple[Paddock, ...] = ()

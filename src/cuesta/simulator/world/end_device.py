@@ -37,7 +37,7 @@ from cuesta.simulator.world.receiver import ListeningWindow, Receiver
 from cuesta.simulator.world.results import LinkResult
 
 MAX_DOWNLINK_AIRTIME_S = 3.0  # A 51-byte payload takes 2.8 s at SF12.
-MAX_BACKOFF_S = 2.0  # Spreads the uplinks that are sent as soon as possible.
+MAX_BACKOFF_S = 2.0  # This spreads the uplinks that are sent as soon as possible.
 
 
 class Window(Struct, frozen=True, gc=False):
@@ -125,13 +125,14 @@ class EndDevice:
         self._charged_until_s = max(
             self._events.time_s, layout.first_uplink_s - self._settings.idle_interval_s
         )
-        self._interval_start_s = 0.0  # Without the error of the clock in a burst.
+        self._interval_start_s = 0.0  # This time excludes the error of the clock in a burst.
         self._jitter_factor = 1.0
         self._windows_end_s = 0.0
         self._stop_time_s = layout.silent_from_s
         self._uplink_event_id: int | None = None
         self._uplink_start_s = 0.0
-        self._unanswered_transmission: Transmission | None = None  # The next uplink repeats it.
+        # The next uplink repeats this transmission.
+        self._unanswered_transmission: Transmission | None = None
         self._slot_spreading_factor = self.initial_spreading_factor
         if not self._schedule_burst(self._charged_until_s):
             self._schedule_uplink(layout.first_uplink_s, is_regular=True)

@@ -11,7 +11,7 @@ from cuesta.simulator.world.layout import GatewayLayout
 from cuesta.simulator.world.results import GatewayResult
 
 DEMODULATOR_COUNT = 8
-TRANSMIT_GUARD_S = 0.0325  # The packet forwarder's minimum gap between two transmissions.
+TRANSMIT_GUARD_S = 0.0325  # This is the packet forwarder's minimum gap between two transmissions.
 
 
 class Gateway:
@@ -29,7 +29,7 @@ class Gateway:
         self.result = GatewayResult(layout.gateway_id, layout.ranch_id)
         self.release_demodulators()
         self._reservations: list[tuple[float, float]] = []
-        self._station_blocked_until_s: dict[int, float] = {}  # By off time factor.
+        self._station_blocked_until_s: dict[int, float] = {}  # The key is the off time factor.
 
     def acquire_demodulator(self, start_s: float, end_s: float) -> bool:
         if self._demodulator_release_times_s[0] > start_s:
@@ -38,7 +38,7 @@ class Gateway:
         return True
 
     def release_demodulators(self) -> None:
-        self._demodulator_release_times_s = [-inf] * DEMODULATOR_COUNT  # A heap.
+        self._demodulator_release_times_s = [-inf] * DEMODULATOR_COUNT  # This list is a heap.
 
     def has_conflict(self, start_s: float, airtime_s: float) -> bool:
         """Return whether a transmission would overlap one that is already scheduled."""
@@ -54,7 +54,7 @@ class Gateway:
         return start_s < self._station_blocked_until_s.get(factor, -inf)
 
     def reserve_transmission(self, time_s: float, frame: Frame, airtime_s: float) -> None:
-        """At `time_s`, schedule `frame`. One that exceeds the budget is counted."""
+        """At `time_s`, schedule `frame`. A frame that exceeds the budget is counted."""
         start_s, frequency_hz = frame.start_s, frame.frequency_hz
         self._reservations = [entry for entry in self._reservations if entry[1] + TRANSMIT_GUARD_S > time_s]
         self._reservations.append((start_s, start_s + airtime_s))

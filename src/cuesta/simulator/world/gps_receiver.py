@@ -23,9 +23,9 @@ class GpsReceiver:
         self._estimated_error_m = min(max(ceil(sqrt(2) * self._error_m), MIN_FIX_ERROR_M), MAX_FIX_ERROR_M)
         self._counts = context.rollout.handovers
         self._fix_time_s = 0.0
-        self._was_contained = False  # Before the latest fix.
+        self._was_contained = False  # This is the state before the latest fix.
         self._is_handover_open = False
-        self._has_started_handover = False  # At the latest activation.
+        self._has_started_handover = False  # This describes the latest activation.
         self._margin_passed_s = inf
 
     def draw_fix(self) -> Point:
@@ -63,7 +63,8 @@ class GpsReceiver:
             and self._margin_passed_s == inf
             and is_beyond_margin(animal.point, flash.active.fence, flash.open_fences)
         ):
-            self._margin_passed_s = self._fix_time_s  # The earliest time at which it can have happened.
+            # This is the earliest time at which the animal can have passed the margin.
+            self._margin_passed_s = self._fix_time_s
         is_stimulated = self._was_contained and self._collar.enforcer.containment is Containment.ESCAPED
         counts.walking_stimulus_count += is_stimulated and self._has_started_handover and animal.is_walking
         self._fix_time_s = time_s

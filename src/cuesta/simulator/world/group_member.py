@@ -22,8 +22,8 @@ from cuesta.simulator.world.receiver import ListeningWindow
 
 class TimedBurst(Struct, frozen=True, gc=False):
     burst: Burst
-    start_s: float  # When the uplink really starts.
-    clock_error_s: float  # How much later that is than the collar intends.
+    start_s: float  # The uplink really starts at this time.
+    clock_error_s: float  # `start_s` is this much later than the collar intends.
     frequency_hz: int
 
 

@@ -11,8 +11,8 @@ from msgspec import Struct
 
 from cuesta.lorawan.airtime import DataRate
 
-# Signal-to-interference thresholds in dB after Goursaud and Gorce (2015), as in the ns-3 LoRaWAN module.
-# Keys are the spreading factor of the signal, then that of the interferer.
+# These are the signal-to-interference thresholds in dB after Goursaud and Gorce (2015), as in the ns-3
+# LoRaWAN module. Keys are the spreading factor of the signal, then that of the interferer.
 INTER_SF_THRESHOLDS_DB = {
     7: {8: -16, 9: -18, 10: -19, 11: -19, 12: -20},
     8: {7: -24, 9: -20, 10: -22, 11: -22, 12: -22},
@@ -33,7 +33,8 @@ class Signal(Struct, eq=False):
 
 
 class CollisionModel(Struct, frozen=True):
-    capture_threshold_db: float = 6.0  # Against the same spreading factor; inf disables capture.
+    # This applies against the same spreading factor. An infinite value disables capture.
+    capture_threshold_db: float = 6.0
     expendable_preamble_symbols: int = 3  # A receiver needs only the last 5 of 8 preamble symbols.
 
     def has_interference(self, earlier: Signal, later: Signal) -> bool:

@@ -20,8 +20,8 @@ from cuesta.simulator.world.randomness import create_stream
 
 FAULT_PERIOD_S = 3600.0  # Collars fall silent, lose their storage or are replaced within this period.
 
-# Name, longitude, latitude, and the largest offset of a cell in degrees. The list covers all four
-# hemispheres, the equator, a high latitude, the prime meridian and the antimeridian.
+# Each area has a name, a longitude, a latitude and the largest offset of a cell in degrees. The list covers
+# all four hemispheres, the equator, a high latitude, the prime meridian and the antimeridian.
 GRAZING_AREAS = (
     ("Sandhills", -101.5, 42.0, 0.6),
     ("Santa Lucia", -120.4, 35.5, 0.2),
@@ -52,10 +52,10 @@ class CollarLayout(Struct, frozen=True, gc=False):
     silent_from_s: float = inf
     is_deaf: bool = False
     storage_loss_at_s: float = inf
-    key: bytes | None = None  # None derives the key from the fleet key.
-    # None draws these as the scenario says.
+    key: bytes | None = None  # If this is None, the key is derived from the fleet key.
+    # A field from here on that is None is drawn as the scenario says.
     firmware: Collar | None = None
-    shadowing_db: list[float] | None = None  # By gateway.
+    shadowing_db: list[float] | None = None  # The list has one element per gateway.
 
     @property
     def is_reachable(self) -> bool:
@@ -66,7 +66,7 @@ class HerdLayout(Struct, frozen=True):
     herd_id: str
     center: Position
     collars: list[CollarLayout]
-    parent_id: str | None = None  # The herd that has these collars until shortly before time 0.
+    parent_id: str | None = None  # This is the herd that has these collars until shortly before time 0.
 
 
 class GatewayLayout(Struct, frozen=True):
@@ -93,7 +93,8 @@ class RanchLayout(Struct, frozen=True):
     herds: list[HerdLayout]
     gateways: list[GatewayLayout]
     replacements: list[Replacement]
-    unregistered_devices: list[CollarLayout]  # Known to the network server, but not to the backend.
+    # These devices are known to the network server, but not to the backend.
+    unregistered_devices: list[CollarLayout]
 
     def list_devices(self) -> list[CollarLayout]:
         """Return every device that transmits at some time."""

@@ -25,14 +25,14 @@ class MacUplink(Struct, frozen=True, gc=False):
     repetition_count: int = 0  # The frame is sent again this often, until a downlink answers it.
 
 
-# Takes the available size in bytes. Returns None if the application has nothing that fits.
+# A builder takes the available size in bytes, and returns None if the application has nothing that fits.
 PayloadBuilder = Callable[[int], ApplicationPayload | None]
 
 
 class DeviceMac(Protocol):
     @property
     def needs_uplink(self) -> bool:
-        """Whether the MAC layer requests an immediate extra uplink, as after FPending or a join accept."""
+        """Return whether the MAC layer requests an immediate uplink, as after FPending or a join accept."""
 
     def build_uplink(self, max_payload_bytes: int, build_payload: PayloadBuilder) -> MacUplink:
         """Build the next frame. Call `build_payload` only if its result is transmitted."""

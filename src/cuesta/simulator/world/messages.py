@@ -22,8 +22,8 @@ class ReportedState(NamedTuple):
 
     confirmed_version: int
     stored_version: int
-    containment: Containment | None = None  # None if the report has no active version.
-    run_number: int = 0  # Rises with each change of the reported containment.
+    containment: Containment | None = None  # This is None if the report has no active version.
+    run_number: int = 0  # This increases with each change of the reported containment.
     is_faulty: bool = False  # The payload is forged or random, so the backend may believe or discard it.
 
 
@@ -39,7 +39,7 @@ class Webhook(Struct, frozen=True, gc=False):
     body: bytes
     attempt: int = 1
     report: ReportedState | None = None
-    is_duplicate: bool = False  # Repeats a request that has succeeded.
+    is_duplicate: bool = False  # A duplicate repeats a request that has succeeded.
 
 
 class FenceEnforced(Struct, frozen=True):
@@ -90,7 +90,7 @@ class QueueItem(Struct, frozen=True, gc=False):
     payload: bytes
     priority: Priority = "HIGH"
     item_id: str = ""  # The server assigns an id if this is empty.
-    expires_at: float = 0.0  # On the server's clock; 0 for never.
+    expires_at: float = 0.0  # This time is on the server's clock, and 0 means never.
     correlation_ids: tuple[str, ...] = ()  # The Things Stack returns them in the item's events.
 
 
@@ -101,7 +101,8 @@ class QueueRequest(Struct, frozen=True):
     items: list[QueueItem]
     replace: bool
     deleted_item_id: str = ""
-    reads_counter: bool = False  # ChirpStack's GetActivation and frame log, which do not concern the queue.
+    # This marks ChirpStack's GetActivation and frame log, which do not concern the queue.
+    reads_counter: bool = False
 
     @property
     def method(self) -> Literal["replace", "delete", "push", "list", "counter"]:
@@ -118,17 +119,17 @@ class MulticastRequest(Struct, frozen=True):
     phy_payload: bytes
     channel: Channel
     transmit_at: float
-    gateway_ids: tuple[str, ...]  # As the network server names them.
+    gateway_ids: tuple[str, ...]  # These are the ids that the network server uses.
     # Only The Things Stack is told the remaining fields.
     application_id: str = ""
     nonce: FrameNonce | None = None
 
 
 class LoggedFrame(Struct, frozen=True, gc=False):
-    timestamp: float  # On the server's clock.
+    timestamp: float  # This time is on the server's clock.
     frame_type: LoggedFrameType
     channel: Channel
-    gateway_eui: str = ""  # Of a downlink.
+    gateway_eui: str = ""  # This is the gateway of a downlink.
     frame_counter: int = 0
     mac_command_bytes: int = 0
     port: int | None = None
@@ -138,11 +139,12 @@ class LoggedFrame(Struct, frozen=True, gc=False):
 class QueueResponse(Struct, frozen=True, gc=False):
     """The outcome of a QueueRequest or a MulticastRequest, which the caller receives after `delay_s`."""
 
-    status: Literal[200, 400, 404, 409, 429, 503]  # 409: an item with that id is queued.
+    status: Literal[200, 400, 404, 409, 429, 503]  # Status 409 means that an item with that id is queued.
     delay_s: float = 0.0
-    item_id: str = ""  # Of the last item.
-    queue: tuple[QueueItem, ...] = ()  # As it was before the request.
+    item_id: str = ""  # This is the id of the last item.
+    queue: tuple[QueueItem, ...] = ()  # This is the queue as it was before the request.
     retry_after_s: float = 0.0
     downlink_counter: int = 0
     frame_log: tuple[LoggedFrame, ...] = ()
-    gateway_statuses: tuple[GatewayStatus, ...] = ()  # The answers to a command through ChirpStack's broker.
+    # These are the answers to a command through ChirpStack's broker.
+    gateway_statuses: tuple[GatewayStatus, ...] = ()

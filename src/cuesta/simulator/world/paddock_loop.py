@@ -22,7 +22,7 @@ from cuesta.simulator.world.projection import Position, Projection
 
 OPENING_WIDTH_M = 60.0
 MIN_SECTOR_COUNT = 3  # A sector must be convex.
-MIN_CORNER_COUNT = 6  # Two for each opening, and one on each side between them.
+MIN_CORNER_COUNT = 6  # Each opening takes two corners, and each side between the openings takes one.
 MIN_CENTER_CLEARANCE_M = 20.0
 
 
@@ -31,7 +31,7 @@ class Paddock(Struct, frozen=True):
 
     ring: Ring
     center: Position
-    opening: Position  # The middle of the edge that it shares with the next paddock.
+    opening: Position  # This is the middle of the edge that this paddock shares with the next one.
 
 
 def draw_loop(

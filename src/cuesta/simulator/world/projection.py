@@ -8,7 +8,8 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, snap_point, subt
 
 Position = tuple[float, float]
 
-METRES_PER_GRID_UNIT = 111_195 / GRID_UNITS_PER_DEGREE  # Along a meridian of the mean earth sphere.
+# This applies along a meridian of the mean earth sphere.
+METRES_PER_GRID_UNIT = 111_195 / GRID_UNITS_PER_DEGREE
 
 
 class Projection(Struct, frozen=True):

@@ -43,7 +43,8 @@ class RadioNetwork:
         ]
         self.gateways = {gateway.layout.gateway_id: gateway for gateway in gateways}
         self._air = Air(gateways, CollisionModel())
-        # By group address and DevEUI. A collar stays listed under a group that it has left.
+        # The keys are the group address and then the DevEUI. A collar stays listed under a group that it has
+        # left.
         self._members: defaultdict[int, dict[str, EndDevice]] = defaultdict(dict)
         self._devices = self._create_devices(gateways, create_mac)
         for edit in context.rollout.list_measured_edits():
@@ -125,7 +126,7 @@ class RadioNetwork:
     ) -> dict[str, EndDevice]:
         context, radio = self._context, self._context.scenario.radio
         positions = [gateway.layout.position for gateway in gateways]
-        # One stream per gateway, so that an extra gateway leaves the other links unchanged.
+        # Each gateway has its own stream, so that an extra gateway leaves the other links unchanged.
         shadowing_streams = [context.create_stream("shadowing", gateway_id) for gateway_id in self.gateways]
         channel_stream, collar_stream = context.create_stream("channel"), context.create_stream("collars")
         selector = DataRateSelector(context, gateways)

@@ -7,15 +7,16 @@ from cuesta.lorawan.regions import Channel
 from cuesta.simulator.world.interference import Signal
 from cuesta.simulator.world.results import RadioUse
 
-CLASS_A_TOLERANCE_S = 0.01  # The timing error for which LoRaMac-node sizes RX1 and RX2 by default.
+CLASS_A_TOLERANCE_S = 0.01  # This is the timing error for which LoRaMac-node sizes RX1 and RX2 by default.
 
-_DETECTION_SYMBOL_COUNT = 4  # Of a preamble that starts at the end of the tolerance.
+# The receiver needs this many symbols of a preamble that starts at the end of the tolerance.
+_DETECTION_SYMBOL_COUNT = 4
 _MIN_SYMBOL_COUNT = 6
 
 
 @dataclass(slots=True)
 class ListeningWindow:
-    start_s: float  # When the collar expects a preamble to start.
+    start_s: float  # The collar expects a preamble to start at this time.
     channel: Channel
     tolerance_s: float = CLASS_A_TOLERANCE_S
     frame_counters: range | None = None  # Only a group window has them.

@@ -17,15 +17,17 @@ class AssignmentResult(Struct, frozen=True, gc=False):
 
     dev_eui: str
     is_reachable: bool
-    confirmed_at_s: float  # The backend ingested the acknowledgement of activation.
-    delivered_at_s: float  # The backend ingested the acknowledgement of storage or of activation.
+    confirmed_at_s: float  # At this time, the backend ingested the acknowledgement of activation.
+    # At this time, the backend ingested the acknowledgement of storage or of activation.
+    delivered_at_s: float
     enforced_at_s: float
-    fragment_count: int  # 0 if the collar received no fragment of this version.
-    first_uplink_s: float  # The phase of the collar's idle reports.
-    spreading_factor: int  # At the start of the run.
+    fragment_count: int  # This is 0 if the collar received no fragment of this version.
+    first_uplink_s: float  # This is the phase of the collar's idle reports.
+    spreading_factor: int  # This is the spreading factor at the start of the run.
     is_protocol_1: bool = False
-    has_groups: bool = False  # The firmware's capability, whether or not the collar is a member.
-    has_group_fragment: bool = False  # A group frame brought a fragment of exactly this version.
+    has_groups: bool = False  # This is the firmware's capability, whether or not the collar is a member.
+    # This is true if a group frame brought a fragment of exactly this version.
+    has_group_fragment: bool = False
 
 
 class PredictedTimes(NamedTuple):
@@ -62,28 +64,31 @@ class GatewayResult(Struct):
 
 
 class TrafficCounts(Struct):
-    # Frames from and to reachable collars while they had a pending measured assignment.
+    # These fields count the frames from and to reachable collars while they had a pending measured
+    # assignment.
     measured_uplink_count: int = 0
     measured_downlink_count: int = 0
     unreachable_downlink_count: int = 0
     max_downlink_payload_bytes: int = 0
-    # Uplinks while the cell had pending collars, by minute and loss cause. The cause None means heard.
+    # This counts the uplinks while the cell had pending collars, by minute and loss cause. The cause None
+    # means heard.
     uplink_outcomes: dict[tuple[int, LossCause | None], int] = field(default_factory=dict)
 
 
 class RadioUse(Struct):
     """Sums over all collars and the whole run, warm-up included."""
 
-    collar_s: float = 0.0  # For which the collars were in service.
+    collar_s: float = 0.0  # The collars were in service for this total time.
     transmit_s: float = 0.0
     receive_s: float = 0.0
-    group_frame_count: int = 0  # One for each gateway that transmits a frame.
-    group_fragment_count: int = 0  # One for each member that a received frame names.
-    unicast_fragment_count: int = 0  # Received ones, group set-ups included.
+    group_frame_count: int = 0  # This counts one for each gateway that transmits a frame.
+    group_fragment_count: int = 0  # This counts one for each member that a received frame names.
+    unicast_fragment_count: int = 0  # This counts the received fragments, including group set-ups.
 
 
 class HandoverCounts(Struct):
-    closing_delays_s: list[float] = field(default_factory=list)  # From the animal's passing the margin.
+    # Each delay starts when the animal passes the margin.
+    closing_delays_s: list[float] = field(default_factory=list)
     premature_closing_count: int = 0  # The animal was not inside the new fence.
     walking_stimulus_count: int = 0
     extra_fix_count: int = 0
@@ -92,8 +97,8 @@ class HandoverCounts(Struct):
 class LinkResult(Struct, frozen=True):
     """A collar's widest reach, of those at each of its herd's edits and at the end of the run."""
 
-    losses_db: list[float]  # The lowest mean loss to each gateway.
-    spreading_factor: int  # The highest.
+    losses_db: list[float]  # This is the lowest mean loss to each gateway.
+    spreading_factor: int  # This is the collar's highest spreading factor.
 
 
 class CellResult(Struct, frozen=True):
@@ -104,4 +109,5 @@ class CellResult(Struct, frozen=True):
     unfenced_animal_s: float = 0.0
     handovers: HandoverCounts = field(default_factory=HandoverCounts)
     radio_use: RadioUse = field(default_factory=RadioUse)
-    links: dict[str, LinkResult] = field(default_factory=dict)  # By DevEUI, for measured edits.
+    # The keys are the DevEUIs of the collars with measured edits.
+    links: dict[str, LinkResult] = field(default_factory=dict)

@@ -49,12 +49,12 @@ class _CollarProgress:
     confirmed: _VersionLog = field(default_factory=_VersionLog)
     delivered: _VersionLog = field(default_factory=_VersionLog)
     enforced: _VersionLog = field(default_factory=_VersionLog)
-    fragment_counts: dict[float, int] = field(default_factory=dict)  # By version.
-    group_versions: tuple[float, ...] = ()  # Those of which a group frame brought a fragment.
+    fragment_counts: dict[float, int] = field(default_factory=dict)  # The key is the version.
+    group_versions: tuple[float, ...] = ()  # A group frame brought a fragment of each of these versions.
     pending_edits: list["_EditProgress"] = field(default_factory=list)
     scheduled_edits: list["_EditProgress"] = field(default_factory=list)
     has_measured_edit: bool = False
-    required_version: int = 0  # The highest version that the backend is known to have assigned.
+    required_version: int = 0  # This is the highest version that the backend is known to have assigned.
     has_lost_fence: bool = False
     # It enforces a version above that of a move which is not yet due, so that move will come under another.
     awaits_reissued_move: bool = False
@@ -65,7 +65,8 @@ class _CollarProgress:
 @dataclass(eq=False, slots=True)
 class _EditProgress:
     edit: PlannedEdit
-    collars: list[_CollarProgress]  # The herd's live list until the first attempt, then a copy.
+    # This is the herd's live list until the first attempt, and a copy after it.
+    collars: list[_CollarProgress]
     version: float = inf
     saved_at_s: float = inf
     prediction: PredictedTimes | None = None
@@ -77,7 +78,7 @@ class RolloutTracker:
         self.traffic = TrafficCounts()
         self.handovers = HandoverCounts()
         self.containment = ContainmentLog(events)
-        self.confirmed_count = 0  # Assignments of reachable collars, measured or not.
+        self.confirmed_count = 0  # This counts the assignments of reachable collars, measured or not.
         self._events = events
         self._herds = {
             (ranch.ranch_id, herd.herd_id): [_CollarProgress(collar) for collar in herd.collars]
@@ -97,7 +98,7 @@ class RolloutTracker:
         }
         self._pending_collars: set[_CollarProgress] = set()
         self._unsaved_edit_indexes = set(self._edits)
-        # Collars that have yet to be registered or to lose their storage.
+        # These collars have yet to be registered or to lose their storage.
         self._awaited_dev_euis = {collar.layout.dev_eui for collar in spare_collars} | {
             dev_eui for dev_eui, collar in self._collars.items() if collar.layout.storage_loss_at_s < inf
         }

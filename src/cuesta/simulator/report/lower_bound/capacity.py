@@ -17,8 +17,8 @@ from cuesta.simulator.report.lower_bound.demands import Demand, Floats
 from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.propagation import compute_loss_transitions
 
-_MIN_FRAGMENT_BYTES = 8  # A header and a checksum.
-_NEGLIGIBLE_FRAGMENT_COUNT = 0.01  # A gateway that can deliver fewer does so at no cost.
+_MIN_FRAGMENT_BYTES = 8  # A fragment has at least a header and a checksum.
+_NEGLIGIBLE_FRAGMENT_COUNT = 0.01  # A gateway that can deliver fewer fragments than this does so at no cost.
 
 
 def compute_max_confirmations(

@@ -20,8 +20,8 @@ _SOLVER_TOLERANCE = 1e-6
 
 
 class LowerBound(Struct, frozen=True):
-    links_p99_s: float | None = None  # From the report interval and loss alone.
-    p99_s: float | None = None  # With the gateways' capacity too.
+    links_p99_s: float | None = None  # This bound follows from the report interval and loss alone.
+    p99_s: float | None = None  # This bound also includes the gateways' capacity.
 
 
 def compute_lower_bound(
@@ -72,7 +72,7 @@ def compute_lower_bound(
 
 def _count_correlated_collars(demands: Sequence[Demand]) -> int:
     """Collars with groups that are edited together can report together, so all are early or all late."""
-    counts: dict[float, int] = defaultdict(int)  # By the time of the edit.
+    counts: dict[float, int] = defaultdict(int)  # The key is the time of the edit.
     for demand in demands:
         if demand.has_groups:
             counts[demand.start_s] += demand.collar_count

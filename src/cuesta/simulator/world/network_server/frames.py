@@ -7,8 +7,8 @@ from cuesta.lorawan.regions import JOIN_ACCEPT_DELAY_S
 from cuesta.simulator.world.mac import ApplicationPayload, MacUplink, PayloadBuilder
 
 JOIN_REQUEST_BYTES = 23
-JOIN_ACCEPT_BYTES = 33  # With a channel list.
-DEFAULT_RX2_SPREADING_FACTOR = 12  # Applies until a join accept sets another.
+JOIN_ACCEPT_BYTES = 33  # The size includes a channel list.
+DEFAULT_RX2_SPREADING_FACTOR = 12  # This applies until a join accept sets another spreading factor.
 # The simulated MAC command is LinkADRReq, and its answer is LinkADRAns.
 MAC_REQUEST_BYTES = 5
 MAC_ANSWER_BYTES = 2
@@ -33,7 +33,8 @@ class DataFrame(Struct, frozen=True, gc=False):
     mac_command_bytes: int = 0
     is_frame_pending: bool = False
     has_adr_bit: bool = False
-    transmission_count: int = 1  # NbTrans: the one that a downlink's LinkADRReq sets, or an uplink's own.
+    # This is the NbTrans that a downlink's LinkADRReq sets, or an uplink's own NbTrans.
+    transmission_count: int = 1
 
     @property
     def phy_payload_bytes(self) -> int:

@@ -66,7 +66,7 @@ class TtsMulticastScheduler(MulticastScheduler):
 
     def __init__(self, context: CellContext, radio: RadioNetwork, queue_service: QueueService) -> None:
         super().__init__(context, radio, queue_service)
-        # By address and channel.
+        # The key is the address and the channel.
         self._sessions: defaultdict[tuple[int, Channel], _Session] = defaultdict(_Session)
 
     def handle_request(self, request: MulticastRequest) -> QueueResponse:

@@ -106,8 +106,8 @@ class QueueService:
     def _apply_rate_limit(self, method: str, limited_id: str) -> float:
         """Return the time until the request would be admitted, or 0 if it is.
 
-        As in The Things Stack (pkg/ratelimit): GCRA with a burst of one minute's requests, for each method.
-        The key of a push or a replacement is the application, and that of a listing is the device.
+        Like The Things Stack, this uses GCRA with a burst of one minute's requests, for each method. The key
+        of a push or a replacement is the application, and that of a listing is the device.
         """
         if not self._settings.queue_api_requests_per_minute:
             return 0.0

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from cuesta.simulator.world.network_server.frames import DataFrame
 
 _HISTORY_LENGTH = 20
-# Below each loss ratio, the next NbTrans for a present one of 1, 2 and 3.
+# Each pair is an upper bound of the loss ratio, and the next NbTrans for a present NbTrans of 1, 2 and 3.
 _NEXT_COUNTS = ((0.05, (1, 1, 2)), (0.1, (1, 2, 3)), (0.3, (2, 3, 3)), (1.0, (3, 3, 3)))
 
 
@@ -13,7 +13,8 @@ _NEXT_COUNTS = ((0.05, (1, 1, 2)), (0.1, (1, 2, 3)), (0.3, (2, 3, 3)), (1.0, (3,
 class Repetitions:
     count: int = 1
     requested_count: int = 1
-    frame_counters: tuple[int, ...] = ()  # Of the latest uplinks since `count` changed.
+    # These are the counters of the latest uplinks since `count` changed.
+    frame_counters: tuple[int, ...] = ()
 
     @property
     def needs_request(self) -> bool:

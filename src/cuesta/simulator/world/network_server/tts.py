@@ -20,7 +20,7 @@ from cuesta.simulator.world.randomness import draw_event
 
 TASK_DELAY_S = 0.2
 GATEWAY_LEAD_TIME_S = 0.1325  # A window that starts sooner than this cannot be scheduled.
-# As in `downlinkPathsFromMetadata`, which skips receive-only gateways.
+# The order is that of `downlinkPathsFromMetadata`, which skips receive-only gateways.
 _PATH_ORDER = {"own": 0, "prefer_other": 1, "packet_broker": 2, "relay": 2}
 
 

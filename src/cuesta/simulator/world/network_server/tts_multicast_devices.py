@@ -64,7 +64,8 @@ class MulticastDeviceRegistry:
     """`component` is "ns/", "as/", or empty for the Identity Server. An invalid body raises ValueError."""
 
     def __init__(self) -> None:
-        self._records: dict[tuple[str, str, str], object] = {}  # By component, application id and device id.
+        # The key is the component, the application id and the device id.
+        self._records: dict[tuple[str, str, str], object] = {}
 
     def create_record(self, component: str, application_id: str, body: bytes) -> HTTPStatus:
         match msgspec.json.decode(body):
