@@ -21,7 +21,7 @@ from cuesta.simulator.world.randomness import draw_event
 
 PROJECTION = Projection.from_degrees(-4.5, 40.2)
 RANCH_RADIUS_M = 3000
-HERD_RADIUS_M = 40  # Inside the smallest paddock.
+HERD_RADIUS_M = 40  # A herd of this radius fits inside the smallest paddock.
 SPREADING_FACTORS = (7, 7, 7, 8, 8, 9)
 INTERVAL_JITTER = 0.1
 
@@ -44,9 +44,10 @@ class Herd:
     herd_id: str
     ranch: SyntheticRanch
     center: Position
-    gateways: list[Gateway]  # Those that hear the herd, the nearest first.
+    gateways: list[Gateway]  # These gateways hear the herd, and the nearest is first.
     spreading_factor: int
-    fences: dict[int, Fence] = field(default_factory=lambda: {0: NO_FENCE})  # Of saved edits, by version.
+    # This maps the version of each saved edit to its fence.
+    fences: dict[int, Fence] = field(default_factory=lambda: {0: NO_FENCE})
     latest_edit_id: str | None = None
 
 
@@ -59,12 +60,15 @@ class Device:
     downlink_counter: int = 0
     reported_at_s: float = 0.0  # These two are on the fleet's clock.
     next_report_s: float = 0.0
-    queue: tuple[QueueItem, ...] = ()  # At the network server.
-    open_window: Channel | None = None  # Of the latest uplink, until a downlink is attempted.
-    uplink_scheduled_at: float = 0.0  # On the generator's monotonic clock.
-    acknowledged_version: int = 0  # The highest in an uplink that the backend answered with 2xx.
+    queue: tuple[QueueItem, ...] = ()  # This is the device's queue at the network server.
+    # This is the channel of the latest uplink, until a downlink is attempted.
+    open_window: Channel | None = None
+    uplink_scheduled_at: float = 0.0  # This time is on the generator's monotonic clock.
+    # This is the highest version in an uplink that the backend answered with 2xx.
+    acknowledged_version: int = 0
     next_burst: Burst | None = None
-    group_windows: tuple[GroupWindow, ...] = ()  # Of the latest uplink, until it brings a fragment.
+    # These are the windows of the latest uplink, until it brings a fragment.
+    group_windows: tuple[GroupWindow, ...] = ()
 
     def build_report(self, now: float, stream: Random) -> tuple[bytes, int, bool]:
         """Return the next payload, the version of its new receipt or else 0, and whether it has an escape."""
@@ -84,14 +88,15 @@ class Device:
 class Fleet:
     def __init__(self, ranch_plans: list[RanchPlan], traffic: Traffic, stream: Random) -> None:
         self.time_s = 0.0
-        self.epoch = 0.0  # The Unix time of `time_s` 0.
+        self.epoch = 0.0  # This is the Unix time of `time_s` 0.
         self.ranches: list[SyntheticRanch] = []
         self.herds: list[Herd] = []
         self.devices: dict[str, Device] = {}
         self._traffic = traffic
         self._stream = stream
-        self._reports: list[tuple[float, str]] = []  # A heap of times and DevEUIs, with outdated entries.
-        self._shared_gateways: dict[int, Gateway] = {}  # By cell index.
+        # This is a heap of times and DevEUIs, with outdated entries.
+        self._reports: list[tuple[float, str]] = []
+        self._shared_gateways: dict[int, Gateway] = {}  # The key is the cell index.
         for ranch_plan in ranch_plans:
             self._add_ranch(ranch_plan)
 
@@ -108,7 +113,10 @@ class Fleet:
             heapq.heappop(self._reports)
 
     def pop_transmitter(self) -> Device:
-        """Advance `time_s` to the next uplink, and return its device. Then call `schedule_report` for it."""
+        """Advance `time_s` to the next uplink, and return its device.
+
+        The caller must then call `schedule_report` for it.
+        """
         self.time_s = max(self.time_s, self.find_next_report_s())
         device = self.devices[heapq.heappop(self._reports)[1]]
         device.reported_at_s = self.time_s

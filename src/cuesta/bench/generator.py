@@ -32,27 +32,28 @@ from cuesta.simulator.world.messages import MulticastRequest, QueueRequest, Queu
 TICK_S = 0.001
 MAX_UPLINKS_PER_TICK = 50  # A generator that is behind must still read responses.
 EXPIRY_INTERVAL_S = 0.25
-WARM_UP_CONCURRENCY = 1000  # Of all generators.
+WARM_UP_CONCURRENCY = 1000  # This limit applies to all generators together.
 FINAL_REPORT_ATTEMPTS = 30
-# Of all generators. Opening a connection becomes slow once half of Linux's 28,000 ephemeral ports are in use.
+# This limit applies to all generators together. Opening a connection becomes slow once half of Linux's 28,000
+# ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
 
 
 @dataclass
 class GeneratorResult:
     samples: dict[Operation, Samples]
-    failure_statuses: Counter[int]  # Of webhooks; 0 means no response.
+    failure_statuses: Counter[int]  # This counts failed webhooks by status, where 0 means no response.
     confirmation_count: int = 0
     queue_request_count: int = 0
     group_member_count: int = 0
     group_fragment_count: int = 0
-    max_cpu_cores: float = 0.0  # Of any phase.
+    max_cpu_cores: float = 0.0  # This is the highest CPU use of any phase.
 
 
 @dataclass(slots=True)
 class _Uplink:
     device: Device
-    version: int  # The one that it acknowledges.
+    version: int  # The uplink acknowledges this version.
     is_escaped: bool
     is_answered: bool = False
     failure_count: int = 0
@@ -76,7 +77,7 @@ class Generator:
         self._server = NetworkServer(traffic, self._stream)
         self._share = len(self._fleet.devices) / total_collar_count
         self._cleanup = contextlib.AsyncExitStack()
-        self._next_api_call_s = 0.0  # On the fleet's clock.
+        self._next_api_call_s = 0.0  # This time is on the fleet's clock.
         self._queue_delay_s = 0.0
 
     async def start_queue_api(self, key: str, address: tuple[str, int]) -> str:

@@ -38,7 +38,8 @@ class GroupGenerator(Generator):
         self._shared_clock = node_clock
         self._radio = GroupRadio(self._fleet)
         self._timers = NodeTimers()
-        self._wall_origin: float | None = None  # In real time, the monotonic time of the fleet's time 0.
+        # In a real-time run, this is the monotonic time of the fleet's time 0.
+        self._wall_origin: float | None = None
 
     async def _warm_up_fleet(self) -> None:
         fleet = self._fleet

@@ -14,12 +14,14 @@ from cuesta.simulator.world.messages import GatewayStatus, MulticastRequest
 
 class GroupRadio:
     def __init__(self, fleet: Fleet) -> None:
-        self.reached_devices: set[Device] = set()  # Those that have received a group frame.
+        self.reached_devices: set[Device] = set()  # These devices have received a group frame.
         self._fleet = fleet
         self._gateways = {gateway.eui: gateway for ranch in fleet.ranches for gateway in ranch.gateways}
-        # By group address and DevEUI. A device stays listed under a group that it has left.
+        # The keys are the group address and then the DevEUI. A device stays listed under a group that it has
+        # left.
         self._members: defaultdict[int, dict[str, Device]] = defaultdict(dict)
-        self._frames: list[tuple[float, int, MulticastRequest, str]] = []  # A heap, with each gateway's id.
+        # This is a heap, and each entry ends with a gateway id.
+        self._frames: list[tuple[float, int, MulticastRequest, str]] = []
         self._sequence = itertools.count()
 
     @property

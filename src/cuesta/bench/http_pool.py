@@ -15,7 +15,7 @@ from urllib.parse import SplitResult, urlsplit
 
 import httptools
 
-REQUEST_TIMEOUT_S = 5.0  # That of both network servers.
+REQUEST_TIMEOUT_S = 5.0  # Both network servers use this timeout.
 MAX_CONNECTING_COUNT = 32
 CONNECT_TIMEOUT_S = 1.0
 FAILED_URL_RETRY_S = 3.0

@@ -19,11 +19,11 @@ from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.network_server.chirpstack import PREFERRED_GATEWAY_MARGIN_DB
 from cuesta.simulator.world.network_server.frames import DataFrame
 
-MEAN_SNR_DB = (10, 4, -2)  # At the collar's nearest gateway and the next two.
+MEAN_SNR_DB = (10, 4, -2)  # These values apply at the collar's nearest gateway and the next two.
 FADING_RANGE_DB = 6
 NOISE_FLOOR_DBM = -110
 
-Webhooks = tuple[bytes, list[bytes]]  # A request target, and the body of each copy.
+Webhooks = tuple[bytes, list[bytes]]  # This is a request target, and the body of each copy.
 
 
 class NetworkServer:

@@ -13,7 +13,8 @@ class NodeTimers:
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[None]] = set()
-        self._sleepers: list[tuple[float, int, asyncio.Event, asyncio.Task[None]]] = []  # A heap.
+        # This list is a heap.
+        self._sleepers: list[tuple[float, int, asyncio.Event, asyncio.Task[None]]] = []
         self._sequence = itertools.count()
 
     @property

@@ -16,19 +16,20 @@ COLLARS_PER_RANCH = 1_000_000 / 2400
 COLLARS_PER_GATEWAY = 1_000_000 / 7000
 RANCH_SIZE_SIGMA = 0.7
 HERD_SIZE = 110
-RANCHES_PER_CELL = 3  # Neighbours that share a gateway.
+RANCHES_PER_CELL = 3  # This many neighbouring ranches share a gateway.
 
-RECEPTION_COUNT = 3  # Gateways that hear each uplink.
+RECEPTION_COUNT = 3  # This many gateways hear each uplink.
 TRANSFER_INTERVAL_S = 30
 IDLE_INTERVAL_S = 300
 EDITS_PER_HERD_SECOND = 0.5 / 1800  # Farmers move half of the herds in half an hour.
 READS_PER_EDIT = 10
 ESCAPES_PER_REPORT = 0.0005
-RELEASE_INTERVAL_S = 1.0  # In real time, between the emergency releases of one small ranch.
+RELEASE_INTERVAL_S = 1.0  # This is the real time between the emergency releases of one small ranch.
 
 
 class Mix(StrEnum):
-    # The peak of the simulated `dawn` (journal/benchmark-load.md). Collars follow the backend's poll hints.
+    # This is the peak of the simulated `dawn` (journal/benchmark-load.md). Collars follow the backend's poll
+    # hints.
     DAWN = "dawn"
     # Half of the fleet is in a transfer and reports every 30 s, so nine uplinks in ten can take a fragment.
     ENQUEUE_HEAVY = "enqueue-heavy"
@@ -39,10 +40,10 @@ class Traffic:
     mix: Mix = Mix.DAWN
     dialect: Dialect = Dialect.TTS
     is_deduplicated: bool = True  # Otherwise each gateway's copy is a webhook.
-    max_downlinks_per_minute: int = 6  # Per gateway; 0 means no limit.
+    max_downlinks_per_minute: int = 6  # The limit applies to each gateway, and 0 means no limit.
     protocol_1_fraction: float = 0.0
     has_ranch_in_url: bool = True
-    group_fraction: float = 0.0  # Of the protocol 2 collars.
+    group_fraction: float = 0.0  # This fraction of the protocol 2 collars can join groups.
 
     @property
     def copy_count(self) -> int:
@@ -50,7 +51,7 @@ class Traffic:
 
     @property
     def pending_fraction(self) -> float:
-        """The share of herds that await a fence at the start."""
+        """Return the share of herds that await a fence at the start."""
         if self.mix == Mix.ENQUEUE_HEAVY:
             return 0.5
         return 0.2 if self.max_downlinks_per_minute and not self.group_fraction else 0.08

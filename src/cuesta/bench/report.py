@@ -22,27 +22,31 @@ class ServiceReport:
 class PhaseReport:
     """Figures about processes are empty or None for a cluster that the benchmark did not start."""
 
-    offered_rate: float  # Uplink webhooks. Each downlink adds a sent event.
-    webhooks_per_second: float  # Those scheduled in the phase and answered with 2xx within the timeout.
+    offered_rate: float  # This rate counts uplink webhooks. Each downlink adds a sent event.
+    # This counts the webhooks that were scheduled in the phase and answered with 2xx within the timeout.
+    webhooks_per_second: float
     operations: dict[Operation, Summary]
     services: dict[str, ServiceReport]
     webhooks_per_backend_cpu_second: float | None
-    backend_cpu_us_per_uplink: float | None  # With its copies, enqueue, sent event and share of the API.
-    backend_bytes_per_collar: float | None  # Growth of the nodes' main processes, standby copies included.
+    # This includes the uplink's copies, its enqueue, its sent event and its share of the API calls.
+    backend_cpu_us_per_uplink: float | None
+    # This is the memory growth of the nodes' main processes, including standby copies.
+    backend_bytes_per_collar: float | None
 
 
 @dataclass
 class BenchReport:
     collar_count: int
     phases: list[PhaseReport]
-    timeline: list[Summary]  # Webhooks, for each second of scheduled time.
+    timeline: list[Summary]  # This summarizes the webhooks of each second of scheduled time.
     enqueue_timeline: list[Summary]
     failure_statuses: dict[int, int]
     queue_request_count: int
     confirmation_count: int
-    group_member_count: int  # The collars that have received a group frame, in the warm-up or later.
-    group_fragment_count: int  # One for each member that took a fragment from a group frame.
-    max_generator_cpu_cores: float  # Near 1, the generator limited the run.
+    # This counts the collars that have received a group frame, in the warm-up or later.
+    group_member_count: int
+    group_fragment_count: int  # This counts one for each member that took a fragment from a group frame.
+    max_generator_cpu_cores: float  # A value near 1 means that the generator limited the run.
     violations: list[str]
     slow_path_count: int = 0  # All webhooks take the same path. Released reports have this field.
 

@@ -34,12 +34,13 @@ from cuesta.simulator.run.errors import translate_errors
 from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.run.worker_process import WorkerPool, start_worker_pool
 
-START_DELAY_S = 2.0  # Lets the nodes finish loading the last edits of the set-up.
-INGRESS_NICENESS = -10  # About ten times the weight of another service.
+START_DELAY_S = 2.0  # This delay lets the nodes finish loading the last edits of the set-up.
+INGRESS_NICENESS = -10  # This gives about ten times the scheduling weight of another service.
 
-# Takes a description of the current step, and the elapsed seconds of load.
+# The callback takes a description of the current step, and the elapsed seconds of load.
 ProgressCallback = Callable[[str, int], None]
-# Runs beside the load. Its last argument is the monotonic time at which that starts.
+# A disturbance runs concurrently with the load. Its last argument is the monotonic time at which the load
+# starts.
 Disturbance = Callable[[LocalCluster, WorkerPool[Generator], float], Coroutine[Any, Any, None]]
 
 
@@ -47,7 +48,7 @@ Disturbance = Callable[[LocalCluster, WorkerPool[Generator], float], Coroutine[A
 class LocalSetup:
     node_count: int
     database_node_count: int
-    core_count: int | None  # Confines the cluster to this many CPUs, and the generators to the others.
+    core_count: int | None  # This confines the cluster to this many CPUs, and the generators to the others.
     kill_node_at_s: int | None
     is_encrypted: bool
     disturb_cluster: Disturbance | None = None
@@ -72,8 +73,9 @@ class BenchOptions:
     setup: LocalSetup | RemoteSetup
     ranches_per_cell: int = RANCHES_PER_CELL
     large_ranch_size: int = 0
-    # Off by default, because a million collars need over a minute. Turn it on to measure a fleet in service:
-    # a collar's first report costs the database twice as much as a later one (journal/ingress.md).
+    # The warm-up is off by default, because a million collars need over a minute. Turn it on to measure a
+    # fleet in service: a collar's first report costs the database twice as much as a later one
+    # (journal/ingress.md).
     warms_up: bool = False
 
 
@@ -88,7 +90,7 @@ async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> B
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(translate_errors())
         show_progress("Starting", 0)
-        os.sched_setaffinity(0, cpus[core_count:])  # Child processes inherit it.
+        os.sched_setaffinity(0, cpus[core_count:])  # Child processes inherit the CPU affinity.
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cuesta-bench-")))
         clock = SharedClock(directory / "clock")
         node_clock = clock if isinstance(setup, LocalSetup) else None

@@ -29,7 +29,7 @@ class Summary:
 @dataclass
 class Samples:
     started_at: float = 0.0
-    # Counts by bucket, for each second of scheduled time.
+    # This maps each second of scheduled time to its counts by bucket.
     histograms: defaultdict[int, Counter[int]] = field(default_factory=lambda: defaultdict(Counter))
 
     def record_success(self, scheduled_at: float, now: float) -> None:

@@ -18,7 +18,8 @@ _AIRTIME_S = 0.082176
 _GATEWAY_EUI = "0200000000000003"
 _LOCATION = Raw(b'{"latitude":40.20173,"longitude":-4.50312,"altitude":612,"source":"SOURCE_REGISTRY"}')
 
-ReceptionGroups = list[list[tuple[str, int, float]]]  # For each webhook: gateway ids, RSSI and SNR.
+# This lists the gateway ids, RSSI and SNR of each webhook.
+ReceptionGroups = list[list[tuple[str, int, float]]]
 
 
 def encode_uplink_bodies(

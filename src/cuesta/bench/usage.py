@@ -11,8 +11,10 @@ from cuesta.cluster.local import LocalCluster
 @dataclass
 class Usage:
     cpu_time_s: float = 0.0
-    main_cpu_time_s: float = 0.0  # Of the main process alone. In a node, that excludes the API.
-    private_bytes: int = 0  # Resident and not shared, so PostgreSQL's buffer cache is excluded.
+    # This is the CPU time of the main process alone. In a node, that excludes the API.
+    main_cpu_time_s: float = 0.0
+    # This is resident memory that is not shared, so it excludes PostgreSQL's buffer cache.
+    private_bytes: int = 0
     main_private_bytes: int = 0
 
 

@@ -20,19 +20,19 @@ class CommandEntry(NamedTuple):
     """A top-level command. ``target`` is ``module:attribute``: a function, or a ``typer.Typer`` group."""
 
     name: str
-    target: str  # "module:attribute", with the module relative to cuesta.cli.
+    target: str  # The format is "module:attribute", with the module relative to cuesta.cli.
     panel: str
     summary: str
-    default_subcommand: str | None = None  # Of a group that is given only options.
+    default_subcommand: str | None = None  # A command group runs this subcommand if it is given only options.
 
 
 RANCH = "Manage a ranch"
 OPERATE = "Run the service"
 SIMULATE = "Simulate and measure"
-HIDDEN = ""  # Only other programs run these.
+HIDDEN = ""  # Only other programs run the hidden commands.
 
 COMMANDS: list[CommandEntry] = [
-    # Commands that call the public API.
+    # These commands call the public API.
     CommandEntry("init", "ranch.account:initialize_ranch", RANCH, "Create a ranch and log in to it."),
     CommandEntry("login", "ranch.account:log_in", RANCH, "Save a token for later commands."),
     CommandEntry("move", "ranch.move:move_animals", RANCH, "Move a herd to a new fence."),
@@ -55,7 +55,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("staff", "people.staff:app", OPERATE, "Invite, list and remove the staff.", "list"),
     CommandEntry("forecast", "operations.forecast:forecast_dawn", OPERATE, "Predict a dawn rush."),
     CommandEntry("cooperative", "operations.cooperative:app", OPERATE, "List ranches, gateways and nodes."),
-    # Commands for operators.
+    # These commands are for operators.
     CommandEntry("network-server", "operations.network_server:app", OPERATE, "Connect a LoRaWAN server."),
     CommandEntry("serve", "operations.serve:serve", OPERATE, "Run one backend node against any PostgreSQL."),
     CommandEntry("ingress", "operations.ingress:serve_ingress", OPERATE, "Route webhooks to the nodes."),
@@ -84,7 +84,7 @@ COMMANDS: list[CommandEntry] = [
     CommandEntry("prune", "operations.backup:prune_database", OPERATE, "Delete old history."),
     CommandEntry("forget-node", "operations.backup:forget_node", OPERATE, "Upgrade without a lost node."),
     CommandEntry("wal", "operations.wal:app", HIDDEN, "Upload and download the WAL of PostgreSQL."),
-    # Commands that generate load.
+    # These commands generate load.
     CommandEntry("demo", "simulation.demo:run_demo", SIMULATE, "Run a short dawn rush, or try the console."),
     CommandEntry("simulate", "simulation.simulate:simulate_scenario", SIMULATE, "Run and check a scenario."),
     CommandEntry("collar", "simulation.collar:app", SIMULATE, "Test collar firmware against the protocol."),

@@ -59,7 +59,7 @@ class CuestaClient:
         return await self._transport.send_request(request)
 
     def select_ranch(self, ranch_id: str) -> RanchClient:
-        """Return the operations on one ranch. Sends no request."""
+        """Return the operations on one ranch. This sends no request."""
         return RanchClient(self._root / "ranches" / ranch_id)
 
     @property

@@ -75,7 +75,7 @@ class RanchClient(PlanOperations):
     def list_events(self, after: int = 0) -> AsyncIterator[Event]:
         return (self._root / "events").iterate(Page[Event], after=after, limit=MAX_PAGE_SIZE)
 
-    # Tokens
+    # The following methods manage tokens.
 
     async def create_token(
         self, name: str, role: RanchRole = "farmer", expires_at: datetime | None = None
@@ -95,7 +95,7 @@ class RanchClient(PlanOperations):
     async def revoke_token(self, token_id: str) -> None:
         await self.people.revoke_token(token_id)
 
-    # Collars and herds
+    # The following methods manage collars and herds.
 
     async def import_collars(self, content: bytes, **options: object) -> CollarImportResult:
         """Preview or save a collar list. ``options`` are the fields of CollarImportOptions."""
@@ -155,7 +155,7 @@ class RanchClient(PlanOperations):
         """Iterate over the saved operations, newest first."""
         return (self._root / "changes").iterate(Page[ChangeSet], herd_id=herd_id)
 
-    # Edits
+    # The following methods manage edits.
 
     async def preview_edit(self, request: EditRequest) -> EditPreview:
         return await (self._root / "edits" / "dry-run").write("POST", request, EditPreview)
@@ -184,7 +184,7 @@ class RanchClient(PlanOperations):
     def list_edit_collars(self, edit_id: str) -> AsyncIterator[CollarProgress]:
         return (self._root / "edits" / edit_id / "collars").iterate(Page[CollarProgress], limit=MAX_PAGE_SIZE)
 
-    # Paddocks, hazards and water points
+    # The following methods manage paddocks, hazards and water points.
 
     async def cut_strips(self, paddock_id: str, request: StripRequest) -> list[Strip]:
         return (await (self._root / "paddocks" / paddock_id / "strips").write("POST", request, Strips)).strips

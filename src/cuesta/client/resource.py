@@ -18,10 +18,11 @@ ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 class Resource:
     transport: Transport
     path: str
-    write_query: Mapping[str, object] = field(default_factory=dict)  # Added to the query of every write.
+    # These parameters are added to the query of every write.
+    write_query: Mapping[str, object] = field(default_factory=dict)
 
     def __truediv__(self, segment: str) -> "Resource":
-        # Even when escaped, these would address another resource.
+        # Even when escaped, these segments would address another resource.
         if segment in ("", ".", "..") or "/" in segment:
             raise InvalidArgumentError(f"{segment!r} is not a valid id")
         return replace(self, path=f"{self.path}/{quote(segment, safe='')}")

@@ -38,7 +38,7 @@ _MAX_BACKOFF_DOUBLINGS = 5
 _CONNECT_TIMEOUT = timedelta(seconds=3)
 # Otherwise each 503 of a database failover can send the client back to a partitioned host.
 _UNRESPONSIVE_URL_BACKOFF_S = 30.0
-# Extends the attempt timeout for the transfer and the parsing of a large file.
+# This rate extends the attempt timeout for the transfer and the parsing of a large file.
 _MIN_UPLOAD_BYTES_PER_S = 30_000
 
 
@@ -47,7 +47,7 @@ class RetryPolicy:
     # Retries end after this time; 0 allows one attempt. The default outlasts a database failover.
     timeout_s: float = 90.0
     attempt_timeout_s: float = 30.0
-    # Whether a 429 response is repeated after its Retry-After, instead of raised.
+    # If this is true, a 429 response is retried after its Retry-After instead of raising an error.
     wait_for_queue: bool = False
     sleep: Callable[[float], Awaitable[object]] = asyncio.sleep
     # With several URLs, this limits attempt_timeout_s until one of a request's attempts is unanswered.
@@ -70,7 +70,7 @@ class Attempt:
 
     request: Request
     base_url: str
-    started_at: float  # time.monotonic()
+    started_at: float  # This is a value of time.monotonic().
     finished_at: float
     status: int | None = None
     body: bytes = b""
@@ -79,7 +79,7 @@ class Attempt:
 
     @property
     def is_indefinite(self) -> bool:
-        """Whether the request may or may not have taken effect, so that it should be repeated."""
+        """Return whether the request may or may not have taken effect, so that it should be repeated."""
         return self.status in _INDEFINITE_STATUSES
 
     def parse_problem(self) -> Problem:

@@ -24,7 +24,7 @@ async def apply_fault(fault: Fault, network: Network) -> None:
     if fault.action == "partition":
         await network.isolate_services(fault.services)
         return
-    # Also before a kill, so that the services of a machine fail together.
+    # Services are paused before a kill too, so that the services of a machine fail together.
     for service in fault.services:
         service.pause()
     if fault.action == "kill":

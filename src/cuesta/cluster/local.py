@@ -93,12 +93,12 @@ class LocalCluster:
 
     @property
     def urls(self) -> list[str]:
-        """One URL per machine. A client moves to the next after a connection error or a timeout."""
+        """Return one URL per machine. A client moves to the next after a connection error or a timeout."""
         return [load_balancer.url for load_balancer in self.load_balancers]
 
     @property
     def webhook_url(self) -> str:
-        """That of the ingress. The load balancers accept webhooks too, and pass them to it."""
+        """Return the URL of the ingress. The load balancers also accept webhooks and forward them to it."""
         return self.ingresses[0].url
 
     @property

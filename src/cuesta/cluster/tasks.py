@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 from cuesta.deploy.errors import ClusterError
 
 POLL_INTERVAL_S = 0.05
-# Covers the expiry of Patroni's 20 s leader lease and a base backup, on a busy machine.
+# This covers the expiry of Patroni's 20 s leader lease and a base backup, on a busy machine.
 READINESS_TIMEOUT_S = 150
 
 Result = TypeVar("Result")

@@ -34,7 +34,7 @@ class _ImmutableFiles(StaticFiles):
 
 
 def create_console_app(tile_url: str | None, tile_attribution: str) -> ASGIApp:
-    """Return the application to mount at /console. Raises ValueError for an invalid `tile_url`."""
+    """Return the application to mount at /console. Raise ValueError for an invalid `tile_url`."""
     asset_path = f"assets/{compute_asset_digest()}"
     index_page = _render_index_page(asset_path, tile_url, tile_attribution)
 

@@ -15,7 +15,7 @@ _templates = jinja2.Environment(
     keep_trailing_newline=True,
 )
 
-REPLICATED_NODE_COUNT = 3  # The smallest etcd cluster that survives the loss of a member.
+REPLICATED_NODE_COUNT = 3  # This is the smallest etcd cluster that survives the loss of a member.
 # With both standbys eligible, Patroni promotes the one with more WAL, so no commit waits for a rewind.
 SYNCHRONOUS_NODE_COUNT = 2
 
@@ -24,7 +24,7 @@ POSTGRESQL_PARAMETERS = {
     "max_connections": "500",
     "shared_buffers": "256MB",
     "jit": "off",  # Compilation takes longer than the backend's queries do.
-    "random_page_cost": "1.1",  # Solid-state storage.
+    "random_page_cost": "1.1",  # This cost assumes solid-state storage.
     "wal_init_zero": "off",  # Filling a new 16 MiB segment stalls all commits (journal/plan-model.md).
     "default_toast_compression": "lz4",  # A long plan is rewritten by each edit.
     # The locks of a client that lost power or its network are released after about 10 s.

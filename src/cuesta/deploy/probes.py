@@ -64,7 +64,7 @@ async def fetch_body(client: Client, url: str, request_body: object = None) -> b
 
 
 async def fetch_json(client: Client, url: str, request_body: object = None) -> dict[str, Any]:
-    """Like `fetch_body`, but return the decoded object, which is empty after a failure."""
+    """Act like `fetch_body`, but return the decoded object, which is empty after a failure."""
     return dict(json.loads(await fetch_body(client, url, request_body) or "{}"))
 
 

@@ -45,7 +45,8 @@ class ProcessTree:
             if not name.startswith(EXCLUDED_VARIABLE_PREFIXES)
         }
         local_socket, remote_socket = socket.socketpair()
-        # Not an asyncio subprocess: its transport would SIGKILL the reaper when the event loop closes.
+        # This is not an asyncio subprocess, because its transport would kill the reaper when the event loop
+        # closes.
         with remote_socket:
             self._reaper = subprocess.Popen(
                 [sys.executable, "-P", reaper.__file__, _encode_request(command, manifest_path)],

@@ -22,7 +22,7 @@ import psutil
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
 HANDLED_SIGNALS = {signal.SIGCHLD, signal.SIGHUP, signal.SIGTERM}
-EXIT_CANNOT_EXECUTE = 126  # As in POSIX shells.
+EXIT_CANNOT_EXECUTE = 126  # POSIX shells use the same exit status.
 
 
 def list_descendants(pid: int) -> list[psutil.Process]:

@@ -4,10 +4,11 @@ from math import inf
 
 from msgspec import Struct
 
-Charge = tuple[float, float]  # The time until which it counts, and seconds of airtime.
+Charge = tuple[float, float]  # A charge is the time until which it counts, and its airtime in seconds.
 
 STATISTICS_DELAY_S = 60.0  # A gateway reports its statistics every 30 s.
-# Of the limit, for frames that statistics do not show yet: those of two nodes that still hold a lost lease.
+# This fraction of the limit is reserved for frames that the statistics do not show yet, which are those of
+# two nodes that still hold a lost lease.
 _UNMEASURED_FRACTION = 0.3
 
 
@@ -22,20 +23,20 @@ class AirtimeReport(Struct, frozen=True):
     """What one node has spent of one sub-band of one gateway, and the lease that it requests."""
 
     gateway_id: str
-    sub_band_hz: int  # The lower edge.
+    sub_band_hz: int  # This is the lower edge of the sub-band.
     now: float
-    limit_s: float  # For the charges and leases of all nodes.
+    limit_s: float  # This limit applies to the charges and leases of all nodes together.
     charges: list[Charge]
-    held_lease_s: float  # The node goes on spending this, whether or not it gets an answer.
+    held_lease_s: float  # The node continues to spend this lease, whether or not it gets an answer.
     requested_lease_s: float
-    lease_charged_until: float  # An hour after the last frame that the new lease can pay for.
-    is_leased: bool  # False where the network enforces the duty cycle.
+    lease_charged_until: float  # This is an hour after the last frame that the new lease can pay for.
+    is_leased: bool  # This is false where the network enforces the duty cycle.
     measured: MeasuredAirtime | None = None
 
 
 class AirtimeGrant(Struct, frozen=True):
     lease_s: float  # It includes `held_lease_s`.
-    other_charges: list[Charge]  # Those of all other nodes, their leases included.
+    other_charges: list[Charge]  # These are the charges of all other nodes, including their leases.
     needs_measurement: bool = False  # A restore has lost charges, so the whole limit counts as spent.
 
 

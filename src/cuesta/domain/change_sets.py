@@ -43,13 +43,13 @@ class MoveChange(Struct, frozen=True, order=True):
 
 class ChangeSet(Struct, frozen=True):
     digest: str = ""
-    herd_keys: list[str] = []  # The herds concerned.
+    herd_keys: list[str] = []  # The change affects these herds.
     fences: list[FenceChange] = []
     added_moves: list[MoveChange] = []
     dropped_moves: list[MoveChange] = []
     penned_dev_euis: list[str] = []
     unpenned_dev_euis: list[str] = []
-    created_herds: list[tuple[str, str | None]] = []  # With the herd that each copies.
+    created_herds: list[tuple[str, str | None]] = []  # Each new herd is paired with the herd that it copies.
 
     def list_edit_ids(self) -> set[str]:
         moves: list[Move | MoveChange] = [*self.added_moves, *self.dropped_moves]

@@ -14,5 +14,5 @@ NO_CONSENT = KeyConsent()
 
 
 def is_placeholder_key(key: bytes) -> bool:
-    """Templates and erased flash memory hold these values, so anyone can guess them."""
+    """Return whether `key` is a value of a template or of erased flash memory, which anyone can guess."""
     return set(key) in ({0x00}, {0xFF})

@@ -140,7 +140,7 @@ def _build_match_key(move: Move, edit: EditDraft) -> tuple[object, ...]:
 def _create_moves(
     state: PlanState, drafts: Sequence[EditDraft], herd_key: str | None
 ) -> tuple[PlanState, list[Move]]:
-    """Keys continue from `last_version`. Each new edit takes a version, so no key is used twice."""
+    """Create moves with keys after `last_version`. Each new edit takes a version, so no key repeats."""
     moves, edits = [], []
     for key, draft in enumerate(drafts, state.last_version + 1):
         edit_id, starts_at = state.derive_id(f"move {key}"), max(draft.activate_at or 0, state.now)

@@ -19,21 +19,21 @@ from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, Fence
 
 class Handover(NamedTuple):
     predecessors: tuple[Fence, ...] = ()
-    # The predecessor from which the animals are expected to come. None if their fence does not join, in which
-    # case `predecessors` serves only collars that have missed a move.
+    # This is the predecessor from which the animals are expected to come. It is None if their fence does not
+    # join, in which case `predecessors` serves only collars that have missed a move.
     previous_fence: Fence | None = None
     is_correction: bool = False
 
     @property
     def needs_set(self) -> bool:
-        """Whether the single form of the protocol cannot express this handover."""
+        """Return whether the single form of the protocol cannot express this handover."""
         return self.is_correction or len(self.predecessors) > 1
 
 
 class VersionFence(NamedTuple):
     fence: Fence
     handover: Handover
-    requested_handover: bool | None  # The field of the edit.
+    requested_handover: bool | None  # This is the handover that the edit requested.
     urgent: bool
     is_reissue: bool
     paddock_name: str | None
@@ -44,11 +44,16 @@ class _Origins:
     """The fences that the collars of one version can have before it."""
 
     is_due: bool = False
-    enforced: Counter[Fence] = field(default_factory=Counter)  # Animals by present fence, if `is_due`.
-    preceding_versions: list[int] = field(default_factory=list)  # In the plan of each cohort.
-    replaced: list[Fence] = field(default_factory=list)  # Of the due or stored moves that it supersedes.
-    held: list[Fence] = field(default_factory=list)  # Active or open now, or so before the version ends.
-    earlier: list[Fence] = field(default_factory=list)  # Of earlier steps of the plan, the latest first.
+    # If `is_due`, this counts the animals by their present fence.
+    enforced: Counter[Fence] = field(default_factory=Counter)
+    # These are the preceding versions in the plan of each cohort.
+    preceding_versions: list[int] = field(default_factory=list)
+    # These are the fences of the due or stored moves that the version supersedes.
+    replaced: list[Fence] = field(default_factory=list)
+    # These fences are active or open now, or will be before the version ends.
+    held: list[Fence] = field(default_factory=list)
+    # These are the fences of earlier steps of the plan, the latest first.
+    earlier: list[Fence] = field(default_factory=list)
 
 
 def choose_handovers(

@@ -14,7 +14,7 @@ class Membership(NamedTuple):
     first_version: int
     last_version: int
     started_at: float
-    ended_at: float  # Infinite while it lasts, like every end in this module.
+    ended_at: float  # This is infinite while the membership lasts, like every end time in this module.
 
 
 class Period(NamedTuple):
@@ -24,7 +24,7 @@ class Period(NamedTuple):
     animal_id: str | None
     herd_key: str | None
     herd_id: str | None
-    end_reason: EndReason | None  # None if only the cohort changed.
+    end_reason: EndReason | None  # This is None if only the cohort changed.
     memberships: tuple[Membership, ...]
 
     @property
@@ -54,7 +54,7 @@ class Interval(NamedTuple):
     due_until: float = math.inf
     withdrawn_at: float = math.inf
     is_reissued: bool = False  # It was withdrawn, but a higher version has the same edit.
-    assigned_at: float = 0.0  # To this collar.
+    assigned_at: float = 0.0  # The version was assigned to this collar at this time.
 
     def was_due(self, start: float, end: float) -> bool:
         return self.due_from <= end and self.due_until > max(start, self.due_from)

@@ -44,8 +44,9 @@ class Route(NamedTuple):
     """The versions through which some collars go after an operation."""
 
     dev_euis: frozenset[str]
-    origin_version: int  # The one that was due before it; 0 for collars that are entering service.
-    versions: Sequence[int]  # The due one first.
+    # This version was due before the route. It is 0 for collars that are entering service.
+    origin_version: int
+    versions: Sequence[int]  # The due version is first.
     start_times: Sequence[float]
 
 
@@ -55,10 +56,10 @@ class IssuedCohort:
     herd_key: str
     individual_moves: Timeline
     schedule: Schedule
-    edit_ids: Sequence[str]  # For each step, including those beyond `schedule`.
+    edit_ids: Sequence[str]  # There is one id for each step, including the steps beyond `schedule`.
     collar_count: int
-    changed_dev_euis: list[str]  # Those that had another cohort or other versions.
-    has_new_due_version: bool  # For any of its collars.
+    changed_dev_euis: list[str]  # These collars had another cohort or other versions.
+    has_new_due_version: bool  # This is true if the due version is new for any collar of the cohort.
     new_versions: list[NewVersion]
     withdrawn_versions: list[int]
 
@@ -67,12 +68,12 @@ class IssuedCohort:
 class Issue:
     last_version: int
     edits: Sequence[NewEdit]
-    edit_versions: Mapping[str, int]  # Of `edits`.
+    edit_versions: Mapping[str, int]  # This maps the id of each of `edits` to its version.
     herds: Sequence[Herd]
     cohorts: Sequence[IssuedCohort]
-    predecessors: Mapping[int, Predecessor]  # By new version.
-    routes: Sequence[Route]  # Those with a new version that has a fence.
-    adopted_routes: Sequence[Route]  # Those whose due version was issued for other collars.
+    predecessors: Mapping[int, Predecessor]  # The key is the new version.
+    routes: Sequence[Route]  # These routes have a new version with a fence.
+    adopted_routes: Sequence[Route]  # The due version of these routes was issued for other collars.
 
 
 @dataclass
@@ -91,7 +92,7 @@ class _Part:
 
     @property
     def merge_key(self) -> tuple[str, object]:
-        """The herd's key, and a value that is equal for the parts that will have the same versions."""
+        """Return the herd's key, and a value that is equal for the parts that will have the same versions."""
         return self.cohort.herd_key, (self.cohort.individual_moves, tuple(self.versions) or self.edit_ids[0])
 
     def list_unissued_steps(self) -> list[tuple[float, str]]:

@@ -15,7 +15,7 @@ class TimelinePatch(Struct, frozen=True):
 
 
 class Patch(Struct, frozen=True):
-    herds: dict[str, TimelinePatch] = {}  # By herd key.
+    herds: dict[str, TimelinePatch] = {}  # The key is the herd key.
     collars: list[tuple[frozenset[str], TimelinePatch]] = []
 
 

@@ -3,10 +3,11 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-# How far a version may be above the ceiling to which a restore advances: a year of daily moves for 50 herds.
+# A version may be this far above the ceiling to which a restore advances. That allows a year of daily moves
+# for 50 herds.
 VERSION_BURST = 20_000
 
-MOVE_HORIZON = 32  # More pending moves than a collar stores.
+MOVE_HORIZON = 32  # This exceeds the number of pending moves that a collar stores.
 MIN_MOVE_HORIZON = 4
 # The cohorts of a herd that cannot share its versions have about this many in all, which bounds the work of
 # an operation. Up to 64 cohorts have the full horizon.

@@ -24,14 +24,14 @@ EditKind = Literal["fence", "removal", "undo", "cancellation", "transit", "rejoi
 @dataclass(frozen=True, kw_only=True)
 class EditDraft:
     kind: EditKind
-    fence: Fence = NO_FENCE  # As snapped.
-    submitted_geometry: Any = None  # JSON.
+    fence: Fence = NO_FENCE  # This is the fence after snapping to the grid.
+    submitted_geometry: Any = None  # This is a JSON value.
     activate_at: int | None = None
     urgent: bool = False
     handover: bool | None = None  # None selects the default.
-    warnings: Sequence[Any] = ()  # JSON.
+    warnings: Sequence[Any] = ()  # These are JSON values.
     paddock_name: str | None = None
-    paddock_id: str | None = None  # The paddock whose outline the fence copied.
+    paddock_id: str | None = None  # This is the paddock whose outline the fence copied.
     reverted_edit_id: str | None = None
 
 
@@ -51,21 +51,22 @@ class EditCopy(NamedTuple):
 
 @dataclass(frozen=True)
 class Herd:
-    key: str  # Survives a rename.
+    key: str  # The key stays the same when the herd is renamed.
     herd_id: str
     moves: Timeline = ()
     version: int = 0
-    source_keys: Sequence[str] = ()  # The herds from which its timeline descends, the nearest first.
+    # These are the herds from which this herd's timeline descends, the nearest first.
+    source_keys: Sequence[str] = ()
 
 
-NO_HERD = Herd("", "")  # Of collars that are not in service.
+NO_HERD = Herd("", "")  # This is the herd of collars that are not in service.
 
 
 @dataclass(frozen=True)
 class Cohort:
     """Collars of one herd with the same individual moves and the same schedule."""
 
-    cohort_id: str | None  # The stored cohort that they belong to; None if they are entering service.
+    cohort_id: str | None  # This is the collars' stored cohort, or None if they are entering service.
     herd_key: str
     dev_euis: frozenset[str]
     schedule: Schedule
@@ -83,10 +84,10 @@ class HerdNotFoundError(NotFoundError):
 class PlanState:
     """Contains all cohorts of each herd that it contains."""
 
-    change_id: str  # A new UUID, from which the ids of new objects are derived.
+    change_id: str  # This is a new UUID, from which the ids of new objects are derived.
     now: float
     last_version: int
-    herds: Mapping[str, Herd]  # By key.
+    herds: Mapping[str, Herd]  # The key is `Herd.key`.
     cohorts: Sequence[Cohort]
     new_edits: tuple[NewEdit, ...] = ()
     edit_copies: tuple[EditCopy, ...] = ()

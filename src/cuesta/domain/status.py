@@ -10,8 +10,9 @@ from cuesta.domain.schedules import VERSION_BURST
 
 SILENCE_S = 1800  # Six idle reports in a row were missed.
 NO_FIX_TIMEOUT_S = 900  # A collar enforces nothing without a valid fix, but single fixes often fail.
-EARLY_ACTIVATION_S = 30  # Well above the disagreement of two nodes' clocks.
-LATE_ACTIVATION_S = 600  # Two idle reports, so that a delayed uplink is not taken for a slow clock.
+EARLY_ACTIVATION_S = 30  # This is well above the disagreement of two nodes' clocks.
+# This spans two idle reports, so that a delayed uplink is not taken for a slow clock.
+LATE_ACTIVATION_S = 600
 
 CollarStatus = Literal["unassigned", "pending", "stored", "unreachable", "synced"]
 CollarFlag = Literal[
@@ -32,20 +33,21 @@ Readiness = Literal["ready", "waiting", "needs_attention", "no_fence"]
 
 
 class CollarFacts(NamedTuple):
-    """All that status depends on, apart from the schedule. Equal for most collars of a cohort."""
+    """These facts and the schedule determine a status. They are equal for most collars of a cohort."""
 
     desired_version: int
     confirmed_version: int
     stored_version: int
-    unknown_version: int  # Reported but never assigned; 0 for none.
-    version_floor: int  # The highest version that a restore can have lost; 0 without a restore.
+    unknown_version: int  # The collar reported this version, but it was never assigned. 0 means none.
+    version_floor: int  # This is the highest version that a restore can have lost, or 0 without a restore.
     is_heard: bool
     is_silent: bool
     condition: CollarFlag | None
     has_lost_storage: bool
     has_wrong_clock: bool
     lacks_valid_time: bool = False
-    reports_older_version: bool = False  # Than its confirmed one.
+    # This is true if the collar reports a version below its confirmed version.
+    reports_older_version: bool = False
     awaits_report: bool = False  # It has not reported its active version since a restore.
     is_contradicted: bool = False  # A report that is newer than its receipt names another active version.
 
@@ -76,7 +78,7 @@ class CollarFacts(NamedTuple):
 class AnimalFacts(NamedTuple):
     """What a collar's latest report says about its animal."""
 
-    reported_version: int | None  # None if no report is as recent as the collar's latest receipt.
+    reported_version: int | None  # This is None if no report is as recent as the collar's latest receipt.
     is_escaped: bool
     is_contained: bool
     has_open_fence: bool

@@ -32,15 +32,15 @@ class Transit(Struct, frozen=True, gc=False):
 class Move(Struct, frozen=True, omit_defaults=True, gc=False):
     """Stored as JSON, so a change of a field's name requires a migration."""
 
-    key: int  # Rises in the order of saving. A copy in another herd has the same key.
+    key: int  # Keys increase in the order of saving. A copy in another herd has the same key.
     edit_id: str
     starts_at: float
-    fence_digest: str = ""  # Empty for no fence.
+    fence_digest: str = ""  # The digest is empty if the move has no fence.
     is_scheduled: bool = False
-    is_oldest: bool = False  # The moves before it are forgotten.
-    original_edit_id: str = ""  # If `edit_id` is a later edit that assigned the same move again.
+    is_oldest: bool = False  # If this is true, the moves before this one are no longer stored.
+    original_edit_id: str = ""  # This is set if `edit_id` is a later edit that assigned the same move again.
     transit: Transit | None = None
-    release_id: str | None = None  # The change that released the ranch.
+    release_id: str | None = None  # This identifies the change that released the ranch.
     # An individual move ends at `ends_at`, or at its herd's first scheduled move after `ends_after`.
     ends_at: float | None = None
     ends_after: float | None = None
@@ -48,7 +48,7 @@ class Move(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 NO_MOVE = Move(0, "", 0.0)
-Timeline = tuple[Move, ...]  # In the order of `sort_moves`.
+Timeline = tuple[Move, ...]  # The moves are in the order of `sort_moves`.
 
 
 class Step(NamedTuple):
@@ -103,7 +103,7 @@ def list_herd_steps(herd_moves: Timeline, now: float) -> list[Step]:
 def list_individual_steps(
     herd_moves: Timeline, individual_moves: Timeline, herd_steps: Sequence[Step]
 ) -> list[Step]:
-    """Return the plan of a collar that has `individual_moves`. After those, it shares `herd_steps`."""
+    """Return the plan of a collar that has `individual_moves`. After those moves, it shares `herd_steps`."""
     now = herd_steps[0].starts_at
     times = {now, *(move.starts_at for move in individual_moves)}
     times |= {_get_end_time(move, herd_moves) for move in individual_moves} - {math.inf}

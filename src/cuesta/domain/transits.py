@@ -37,7 +37,7 @@ def get_transit_origin(timeline: Timeline, now: float, starts_at: float) -> Move
 
 
 def drop_stale_transits(timeline: Timeline, now: float) -> Timeline:
-    # Removing one changes the neighbours of the others, and can make an earlier one due again.
+    # Removing a transit fence changes the neighbours of the others, and can make an earlier one due again.
     while (index := _find_stale_transit(timeline, now)) is not None:
         timeline = timeline[:index] + timeline[index + 1 :]
     return timeline

@@ -30,5 +30,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # Any other process preempts this one.
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # Any other process preempts this process.
     main()

@@ -9,16 +9,16 @@ from cuesta.reconciler.settings import DeliverySettings
 
 
 class HerdMove(Struct, frozen=True):
-    start_s: float | None  # None assumes a time.
-    fence: Fence | None  # None draws a new paddock like the herd's present one.
+    start_s: float | None  # If this is None, the forecast assumes a time.
+    fence: Fence | None  # If this is None, the forecast draws a new paddock like the herd's present one.
 
 
 class ObservedHerd(Struct, frozen=True):
     herd_id: str
-    capabilities: list[Capabilities | None]  # One for each collar.
-    observations: list[CollarObservation]  # Of a sample of its collars.
+    capabilities: list[Capabilities | None]  # There is one entry for each collar.
+    observations: list[CollarObservation]  # These cover a sample of the herd's collars.
     center: Point | None
-    held_fences: tuple[Fence, ...]  # The latest first.
+    held_fences: tuple[Fence, ...]  # The latest fence is first.
     move: HerdMove | None
     is_planned: bool = False
 
@@ -37,7 +37,7 @@ class ObservedGateway(Struct, frozen=True):
 
 class ForecastInput(Struct, frozen=True):
     settings: DeliverySettings
-    cells: list[list[ObservedRanch]]  # The ranches that share gateways.
+    cells: list[list[ObservedRanch]]  # Each cell lists the ranches that share gateways.
     gateways: dict[str, ObservedGateway]
     spread_s: float
     deadline_s: float

@@ -16,9 +16,9 @@ from cuesta.reconciler.links.survey import LinkCounts
 from cuesta.simulator.scenario import RadioSettings
 from cuesta.simulator.world.projection import Projection
 
-HERD_RADIUS_M = 200.0  # The mean distance of a herd's animals from a gateway at its centre.
+HERD_RADIUS_M = 200.0  # This is the mean distance of a herd's animals from a gateway at its centre.
 
-_MIN_FRAME_COUNT = 50  # With fewer, the simulator's defaults apply.
+_MIN_FRAME_COUNT = 50  # With fewer frames, the simulator's defaults apply.
 _UNCENSORED_FRACTION = 0.85
 _MAX_LOSS_PROBABILITY = 0.5
 _MIN_BURST_RATIO = 1.3  # Bursts up to this multiple of those of independent losses are sampling noise.
@@ -27,8 +27,8 @@ _EXPONENT_RANGE = 2.0, 4.5
 
 
 class HerdLinks(NamedTuple):
-    mean_losses_db: dict[str, float]  # By the id of each gateway that has heard the herd.
-    shadowing_sigma_db: float  # Between its collars.
+    mean_losses_db: dict[str, float]  # The keys are the ids of the gateways that have heard the herd.
+    shadowing_sigma_db: float  # This is the standard deviation between the herd's collars.
 
 
 def estimate_fading(radio: RadioSettings, counts: LinkCounts) -> RadioSettings:
@@ -68,7 +68,7 @@ def estimate_herd_links(radio: RadioSettings, herd: ObservedHerd, counts: LinkCo
         fraction = len(signals) / (len(herd.observations) * _compute_heard_ratio(counts))
         mean_dbm = fmean(signals)
         if fraction < 1 and mean_dbm < sensitivity_dbm + 2.5 * sigma_db:
-            # The mean of the upper `fraction` of a normal distribution.
+            # This term comes from the mean of the upper `fraction` of a normal distribution.
             mean_dbm -= sigma_db * NormalDist().pdf(NormalDist().inv_cdf(fraction)) / fraction
         mean_losses_db[gateway_id] = REGIONS[radio.region].device_eirp_dbm - mean_dbm
     return HerdLinks(mean_losses_db, sqrt(sigma_db**2 - radio.fading_sigma_db**2))

@@ -10,11 +10,11 @@ from cuesta.protocol.fence import Point, convert_to_degrees
 from cuesta.schema.forecasts import GatewayAdvice, RanchForecast
 from cuesta.simulator.report.percentiles import compute_quantiles
 
-_Latencies = Mapping[tuple[str, str], list[float]]  # By ranch id and herd id.
+_Latencies = Mapping[tuple[str, str], list[float]]  # The key is the ranch id and the herd id.
 
 # A small cell's p99 depends on the luck of a few collars, so it is run more often.
 _CELL_BUDGET = 1300  # In runs of one idle collar.
-_MOVING_COLLAR_COST = 3  # In addition.
+_MOVING_COLLAR_COST = 3  # A moving collar adds this to the cost that every collar has.
 _MAX_RUN_COUNT = 4
 _SIMULATED_SITE_COUNT = 2
 _GOOD_LINK_LOSS_DB = 133.0  # An RX1 downlink at SF7 then has a margin of 5 dB.

@@ -24,14 +24,14 @@ from cuesta.geometry.polygons import ROUNDING_AREA_M2, extract_rings
 from cuesta.protocol.fence import MIN_RING_CORNERS
 
 _Corners: TypeAlias = list[complex]
-_MOVE_SPAN = 5  # The most corners on which a move depends.
+_MOVE_SPAN = 5  # A move depends on at most this many corners.
 
 _sequence_numbers = itertools.count()
 
 
 class _Move(NamedTuple):
     doubled_area: float
-    sequence_number: int  # Breaks ties, because complex numbers have no order.
+    sequence_number: int  # This breaks ties, because complex numbers have no order.
     ring_index: int
     # The move keeps the first and last of `corners`, and puts `replacement` between them.
     corners: _Corners

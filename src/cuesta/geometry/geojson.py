@@ -14,9 +14,9 @@ from cuesta.geometry.polygons import build_fence_polygon, build_polygon, measure
 from cuesta.geometry.projection import Coordinates, wrap_longitude
 from cuesta.protocol.fence import Fence
 
-# Leaves room for repeated positions, and bounds the work for one request to milliseconds.
+# This limit leaves room for repeated positions, and bounds the work for one request to milliseconds.
 MAX_INPUT_POSITION_COUNT = 2_000
-# 0.1 mm. Rounding removes the floating-point error of wrapping a longitude.
+# Nine decimals resolve 0.1 mm. Rounding removes the floating-point error of wrapping a longitude.
 OUTPUT_DECIMAL_COUNT = 9
 
 

@@ -28,7 +28,7 @@ FINAL_STEP_RATIO = 0.1
 STEP_DECAY = 0.5
 # A pass that gains less than this fraction of the boundary's area is the last one at its step size.
 MIN_GAIN_FRACTION = 0.003
-# So is one that regains less than this fraction of the lost area.
+# A pass that regains less than this fraction of the lost area is also the last one at its step size.
 MIN_LOSS_REDUCTION = 0.02
 # Further passes could regain no more than this fraction.
 ACCEPTABLE_LOSS_FRACTION = 0.01

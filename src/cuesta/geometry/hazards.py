@@ -13,8 +13,9 @@ from cuesta.geometry.polygons import build_fence_polygon
 from cuesta.geometry.projection import LocalProjection, Position, unwrap_longitudes, wrap_longitude
 from cuesta.protocol.fence import Fence
 
-HAZARD_MARGIN_M = 5  # About a collar's position error.
-HANDOVER_HAZARD_MARGIN_M = 32  # The largest tolerance for GPS error, in a handover into or out of the fence.
+HAZARD_MARGIN_M = 5  # This is about a collar's position error.
+# This is the largest tolerance for GPS error, in a handover into or out of the fence.
+HANDOVER_HAZARD_MARGIN_M = 32
 
 _CACHED_FENCE_COUNT = 2048
 
@@ -25,8 +26,9 @@ class HazardHit(NamedTuple):
 
 
 class FenceHazards(NamedTuple):
-    overlapping: Sequence[HazardHit] = ()  # In the fence, or within HAZARD_MARGIN_M of it.
-    nearby: Sequence[HazardHit] = ()  # The others within HANDOVER_HAZARD_MARGIN_M of its outer boundary.
+    overlapping: Sequence[HazardHit] = ()  # These hazards are in the fence, or within HAZARD_MARGIN_M of it.
+    # These are the other hazards within HANDOVER_HAZARD_MARGIN_M of the fence's outer boundary.
+    nearby: Sequence[HazardHit] = ()
 
 
 class HazardIndex:

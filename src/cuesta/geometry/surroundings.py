@@ -10,7 +10,8 @@ from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, convert_to_degre
 
 _MAX_CORNER_COUNT = 20_000
 _MIN_MARGIN_DEGREES = 0.005
-_TOLERANCES_DEGREES = [2**exponent / GRID_UNITS_PER_DEGREE for exponent in range(6)]  # About 1 to 35 m.
+# These range from about 1 to 35 m.
+_TOLERANCES_DEGREES = [2**exponent / GRID_UNITS_PER_DEGREE for exponent in range(6)]
 
 
 class MapPart(NamedTuple):

@@ -21,7 +21,7 @@ WarningCode: TypeAlias = Literal["far_from_herd", "no_water", "acute_corner", "n
 # The angle is below 90 degrees so that roughly rectangular paddocks pass.
 MIN_CORNER_ANGLE_DEG = 60
 MIN_CORRIDOR_WIDTH_M = 25
-# Beyond a morning's walk, and far below the displacement that swapped axes usually cause.
+# This distance is beyond a morning's walk, and far below the displacement that swapped axes usually cause.
 MAX_HERD_DISTANCE_M = 10_000
 MAX_LISTED_ITEM_COUNT = 5
 
@@ -66,7 +66,8 @@ def _check_herd_distance(
     degrees = np.array(list(positions.values()))
     # The median ignores stray animals and collars in storage.
     metres = projection.project_coordinates(degrees)
-    corner_distances_m = np.linalg.norm(metres - polygon.exterior.coords[0], axis=1)  # A cheap upper bound.
+    # These distances give a cheap upper bound.
+    corner_distances_m = np.linalg.norm(metres - polygon.exterior.coords[0], axis=1)
     if (
         np.median(corner_distances_m) <= MAX_HERD_DISTANCE_M
         or np.median(shapely.distance(polygon, shapely.points(metres))) <= MAX_HERD_DISTANCE_M

@@ -8,26 +8,26 @@ from cuesta.integrations.dialect import Dialect
 from cuesta.integrations.findings import Finding
 
 MANAGEMENT_TIMEOUT_S = 30.0
-PAGE_SIZE = 1000  # The largest that The Things Stack accepts.
+PAGE_SIZE = 1000  # This is the largest page size that The Things Stack accepts.
 
 
 class ServerAccess(NamedTuple):
     dialect: Dialect
     url: str
     key: str
-    broker_url: str | None = None  # Of ChirpStack's MQTT broker, for group frames.
+    broker_url: str | None = None  # This is the URL of ChirpStack's MQTT broker, for group frames.
 
 
 class Device(NamedTuple):
     dev_eui: str
-    attributes: Mapping[str, str]  # ChirpStack calls them tags.
+    attributes: Mapping[str, str]  # ChirpStack calls these attributes tags.
 
 
 class Application(Protocol):
     """Each method raises NetworkServerError if the server refuses it."""
 
     async def register_webhook(self, url: str, token: str, encoding: str = "json") -> None:
-        """Send all events that delivery uses to `url`. Repeating it updates the URL and the token."""
+        """Send all events that delivery uses to `url`. A repeated call updates the URL and the token."""
 
     async def list_devices(self) -> list[Device]: ...
 

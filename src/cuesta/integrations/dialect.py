@@ -9,7 +9,8 @@ from urllib.parse import urlsplit
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 
-# Takes the request body, Content-Type header and query string as ASGI supplies them. Raises WebhookError.
+# A parser takes the request body, Content-Type header and query string as ASGI supplies them. It raises
+# WebhookError for an invalid webhook.
 WebhookParser = Callable[[bytes, bytes, bytes], NetworkEvent | None]
 
 
@@ -32,7 +33,7 @@ class QueueApi(Protocol):
 
 
 class RecordsApi(Protocol):
-    """Only ChirpStack's adapter has it. The Things Stack enforces the duty cycle itself."""
+    """Only ChirpStack's adapter has this API. The Things Stack enforces the duty cycle itself."""
 
     async def fetch_counters(self, dev_eui: str) -> DownlinkCounters: ...
 
@@ -43,7 +44,8 @@ class RecordsApi(Protocol):
 
 class Adapter(NamedTuple):
     parse_webhook: WebhookParser
-    open_api: Callable[[str, str, float], QueueApi]  # Takes the URL, the API key and a timeout in seconds.
+    # The function takes the URL, the API key and a timeout in seconds.
+    open_api: Callable[[str, str, float], QueueApi]
 
 
 def load_adapter(dialect: Dialect) -> Adapter:

@@ -13,7 +13,8 @@ GatewayId = Annotated[str, Meta(pattern=r"\A[0-9A-Za-z_-]{1,64}\Z")]
 Timestamp = Annotated[datetime, Meta(tz=True)]
 Uint32 = Annotated[int, Meta(ge=0, lt=2**32)]
 Port = Annotated[int, Meta(ge=0, le=255)]
-Decibels = Annotated[float, Meta(ge=-1000, le=1000)]  # Wide enough for a faulty gateway; excludes NaN.
+# This range is wide enough for a faulty gateway, and excludes NaN.
+Decibels = Annotated[float, Meta(ge=-1000, le=1000)]
 SpreadingFactor = Annotated[int, Meta(ge=5, le=12)]
 Bandwidth = Literal[125_000, 250_000, 500_000]
 

@@ -6,7 +6,7 @@ from typing import Literal
 from cuesta.lorawan.airtime import DataRate, compute_downlink_airtime_s
 from cuesta.lorawan.data_rate_index import get_downlink_index, get_downlink_spreading_factor
 
-RECOMMENDED_RX1_DELAY_S = 5  # Leaves the backend about 4 s to enqueue on either server.
+RECOMMENDED_RX1_DELAY_S = 5  # This delay leaves the backend about 4 s to enqueue on either server.
 _RECOMMENDED_RX2_SPREADING_FACTOR = 9
 RECOMMENDED_RX2_INDEX = get_downlink_index("EU868", _RECOMMENDED_RX2_SPREADING_FACTOR)
 SETUP_REMEDY = "Run `cuesta network-server setup`."

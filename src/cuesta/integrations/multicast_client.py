@@ -34,8 +34,8 @@ class MulticastApi(Protocol):
 class MulticastClient:
     """`url` and `ranch_urls` address The Things Stack, and the broker URLs ChirpStack's gateways.
 
-    `timeout_s` applies to each request. Raises ValueError for an invalid URL. Connections are opened on first
-    use. Each coroutine raises MulticastUnsupportedError if a URL or a right is missing.
+    `timeout_s` applies to each request. The constructor raises ValueError for an invalid URL. Connections are
+    opened on first use. Each coroutine raises MulticastUnsupportedError if a URL or a right is missing.
     """
 
     def __init__(
@@ -58,7 +58,7 @@ class MulticastClient:
         self._key = key
         self._timeout_s = timeout_s
         self._region = REGIONS[region]
-        self._apis: dict[str, MulticastApi] = {}  # By URL.
+        self._apis: dict[str, MulticastApi] = {}  # The key is the URL.
 
     def get_unsupported_reason(self, ranch_id: str) -> str | None:
         """Return why the configuration rules out group frames on this ranch, or None if it does not."""

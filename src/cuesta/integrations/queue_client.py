@@ -29,7 +29,8 @@ from cuesta.integrations.ranch_urls import RanchUrls
 from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 
-# Consecutive failures that open a circuit breaker. Above 1, because rate limits can apply per device.
+# This many consecutive failures open a circuit breaker. The threshold is above 1, because rate limits can
+# apply per device.
 FAILURE_THRESHOLD = 5
 # These bound the sockets that a slow server can hold. At 2 s per update, one node then sends 2,000 a second.
 MAX_UPDATES_PER_SERVER = 4096
@@ -85,9 +86,10 @@ class _Server:
 
 
 class QueueClient:
-    """Routes a ranch to `ranch_urls[ranch_id]`, or else to `url`, in which `{ranch_id}` is substituted.
+    """This client routes a ranch to `ranch_urls[ranch_id]`, or else to `url`, in which `{ranch_id}` is
+    substituted.
 
-    `timeout_s` applies to each request. Raises ValueError for an invalid URL or key.
+    `timeout_s` applies to each request. The constructor raises ValueError for an invalid URL or key.
     Connections are opened on first use.
     """
 
@@ -103,7 +105,7 @@ class QueueClient:
         self._urls = RanchUrls(url, ranch_urls, validate_base_url)
         self._key = validate_api_key(key) if url or ranch_urls else key
         self._timeout_s = timeout_s
-        self._servers: dict[tuple[str, str], _Server] = {}  # By URL and purpose.
+        self._servers: dict[tuple[str, str], _Server] = {}  # The key is the URL and the purpose.
         self._read_slots: defaultdict[_Server, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_COUNTER_READS_PER_SERVER)
         )

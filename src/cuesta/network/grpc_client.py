@@ -16,10 +16,11 @@ from cuesta.network.http2 import Exchange, Http2Connection
 from cuesta.network.origin import DEADLINE_CHECK_INTERVAL_S, Origin
 
 MAX_ATTEMPT_COUNT = 3
-_MESSAGE_PREFIX_BYTES = 5  # A compression flag, which is 0, and the length.
-_EMPTY_HEADER_TABLE = b"\x20"  # An HPACK dynamic table size update to 0.
+_MESSAGE_PREFIX_BYTES = 5  # The prefix is a compression flag, which is 0, and the length.
+_EMPTY_HEADER_TABLE = b"\x20"  # This is an HPACK dynamic table size update to 0.
 _UNKNOWN = 2
-# For a proxy's response, as in gRPC's http-grpc-status-mapping.md, except that 429 is RESOURCE_EXHAUSTED.
+# This maps a proxy's HTTP status to a gRPC code as in gRPC's http-grpc-status-mapping.md, except that 429 is
+# RESOURCE_EXHAUSTED.
 _CODES_BY_HTTP_STATUS = {"401": 16, "403": 7, "404": 12, "429": 8, "502": 14, "503": 14, "504": 14}
 
 
@@ -58,7 +59,8 @@ class GrpcClient:
         self._timeout_s = timeout_s
         self._get_headers = cache(self._encode_headers)
         self._waiting: deque[Exchange] = deque()
-        self._connections: list[Http2Connection] = []  # All but the last only finish their calls.
+        # New calls use the last connection. The others only finish their calls.
+        self._connections: list[Http2Connection] = []
         self._connect_task: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from cuesta.network.origin import DEADLINE_CHECK_INTERVAL_S, Origin
 
-IDLE_TIMEOUT_S = 50.0  # Below the usual 60 s of proxies, so that this side closes first.
+IDLE_TIMEOUT_S = 50.0  # This is below the usual 60 s of proxies, so that this side closes first.
 MAX_RESPONSE_BYTES = 16 * 2**20
 
 
@@ -106,7 +106,8 @@ class Http1Client:
         self._headers = f"Host: {self._origin.authority}".encode()
         if token:
             self._headers += f"\r\nAuthorization: Bearer {token}".encode()
-        self._idle: dict[_Connection, float] = {}  # With their expiry times, oldest first.
+        # This maps each idle connection to its expiry time, the oldest first.
+        self._idle: dict[_Connection, float] = {}
         self._busy: set[_Connection] = set()
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import cast
 
 _MAX_FRAME_BYTES = 16_384
-_FRAME_HEAD = struct.Struct("!IBI")  # Length and type, flags, stream id.
+_FRAME_HEAD = struct.Struct("!IBI")  # The fields are the length with the type, the flags and the stream id.
 _SETTING = struct.Struct("!HI")
 _DATA, _HEADERS, _RST_STREAM, _CONTINUATION = 0, 1, 3, 9
 _SETTINGS, _PING, _GOAWAY, _WINDOW_UPDATE = 4, 6, 7, 8
@@ -57,8 +57,9 @@ class Http2Connection(asyncio.Protocol):
 
     def __init__(self, on_change: Callable[[list[Exchange]], None]) -> None:
         self.is_usable = True
-        self.handshake_ended = asyncio.Event()  # By the server's settings, or by the end of the connection.
-        self.exchanges: dict[int, Exchange] = {}  # By stream id.
+        # This is set when the server's settings arrive or the connection ends.
+        self.handshake_ended = asyncio.Event()
+        self.exchanges: dict[int, Exchange] = {}  # The key is the stream id.
         self._on_change = on_change
         self._refused: list[Exchange] = []
         self._buffer = b""
@@ -115,7 +116,7 @@ class Http2Connection(asyncio.Protocol):
         while (payload_start := start + _FRAME_HEAD.size) <= len(data):
             length_and_type, flags, stream_id = _FRAME_HEAD.unpack_from(data, start)
             length, frame_type = divmod(length_and_type, 256)
-            if length > _MAX_FRAME_BYTES:  # The start of an HTTP/1.1 response, for example.
+            if length > _MAX_FRAME_BYTES:  # This happens, for example, at the start of an HTTP/1.1 response.
                 self.transport.abort()
                 return
             if payload_start + length > len(data):

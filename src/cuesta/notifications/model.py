@@ -23,4 +23,4 @@ class Notification(Struct, frozen=True):
     ranch_id: str
     ranch_name: str
     time_zone: str
-    events: list[NotifiedEvent]  # Empty in a test.
+    events: list[NotifiedEvent]  # A test notification has no events.

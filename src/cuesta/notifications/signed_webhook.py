@@ -18,11 +18,11 @@ from cuesta.notifications.errors import DeliveryError, InvalidDestinationError, 
 from cuesta.notifications.model import Notification
 
 SERVICE_NAME = "Signed webhook"
-MAX_BODY_BYTES = 2**16  # Below the default limits of common web servers and frameworks.
+MAX_BODY_BYTES = 2**16  # This is below the default limits of common web servers and frameworks.
 
 _SECRET_PREFIX = "whsec_"
 
-# Its warning about a malformed response quotes the URL.
+# urllib3's warning about a malformed response quotes the URL.
 logging.getLogger("urllib3").propagate = False
 
 
@@ -45,7 +45,7 @@ def post_notification(
 ) -> int:
     """Post the first events that fit into `size_limit` bytes, at least one, and return their number.
 
-    Blocks. A redirect is a failure, so requests go only to `url`.
+    This call blocks. A redirect is a failure, so requests go only to `url`.
     """
     event_count = _count_fitting_events(notification, size_limit or MAX_BODY_BYTES)
     body = msgspec.json.encode(replace(notification, events=notification.events[:event_count]))
@@ -55,7 +55,8 @@ def post_notification(
             url, body, headers=headers, timeout=timeout_s, allow_redirects=False, stream=True
         ) as response:
             status = response.status_code
-    except (requests.RequestException, ValueError) as error:  # urllib3's for a host that it cannot encode.
+    # urllib3 raises ValueError for a host that it cannot encode.
+    except (requests.RequestException, ValueError) as error:
         raise DeliveryError(f"the webhook's request failed with {type(error).__name__}", len(body)) from None
     if not 200 <= status < 300:
         error_class = MessageTooLargeError if status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE else DeliveryError

@@ -27,7 +27,7 @@ class Message(NamedTuple):
 
     @property
     def size(self) -> int:
-        """In bytes, as a service without titles joins them."""
+        """Return the size in bytes of the title and the body, as a service without titles joins them."""
         return len(f"{self.title}\r\n{self.body}".encode())
 
 

@@ -10,9 +10,10 @@ from shapely.geometry.base import BaseGeometry
 from cuesta.protocol.fence import GRID_UNITS_PER_DEGREE, Point, convert_to_degrees, subtract_points
 from cuesta.schema.proof import ProofEdit, ProofFeature, ProofIncident
 
-_METRES_PER_GRID_UNIT = 111_195 / GRID_UNITS_PER_DEGREE  # On a sphere, which is within 0.6% everywhere.
+# This assumes a sphere, which is accurate to 0.6% everywhere.
+_METRES_PER_GRID_UNIT = 111_195 / GRID_UNITS_PER_DEGREE
 _ASPECT_RATIO = 1.6
-_ZOOM_OUT_FACTOR = 1.6  # The view's size, relative to what it must show.
+_ZOOM_OUT_FACTOR = 1.6  # This is the view's size, relative to what it must show.
 _MIN_WIDTH_M = 100.0
 _MAX_LABEL_COUNT = 16
 _MAX_MARKED_ESCAPE_COUNT = 200
@@ -30,9 +31,9 @@ class Label(NamedTuple):
 
 
 class MapView(NamedTuple):
-    transform: str  # From metres to percentages of the view's width.
+    transform: str  # This converts metres to percentages of the view's width.
     fence_paths: list[str]
-    unconfirmed_paths: set[str]  # Those of `fence_paths` that no collar has confirmed.
+    unconfirmed_paths: set[str]  # No collar has confirmed these elements of `fence_paths`.
     previous_paths: list[str]
     labels: list[Label]
     markers: list[Label]

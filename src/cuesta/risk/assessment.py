@@ -56,7 +56,8 @@ def _evaluate_exposures(
 ) -> list[Finding]:
     walks = WalkAssessor(ranch_map.hazards, circumstances)
     findings = []
-    handover_edit_ids = set()  # Of the individual edits that give some of their collars a handover.
+    # These are the ids of the individual edits that give some of their collars a handover.
+    handover_edit_ids = set()
     for kind, (starts_at, move, is_individual), previous_move, herd, dev_euis, is_whole_herd in exposures:
         content = circumstances.contents[move.edit_id]
         activate_at = starts_at if starts_at > now else None

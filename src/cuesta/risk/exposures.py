@@ -20,9 +20,9 @@ from cuesta.domain.timelines import NO_MOVE, Move, Step, count_own_steps
 from cuesta.geometry.polygons import is_covered
 from cuesta.risk.inputs import MoveContent
 
-# "land": the animals get the fence of a move. "walk": they reach a pending move from the one before it.
-# "arrival": they reach the due move from whatever their collars hold.
-# "straggling": a pending move without a handover closes an earlier fence that can still be open.
+# With "land", the animals get the fence of a move. With "walk", they reach a pending move from the one before
+# it. With "arrival", they reach the due move from whatever their collars hold. With "straggling", a pending
+# move without a handover closes an earlier fence that can still be open.
 ExposureKind = Literal["land", "walk", "arrival", "straggling"]
 Contents = Mapping[str, MoveContent]
 
@@ -37,7 +37,9 @@ class Exposure(NamedTuple):
 
     @property
     def identity(self) -> tuple[str, float, int, str]:
-        """Equal for the copies of a move in other herds, and for a move that is assigned again."""
+        """Return a value that is equal for the copies of a move in other herds, and for a move that is
+        assigned again.
+        """
         return self.kind, self.step.starts_at, self.step.move.key, self.previous_move.fence_digest
 
 

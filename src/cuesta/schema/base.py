@@ -15,10 +15,11 @@ from pydantic import (
 )
 
 MAX_JSON_BYTES = 2**20
-# Enough for MAX_COLLARS_PER_REQUEST collars with keys and ear tags.
+# This is enough for MAX_COLLARS_PER_REQUEST collars with keys and ear tags.
 MAX_UPLOAD_BYTES = 16 * 2**20
 MAX_COLLARS_PER_REQUEST = 100_000
-# Of commas and opening brackets, which bound the objects that parsing allocates. A collar has up to five.
+# This limits the commas and opening brackets, which bound the objects that parsing allocates. A collar has up
+# to five.
 MAX_JSON_DELIMITER_COUNT = 6 * MAX_COLLARS_PER_REQUEST
 DEFAULT_PAGE_SIZE = 100
 # One page holds the whole map of the largest ranch.
@@ -48,14 +49,15 @@ _PATTERN_MESSAGES = {
 
 # A ranch id needs no escaping, because it becomes part of the network server's URLs.
 RanchId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RANCH_ID_PATTERN)]
-# Any text that can be one segment of a URL path.
+# An id is any text that can be one segment of a URL path.
 ResourceId = Annotated[str, StringConstraints(max_length=MAX_ID_LENGTH, pattern=_RESOURCE_ID_PATTERN)]
 Name = Annotated[str, StringConstraints(min_length=1, max_length=200, pattern=_NAME_PATTERN)]
 DevEui = Annotated[str, StringConstraints(pattern=_DEV_EUI_PATTERN, to_upper=True)]
 CollarName = Annotated[Name, Field(description="A DevEUI, or the ear tag of an active collar.")]
 CollarNames = Annotated[list[CollarName], Field(min_length=1, fail_fast=True)]
 HexKey = Annotated[str, StringConstraints(pattern=_KEY_PATTERN)]
-# Untyped, because the geometry package validates it and names the cause more precisely than a schema can.
+# The geometry is untyped, because the geometry package validates it and names the cause more precisely than a
+# schema can.
 Geometry = Annotated[dict[str, Any], Field(description="A GeoJSON geometry in WGS 84, longitude first.")]
 
 EXAMPLE_POLYGON: dict[str, Any] = {

@@ -13,7 +13,7 @@ from cuesta.schema.base import (
     ResponseModel,
 )
 
-# Each role has the rights of those before it. A staff role includes the ranch role of the same index.
+# Each role has the rights of the roles before it. A staff role includes the ranch role of the same index.
 RanchRole = Literal["viewer", "farmer", "owner"]
 StaffRole = Literal["observer", "operator", "manager"]
 PersonRole = Literal[RanchRole, StaffRole]

@@ -80,7 +80,7 @@ class ProofEdit(ResponseModel):
 
     @property
     def collar_count(self) -> int:
-        """A collar and its replacement count as one."""
+        """Return the number of collars. A collar and its replacement count as one."""
         return len({each.animal_id or each.dev_eui for each in self.assignments})
 
     @property
@@ -159,7 +159,7 @@ class Statement(ResponseModel):
 
     @property
     def states_incidents(self) -> bool:
-        """Whether the format states incidents, so that an empty list means that there were none."""
+        """Return whether the format states incidents, so that an empty list means that there were none."""
         return self.format not in ("cuesta-proof-1", "cuesta-proof-2")
 
     def list_uncertain_edits(self) -> list[tuple[ProofEdit, list[ProofAssignment]]]:

@@ -8,7 +8,7 @@ from pydantic import Field
 from cuesta.schema.base import ResponseModel
 
 Severity = Literal["danger", "caution", "note"]
-SEVERITIES = get_args(Severity)  # The worst first.
+SEVERITIES = get_args(Severity)  # The worst severity is first.
 
 
 class MoveReference(ResponseModel):

@@ -12,12 +12,12 @@ from cuesta.cli.common.errors import CommandError
 class Login(msgspec.Struct, frozen=True, omit_defaults=True):
     token: str
     urls: list[str] = []
-    # Replaces ``urls`` for a local cluster, whose ports can change at a restart.
+    # This replaces ``urls`` for a local cluster, whose ports can change at a restart.
     data_directory: str | None = None
-    # The ranch of a command without --ranch. None for the staff and the administrator.
+    # This is the ranch of a command without --ranch. It is None for the staff and the administrator.
     ranch_id: str | None = None
     other_ranch_ids: list[str] = []
-    # The deployment's proof signing key, as seen at login.
+    # This is the deployment's proof signing key, as seen at login.
     public_key: str | None = None
     previous_keys: list[str] = []
 

@@ -29,10 +29,10 @@ ColumnOption = Annotated[str | None, typer.Option(metavar="NAME", help="The colu
 
 @dataclass(frozen=True)
 class ImportFlow(Generic[ResultT]):
-    upload_file: Callable[..., Awaitable[ResultT]]  # Takes `dry_run` or `expected_changes`.
+    upload_file: Callable[..., Awaitable[ResultT]]  # The function takes `dry_run` or `expected_changes`.
     print_items: Callable[[ResultT], None]
     as_json: bool
-    ranch: RanchClient | None  # None for an import into several ranches.
+    ranch: RanchClient | None  # This is None for an import into several ranches.
 
     async def run(self, dry_run: bool, yes: bool, expected_changes: str | None) -> None:
         if dry_run:

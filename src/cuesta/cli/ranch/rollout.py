@@ -70,7 +70,7 @@ async def run_edit(
     review: Review,
     options: WaitOptions,
 ) -> None:
-    """Like `run_change`, for an operation whose rollout can be followed."""
+    """Act like `run_change`, for an operation whose rollout can be followed."""
     if review.is_dry_run:
         await run_change(session, operate, review)
     else:

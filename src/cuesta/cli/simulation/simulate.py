@@ -26,7 +26,8 @@ from cuesta.simulator.scenario import Scenario, ScenarioError
 from cuesta.simulator.scenario_loading import list_packaged_scenarios, load_scenario
 
 _POLICY = "Delivery policy"
-_LOG_INTERVAL_S = 30  # Between progress lines where there is no terminal to animate a bar.
+# This is the interval between progress lines where there is no terminal to animate a bar.
+_LOG_INTERVAL_S = 30
 
 ScenarioArgument = Annotated[
     str, typer.Argument(help=f"A TOML file, or one of: {', '.join(list_packaged_scenarios())}.")

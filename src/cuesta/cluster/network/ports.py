@@ -14,7 +14,8 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.files import load_state, write_private_file
 
 LOOPBACK_HOST = "127.0.0.1"
-PORT_RANGE = range(12000, 32768)  # Below Linux's ephemeral ports, which outgoing connections occupy.
+# These ports are below Linux's ephemeral ports, which outgoing connections occupy.
+PORT_RANGE = range(12000, 32768)
 MAX_BIND_ATTEMPTS = 100
 
 

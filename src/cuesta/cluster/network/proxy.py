@@ -26,7 +26,7 @@ from cuesta.cluster.network.socket_owners import find_owners
 
 MAX_STATE_BYTES = 2**24
 LISTEN_BACKLOG = 4096
-MAJORITY_SIDE = -1  # The side of everything that is in no partition, such as external clients.
+MAJORITY_SIDE = -1  # This is the side of everything that is in no partition, such as external clients.
 
 
 class Route(msgspec.Struct, frozen=True):
@@ -130,7 +130,8 @@ async def serve_control_socket(scanner: Executor) -> None:
 def main() -> None:
     # On the event loop, the scans would delay all traffic between healthy services (journal/fault-runs.md).
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as scanner:
-        scanner.submit(find_owners, {}, [])  # Forks now, so that the process inherits no connection.
+        # This forks the scanner process now, so that it inherits no connection.
+        scanner.submit(find_owners, {}, [])
         uvloop.run(serve_control_socket(scanner))
 
 

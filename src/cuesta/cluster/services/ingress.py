@@ -23,7 +23,8 @@ class Ingress(Service):
     ) -> None:
         super().__init__("ingress", context.data_directory)
         self._http_client = context.http_client
-        # No partition separates it from the network server, whose host it shares, so it needs no proxy.
+        # No partition separates the ingress from the network server, whose host it shares, so it needs no
+        # proxy.
         self.endpoint = context.network.create_endpoint(self, "http", is_proxied=False)
         self.url = f"http://{self.endpoint.address}"
         host, port = self.endpoint.listen_address.split(":")

@@ -39,7 +39,8 @@ class DatabaseNode(Service):
 
 
 class StandalonePostgres(DatabaseNode):
-    stop_signal = signal.SIGINT  # Fast shutdown; SIGTERM would wait for clients to disconnect.
+    # SIGINT requests a fast shutdown. SIGTERM would wait for clients to disconnect.
+    stop_signal = signal.SIGINT
 
     async def prepare_command(self) -> Command:
         data_directory = self.directory / "data"

@@ -22,7 +22,7 @@ from cuesta.deploy.errors import ClusterError
 from cuesta.deploy.process import Command, ProcessTree
 from cuesta.deploy.reaper import list_descendants
 
-RESTART_DELAY_S = 1.0  # Bounds the rate of a crash loop; equal to RestartSec in the systemd units.
+RESTART_DELAY_S = 1.0  # This bounds the rate of a crash loop, and equals RestartSec in the systemd units.
 STOP_TIMEOUT_S = 15.0  # Every service is crash-safe, so SIGKILL after this only costs recovery time.
 LOG_TAIL_BYTES = 2000
 MANIFEST_NAME = "cluster.json"
@@ -47,7 +47,10 @@ class Service(ABC):
 
     @abstractmethod
     async def prepare_command(self) -> Command:
-        """Create whatever is missing from `directory`, and return the command. Called before each spawn."""
+        """Create whatever is missing from `directory`, and return the command.
+
+        This runs before each spawn.
+        """
 
     @abstractmethod
     async def is_ready(self) -> bool:
@@ -58,12 +61,12 @@ class Service(ABC):
 
     @property
     def pid(self) -> int | None:
-        """The pid of the main process, or None while the service is down."""
+        """Return the pid of the main process, or None while the service is down."""
         return self._tree.pid if self._tree else None
 
     @property
     def reaper_pid(self) -> int | None:
-        """The common ancestor of the service's processes, or None while the service is down."""
+        """Return the common ancestor of the service's processes, or None while the service is down."""
         return self._tree.reaper_pid if self._tree and self.pid else None
 
     def list_processes(self) -> list[psutil.Process]:
@@ -94,7 +97,7 @@ class Service(ABC):
             await self.kill()
 
     async def kill(self) -> None:
-        """SIGKILL all processes of the service. It stays down until `start`."""
+        """Send SIGKILL to all processes of the service. It stays down until `start`."""
         await self._cancel_supervisor()
         if self._tree:
             await self._tree.kill()

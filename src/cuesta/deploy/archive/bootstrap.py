@@ -23,7 +23,7 @@ from cuesta.deploy.files import read_state, sync_directory
 from cuesta.deploy.probes import query_condition
 from cuesta.deploy.process import Command, run_command
 
-TARGET_FILE = "recovery-target.json"  # Beside the data directory.
+TARGET_FILE = "recovery-target.json"  # This file is stored beside the data directory.
 POLL_INTERVAL_S = 0.5
 
 FinishRestore = Callable[[str], Awaitable[None]]  # Its argument is the URL of the recovered database.

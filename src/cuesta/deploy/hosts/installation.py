@@ -23,7 +23,7 @@ from cuesta.deploy.hosts.layout import BIN_DIRECTORY, CONFIG_ROOT, HostManifest,
 from cuesta.deploy.probes import create_client
 from cuesta.deploy.programs import link_programs, replace_link
 
-REDUNDANCY_TIMEOUT_S = 120  # Covers the restart of the previous host.
+REDUNDANCY_TIMEOUT_S = 120  # This covers the restart of the previous host.
 STARTUP_OBSERVATION_S = 5  # A service with an invalid setting exits within this time.
 DIGEST_DIRECTORY = CONFIG_ROOT / "applied"
 UNIT_PROGRAMS = {
@@ -34,7 +34,8 @@ UNIT_PROGRAMS = {
     "ingress": ["cuesta"],
     "nginx": ["nginx"],
 }
-# The lines of patroni.yml and nginx.conf that list the hosts. Both services apply them on SIGHUP.
+# This matches the lines of patroni.yml and nginx.conf that list the hosts. Both services apply them on
+# SIGHUP.
 HOST_LINE_PATTERN = re.compile(rb"^ +(- hostssl|server \d).*\n", re.MULTILINE)
 RELOADED_UNITS = ("database", "nginx")
 

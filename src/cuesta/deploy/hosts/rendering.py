@@ -25,7 +25,8 @@ from cuesta.deploy.hosts.units import NODE_AUTHORITY_PATH, Deployment, Unit
 # A network server takes a single webhook URL, so its host gets an ingress of its own.
 NETWORK_SERVER_DIRECTORY = "network-server"
 HOSTS_FILE = "hosts.json"
-RECOVERY_KEY_FILE = "recovery-key.txt"  # For the `age` program. The hosts get the key in archive.json.
+# This file is for the `age` program. The hosts get the key in archive.json.
+RECOVERY_KEY_FILE = "recovery-key.txt"
 SETTINGS_FILE = layout.BACKEND_ENVIRONMENT_PATHS[1].name
 ARCHIVE_FILE = layout.ARCHIVE_ENVIRONMENT_PATH.name
 # The operator writes these into the output directory. Each is copied to the service that reads it.
@@ -59,7 +60,8 @@ def write_deployment(hosts: Sequence[str], output_directory: Path, https_port: i
     node_identity = load_state(
         output_directory / "node-tls.json", TlsIdentity, lambda: TlsIdentity.generate(initial_hosts)
     )
-    (output_directory / NODE_AUTHORITY_PATH.name).write_text(node_identity.authority)  # For Prometheus.
+    # Prometheus needs this file.
+    (output_directory / NODE_AUTHORITY_PATH.name).write_text(node_identity.authority)
     settings = read_environment(output_directory / SETTINGS_FILE)
     deployment = Deployment(
         initial_hosts, added_hosts, secrets, identity, node_identity, https_port, archive_url, settings

@@ -36,7 +36,7 @@ from cuesta.deploy.recovery.peer import Peer
 DATABASE_AUTHORITY_PATH = CONFIG_ROOT / "backend/database-authority.crt"
 NODE_AUTHORITY_PATH = CONFIG_ROOT / "nginx/node-authority.crt"
 INGRESS_ADDRESS = f"127.0.0.1:{PORTS['ingress']}"
-# The variables of the nodes that an ingress needs too.
+# An ingress needs these variables of the nodes too.
 INGRESS_VARIABLES = (
     "CUESTA_WEBHOOK_TOKEN",
     "CUESTA_WEBHOOK_TOKEN_ALTERNATE",

@@ -13,7 +13,8 @@ from cuesta.deploy.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_
 from cuesta.deploy.probes import PROBE_TIMEOUT_S, Client, fetch_body
 from cuesta.deploy.recovery.etcd_log import LogPosition
 
-RUNNING = LogPosition(2**64, 0)  # Stands for a member whose etcd has started; above every real position.
+# This stands for a member whose etcd has started. It is above every real position.
+RUNNING = LogPosition(2**64, 0)
 REQUEST_PATTERN = re.compile(rb"GET /position/([\w-]+)/(\d+)/(\d+) ")
 STATUS_PATH, CONFIRMATION_PATH = "/position", "/disk-is-current"
 

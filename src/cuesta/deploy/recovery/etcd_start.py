@@ -23,9 +23,9 @@ from cuesta.deploy.recovery.blocking import StartBlockedError, retry_while_block
 from cuesta.deploy.recovery.etcd_exchange import RUNNING, PositionExchange
 from cuesta.deploy.recovery.etcd_log import EMPTY_LOG, read_log_position
 
-BOOTSTRAP_TERM = 1  # The term of the initial membership entries, which precede the first election.
+BOOTSTRAP_TERM = 1  # This is the term of the initial membership entries, which precede the first election.
 
-ClusterState = Literal["new", "existing"]  # etcd's initial-cluster-state
+ClusterState = Literal["new", "existing"]  # These are the values of etcd's initial-cluster-state.
 
 
 class EtcdAddresses(msgspec.Struct, frozen=True):
@@ -93,7 +93,7 @@ async def _replace_member(client: Client, config: EtcdStartConfig) -> None:
         return list(response.get("members", []))
 
     peer_urls = [f"https://{config.members[config.name].peer}"]
-    await call_etcd("kv/txn", {})  # A linearizable read, after which the member list is current.
+    await call_etcd("kv/txn", {})  # This is a linearizable read, after which the member list is current.
     for member in await call_etcd("cluster/member/list", {}):
         if member["peerURLs"] == peer_urls:
             await call_etcd("cluster/member/remove", {"ID": member["ID"]})

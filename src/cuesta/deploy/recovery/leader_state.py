@@ -7,10 +7,11 @@ from typing import Any, Literal, get_args
 
 from cuesta.deploy.probes import Client, fetch_json
 
-KEY_PREFIX = "/service/cuesta/"  # Patroni's default namespace, and the scope in patroni.yml.
+# The prefix consists of Patroni's default namespace and the scope in patroni.yml.
+KEY_PREFIX = "/service/cuesta/"
 
 Key = Literal["leader", "sync", "failover", "config", "initialize"]
-Changes = dict[Key, dict[str, Any] | None]  # None deletes the key.
+Changes = dict[Key, dict[str, Any] | None]  # A value of None deletes the key.
 
 
 @dataclass(frozen=True)

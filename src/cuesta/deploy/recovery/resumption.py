@@ -15,7 +15,7 @@ from cuesta.deploy.recovery.leader_state import Changes, fetch_leader_state
 from cuesta.deploy.recovery.peer import Peer
 from cuesta.deploy.recovery.wal_position import EMPTY_DISK, fetch_final_positions
 
-RESUMPTION_TIMEOUT_S = 120  # Covers the expiry of the leader lease, and crash recovery.
+RESUMPTION_TIMEOUT_S = 120  # This covers the expiry of the leader lease, and crash recovery.
 
 
 async def resume_writes(etcd: EtcdStartConfig, database: DatabaseStartConfig) -> None:

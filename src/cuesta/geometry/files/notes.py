@@ -10,12 +10,12 @@ from cuesta.geometry.errors import InputError
 class Note(Struct, frozen=True):
     code: str
     message: str
-    parameters: dict[str, Any]  # JSON values for a client's own text.
+    parameters: dict[str, Any]  # These are JSON values for a client's own text.
 
 
 class Column(Struct, frozen=True):
     name: str
-    field: str | None  # What the column was read as; None if it was ignored.
+    field: str | None  # The column was read as this field. It is None if the column was ignored.
 
 
 LEFT_OUT = Note("left_out", "left out on request", {})

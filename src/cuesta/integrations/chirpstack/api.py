@@ -25,7 +25,8 @@ _ERROR_TYPES: dict[grpc.StatusCode, type[NetworkServerError]] = {
     grpc.StatusCode.NOT_FOUND: NotFoundError,
     grpc.StatusCode.UNAVAILABLE: ServiceRefusedError,
     grpc.StatusCode.DEADLINE_EXCEEDED: NetworkServerUnavailableError,
-    grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,  # The server's report of an expired deadline.
+    # The server reports an expired deadline with this code.
+    grpc.StatusCode.CANCELLED: NetworkServerUnavailableError,
     grpc.StatusCode.RESOURCE_EXHAUSTED: RateLimitedError,
     grpc.StatusCode.INTERNAL: InternalError,
 }

@@ -12,7 +12,7 @@ from cuesta.integrations.broker_address import BrokerAddress
 from cuesta.integrations.errors import MulticastUnsupportedError, NetworkServerUnavailableError
 
 _KEEP_ALIVE_S = 10  # A silently broken connection loses frames for up to twice this time.
-_REFUSED_LOGIN_CODES = (134, 135)  # Bad user name or password, and not authorized.
+_REFUSED_LOGIN_CODES = (134, 135)  # These codes mean "bad user name or password" and "not authorized".
 
 
 @contextlib.asynccontextmanager

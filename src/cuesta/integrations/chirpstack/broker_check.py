@@ -35,7 +35,7 @@ async def check_gateway_broker(broker_url: str | None) -> Finding:
 
 async def _read_connection_states(address: BrokerAddress) -> list[int | None]:
     """Return each gateway's retained state; None for one that is not in Protobuf."""
-    states: dict[str, int | None] = {}  # By topic.
+    states: dict[str, int | None] = {}  # The key is the MQTT topic.
     async with open_subscription(
         address, address.build_topic("+", "state/conn"), MANAGEMENT_TIMEOUT_S
     ) as client:

@@ -34,7 +34,7 @@ class ChirpStackMulticastApi:
             self._handle_acknowledgement,
             timeout_s,
         )
-        self._statuses: dict[int, asyncio.Future[str]] = {}  # By downlink id.
+        self._statuses: dict[int, asyncio.Future[str]] = {}  # The key is the downlink id.
 
     async def ensure_session(self, session: MulticastSession) -> None:
         await self._connection.get_client()

@@ -69,7 +69,7 @@ class _TxInfo(_Message, frozen=True):
 
 class _RxInfo(_Message, frozen=True):
     gateway_id: _GatewayId = ""
-    ns_time: fields.Timestamp | None = None  # Absent from a roaming partner's reception.
+    ns_time: fields.Timestamp | None = None  # This field is absent from a roaming partner's reception.
     time_since_gps_epoch: str | None = None
     rssi: fields.Decibels = 0.0
     snr: fields.Decibels = 0.0

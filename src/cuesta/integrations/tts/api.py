@@ -110,7 +110,7 @@ class TtsApi:
 
 
 class RetryingTtsApi(TtsApi):
-    """For an operator's commands, which have no receive window to meet: waits while it is rate limited."""
+    """This client waits while it is rate limited. It serves operators' commands, which have no deadline."""
 
     async def send_request(self, method: str, path: str, body: object = None) -> bytes:
         waited_s = 0.0

@@ -36,7 +36,7 @@ class _ApplicationIds(_Message, frozen=True):
 class _DeviceIds(_Message, frozen=True):
     device_id: str
     application_ids: _ApplicationIds
-    dev_eui: fields.Eui | None = None  # Optional for a device activated by personalisation.
+    dev_eui: fields.Eui | None = None  # This field is optional for a device activated by personalisation.
     dev_addr: str = ""
 
 
@@ -107,15 +107,16 @@ class _DownlinkFailure(_Message, frozen=True):
 
 class _ApplicationUp(_Message, frozen=True):
     end_device_ids: _DeviceIds
-    received_at: fields.Timestamp | None = None  # The Application Server's clock.
-    simulated: bool = False  # A test message from the console or the API, which no device sent.
+    received_at: fields.Timestamp | None = None  # This time is on the Application Server's clock.
+    simulated: bool = False  # This marks a test message from the console or the API, which no device sent.
     uplink_message: _UplinkMessage | None = None
     downlink_sent: _Downlink | None = None
     downlink_failed: _DownlinkFailure | None = None
     join_accept: _Message | None = None
 
 
-# The fields above, as a webhook's filter. The server then neither encodes nor sends the others.
+# These paths list the fields of the preceding structs as a webhook's filter. The server then neither encodes
+# nor sends the others.
 FIELD_MASK_PATHS = (
     "end_device_ids",
     "received_at",
@@ -137,7 +138,7 @@ _INVALID_ID_CHARACTER = re.compile(r"[^0-9A-Za-z_@.-]")
 _MAX_GATEWAY_ID_LENGTH = 64
 _MAX_REASON_LENGTH = 100
 
-# Not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
+# The decoder is not strict, because 64-bit integers such as `frequency` arrive as JSON strings.
 _decode_message = msgspec.json.Decoder(_ApplicationUp, strict=False).decode
 
 

@@ -44,7 +44,7 @@ class RegisteredCollar(NamedTuple):
 
 
 class CollarOptions(Struct, frozen=True):
-    columns: dict[str, str] = field(default_factory=dict)  # The chosen column of each field.
+    columns: dict[str, str] = field(default_factory=dict)  # This maps each field to its chosen column.
     has_default_herd: bool = False  # A list of ear tags then needs no other column.
 
 
@@ -55,5 +55,5 @@ class CollarFile(Struct, frozen=True):
 
 
 def import_collar_list(content: bytes, options: CollarOptions) -> CollarFile:
-    """Read a file whose content shows its format. Blocks."""
+    """Read a file whose content shows its format. This call blocks."""
     return call_worker("cuesta.geometry.files.collars.worker", content, options, CollarFile, {})

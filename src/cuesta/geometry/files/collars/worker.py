@@ -70,7 +70,7 @@ SCAN_LAYOUT = replace(LAYOUT, required_field_sets=[{"dev_eui"}, {"animal_id"}, {
 _FORMATTED_NUMBER = re.compile(r"\d+[.,]0+|\d{1,3}([., ]\d{3})+")
 # An ISO 11784 tag has 15 digits, so a number format can be removed without a guess.
 _FORMATTED_ELECTRONIC_ID = re.compile(r"(\d{15}|\d{3}(?:[., ]\d{3}){4})(?:[.,]00?)?")
-# Such as #N/A, #REF!, #¡VALOR!, #NAME? and Err:502, but not the ear tags #12 and #A.
+# This matches errors such as #N/A, #REF!, #¡VALOR!, #NAME? and Err:502, but not the ear tags #12 and #A.
 _FORMULA_ERROR = re.compile(r"#N/[AD]|#NV|#[¡¿]?[A-ZÀ-Ý/0]+[!?]|Err:[57]\d\d")
 
 

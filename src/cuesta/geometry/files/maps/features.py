@@ -11,7 +11,8 @@ from cuesta.geometry.files.notes import Note
 from cuesta.geometry.files.tables.columns import ColumnSelection
 from cuesta.geometry.files.tables.sheets import format_cell
 
-# In order of preference, as normalize_column_name writes them. A shapefile keeps 10 characters of a name.
+# The names are in order of preference, as normalize_column_name writes them. A shapefile keeps 10 characters
+# of a name.
 NAME_COLUMNS = (
     *("paddockname", "paddockna", "paddocknam", "paddock", "pasturename", "pasturena", "pasture"),
     *("pastname", "nombrepotrero", "nombredelpotrero", "nombreparcela", "nombredelaparcela"),
@@ -23,12 +24,12 @@ KIND_COLUMN = "kind"
 
 @dataclass(slots=True)
 class Feature:
-    location: str  # Where it is in the file, such as "layer 'North', feature 3".
+    location: str  # This says where the feature is in the file, such as "layer 'North', feature 3".
     name: str = ""
     declared_kind: str | None = None
-    geometry: object = None  # Unvalidated GeoJSON in WGS 84 degrees.
-    error: InputError | None = None  # Why the geometry cannot be read.
-    is_boundary_line: bool = False  # A line that means a boundary even if its ends are far apart.
+    geometry: object = None  # This is unvalidated GeoJSON in WGS 84 degrees.
+    error: InputError | None = None  # This says why the geometry cannot be read.
+    is_boundary_line: bool = False  # This marks a line that means a boundary even if its ends are far apart.
     properties: Mapping[str, object] = field(default_factory=dict)
     layer: tuple[str, ...] = ()  # The names of its archive member and its layer, if it has them.
 

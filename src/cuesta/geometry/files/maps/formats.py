@@ -37,7 +37,7 @@ READERS: dict[str, Callable[[bytes, Reading], Iterator[Feature]]] = {
 }
 # With these errors a member of an archive is something other than a map, such as metadata.
 NOT_A_MAP_CODES = ("missing_column", "unknown_format", "no_paddocks")
-# Indexes, styles, metadata and icons.
+# These suffixes belong to indexes, styles, metadata and icons.
 COMPANION_SUFFIXES = (*SHAPEFILE_SUFFIXES, ".sbn", ".sbx", ".qix", ".qpj", ".qmd", ".xsl", ".png", ".jpg")
 
 

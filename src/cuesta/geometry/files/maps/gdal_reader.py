@@ -21,7 +21,7 @@ from cuesta.geometry.files.tables.sheets import decode_text
 
 SHAPEFILE_SUFFIXES = (".shp", ".shx", ".dbf", ".prj", ".cpg")
 REQUIRED_SHAPEFILE_PARTS = {".shx": "index", ".dbf": "names", ".prj": "coordinate system"}
-SHAPEFILE_WORD_COUNT_FIELD = slice(24, 28)  # The file's length in 16-bit words.
+SHAPEFILE_WORD_COUNT_FIELD = slice(24, 28)  # This field holds the file's length in 16-bit words.
 # GDAL names a layer after its file if the content gives no name.
 FILE_STEM = "upload"
 

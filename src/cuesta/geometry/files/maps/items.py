@@ -18,9 +18,11 @@ ALLOWED_GDAL_DRIVERS = frozenset({"ESRI Shapefile", "GPKG"})
 
 class MapOptions(Struct, frozen=True):
     filename: str
-    columns: dict[str, str] = field(default_factory=dict)  # The chosen column of each field.
-    kinds: dict[int, Kind | None] = field(default_factory=dict)  # By item number; None leaves it out.
-    default_kind: Kind | None = None  # Of the items whose kind neither `kinds` nor the file gives.
+    columns: dict[str, str] = field(default_factory=dict)  # This maps each field to its chosen column.
+    # The key is the item number. A value of None skips the item.
+    kinds: dict[int, Kind | None] = field(default_factory=dict)
+    # This is the kind of the items whose kind neither `kinds` nor the file gives.
+    default_kind: Kind | None = None
 
 
 class Simplification(Struct, frozen=True):
@@ -38,10 +40,11 @@ class MapItem(Struct):
     source: str
     name: str
     status: Status = "new"
-    kind: Kind | None = None  # None if it is skipped or unusable.
+    kind: Kind | None = None  # This is None if the item is skipped or unusable.
     available_kinds: list[Kind] = field(default_factory=list)
     suggested_kind: Kind | None = None
-    geometry: dict[str, Any] | None = None  # As it would be saved; otherwise as in the file.
+    # This is the geometry that would be saved or, if there is none, the geometry in the file.
+    geometry: dict[str, Any] | None = None
     area_ha: float | None = None
     simplification: Simplification | None = None
     notes: list[Note] = field(default_factory=list)
@@ -59,7 +62,7 @@ class MapFile(Struct, frozen=True):
 
 
 def import_map(content: bytes, options: MapOptions) -> MapFile:
-    """Read a file whose format is given by the extension of `options.filename`. Blocks."""
+    """Read a file whose format is given by the extension of `options.filename`. This call blocks."""
     variables = {"GDAL_SKIP": ",".join(_list_gdal_drivers() - ALLOWED_GDAL_DRIVERS), "PROJ_NETWORK": "OFF"}
     return call_worker("cuesta.geometry.files.maps.worker", content, options, MapFile, variables)
 

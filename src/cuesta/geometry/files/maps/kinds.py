@@ -12,7 +12,7 @@ from cuesta.geometry.files.maps.items import KINDS, MapItem, MapOptions
 from cuesta.geometry.files.maps.parts import Part, is_boundary
 from cuesta.geometry.files.notes import LEFT_OUT, convert_error, create_note
 
-# Polygons that fill more of another one than this subdivide it, as paddocks do a farm's outline.
+# Polygons that fill more than this fraction of another polygon subdivide it, as paddocks do a farm's outline.
 MAX_INNER_AREA_FRACTION = 0.5
 
 

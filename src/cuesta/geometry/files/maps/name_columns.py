@@ -14,7 +14,7 @@ from cuesta.protocol.fence import MIN_RING_CORNERS
 _NAME_HEADER = re.compile(r"name|nombre|^nom|^denom|(?:nam|nm|nom)$")
 _PADDOCK_HEADER = re.compile(r"past|padd|pdk|field|fld|potr|cercad|parcel|recint|unit")
 _OTHER_HEADER = re.compile(r"^(?:kind|type|style|stroke|fill|marker|icon|wkt|geom|thegeom)|date|user")
-# Words, as opposed to a number, a time, a colour, a URL, a GUID or markup.
+# This matches words, as opposed to a number, a time, a colour, a URL, a GUID or markup.
 _NAME_VALUE = re.compile(r"(?!.*[0-9a-fA-F]{8})(?=.*[^\W\d_]{3})\w[^<>{}:]{0,59}")
 
 

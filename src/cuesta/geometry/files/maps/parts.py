@@ -37,9 +37,10 @@ MAX_NOISE_LOOP_AREA_HA = 0.0025
 @dataclass(slots=True)
 class Part:
     feature: Feature
-    shape: Point | LineString | Polygon | None = None  # In degrees, with continuous longitudes.
+    # The coordinates are in degrees, with continuous longitudes.
+    shape: Point | LineString | Polygon | None = None
     error: InputError | None = None
-    original: Polygon | None = None  # The invalid polygon of which `shape` is a repair.
+    original: Polygon | None = None  # This is the invalid polygon of which `shape` is a repair.
     notes: list[Note] = field(default_factory=list)
 
 

@@ -37,11 +37,11 @@ class _Repair(NamedTuple):
     item: MapItem
     part: Part
     area: BaseGeometry
-    polygon: Polygon  # The largest part of `area`.
+    polygon: Polygon  # This is the largest part of `area`.
 
 
 def propose_geometries(items: Sequence[MapItem], parts: Sequence[Part]) -> None:
-    """Complete `items`, whose kinds are assigned. One that cannot be saved becomes unusable."""
+    """Complete `items`, whose kinds are assigned. An item that cannot be saved becomes unusable."""
     pairs = list(zip(items, parts, strict=True))
     zones: list[tuple[MapItem, Polygon]] = []
     for item, part in pairs:

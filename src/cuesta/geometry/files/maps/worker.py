@@ -17,7 +17,7 @@ from cuesta.geometry.files.tables.columns import ColumnSelection
 
 
 def read_map(content: bytes, options: MapOptions) -> MapFile:
-    path = PureWindowsPath(options.filename)  # Accepts both directory separators.
+    path = PureWindowsPath(options.filename)  # PureWindowsPath accepts both directory separators.
     reading = Reading(ColumnSelection(options.columns))
     features = []
     parts: list[Part] = []

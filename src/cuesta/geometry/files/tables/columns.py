@@ -23,7 +23,7 @@ class ColumnSelection:
     """Applies the user's choice of columns, and records what became of every column in the file."""
 
     def __init__(self, chosen_names: Mapping[str, str]) -> None:
-        self.chosen_names = chosen_names  # By field. An empty name means that no column is read.
+        self.chosen_names = chosen_names  # The key is the field. An empty name means that no column is read.
         self._fields_by_name: dict[str, str | None] = {}
 
     def find_candidates(self, field: str, aliases: Sequence[str], names: Iterable[str]) -> list[str]:

@@ -31,7 +31,7 @@ class TableLayout:
 class Row:
     sheet: str | None
     line_number: int
-    values: dict[str, str]  # By field, for the fields that the header has.
+    values: dict[str, str]  # This maps each field that the header has to its value.
     header: list[str]
     cells: list[str]
 
@@ -101,7 +101,7 @@ def _read_body(
     sheet_name: str | None, records: Iterable[Record], header: list[str], indices: Mapping[str, int]
 ) -> Iterator[Row]:
     for line_number, cells in records:
-        if cells == header:  # Concatenated exports repeat it.
+        if cells == header:  # Concatenated exports repeat the header.
             continue
         if any(cells[len(header) :]):
             raise InputError(

@@ -15,13 +15,14 @@ DELIMITERS = ",;\t|"
 CSV_SUFFIXES = (".csv", ".tsv", ".txt")
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm", ".xls")
 
-Record: TypeAlias = tuple[int, list[str]]  # The number of its first line, and its cells.
+Record: TypeAlias = tuple[int, list[str]]  # A record is the number of its first line, and its cells.
 
 
 @dataclass(frozen=True, slots=True)
 class Sheet:
     name: str | None
-    # One for each way to split the sheet into cells. The argument says whether bad quoting is an error.
+    # There is one for each way to split the sheet into cells. The argument says whether bad quoting is an
+    # error.
     record_readers: Sequence[Callable[[bool], Iterable[Record]]]
 
 
