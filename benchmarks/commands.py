@@ -26,7 +26,7 @@ from tests.support.shapes import make_polygon, make_star
 REPEAT_COUNT = 3
 PROBE_INTERVAL_S = 0.005
 HERD_SIZE = 1000
-RANCH_SIZES = [(100, 10), (5000, 500), (60_000, 2000)]  # Collars and paddocks.
+RANCH_SIZES = [(100, 10), (5000, 500), (60_000, 2000)]  # Each size is a collar count and a paddock count.
 SETUP_COMMANDS = [
     "--help",
     "init {ranch_id} --data-dir data",

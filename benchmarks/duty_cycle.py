@@ -30,7 +30,8 @@ NETWORK = {
     "edits.herd_fraction": 1.0,
     "edits.spread_s": 60,
 }
-COLLARS_PER_GATEWAY_HOUR = {9: 100, 12: 13}  # By spreading factor, with two fragments each.
+# The key is the spreading factor, and each collar needs two fragments.
+COLLARS_PER_GATEWAY_HOUR = {9: 100, 12: 13}
 MEASURED_HOURS = 4
 RX1_ALLOWANCE_S = 72
 

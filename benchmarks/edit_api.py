@@ -35,7 +35,7 @@ HERD_IDS = [f"herd-{index}" for index in range(5)]
 HERD_SIZE = 1000
 SAMPLE_COUNT = 300
 
-# Stands in for the acknowledgements, without computing 1.8 million tags.
+# This stands in for the acknowledgements, without computing 1.8 million tags.
 CONFIRM_ALL = """
     WITH confirmed AS (
         UPDATE collars SET confirmed_version = desired_version, confirmed_at = $2, queued_at = NULL,

@@ -78,7 +78,8 @@ async def measure_load(name, generator, loads, cluster, transport):
 
 
 async def main(names, core_count):
-    os.environ["PYTHONPATH"] = str(Path(__file__).parents[1])  # For the process that runs the loads.
+    # The process that runs the loads needs this path.
+    os.environ["PYTHONPATH"] = str(Path(__file__).parents[1])
     cpus = sorted(os.sched_getaffinity(0))
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))

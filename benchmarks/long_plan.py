@@ -36,7 +36,7 @@ MOVE_COUNT = 365
 HAZARD_COUNT = 1000
 EARLIER_EDIT_COUNT = 100
 
-# Stands in for the acknowledgements of the due fence and of the next move.
+# This stands in for the acknowledgements of the due fence and of the next move.
 CONFIRM_DUE_VERSION = """
     WITH confirmed AS (
         UPDATE collars c SET confirmed_version = versions[1], stored_version = versions[2], queued_at = NULL
@@ -139,7 +139,7 @@ async def main():
         async with start_cluster(Path(directory)) as (cluster, _):
             for node in cluster.nodes:
                 async with CuestaClient(node.direct_url, cluster.secrets.admin_token) as client:
-                    await client.get_identity()  # Opens the connection.
+                    await client.get_identity()  # This opens the connection.
                     await keep_plan(client.select_ranch(RANCH_ID), "a node's first edit")
     print_durations(f"{len(DEV_EUIS):,} collars, {MOVE_COUNT} moves")
 

@@ -77,7 +77,7 @@ VARIATIONS = {
 STEPS = ("baseline", "greedy-compact", "greedy", "window", "no-hints", "default", "large")
 PROTOCOL_1 = {"collar.protocol_1_fraction": 1}
 POOR_CLOCKS = {"collar.clock_error_s": 0.1, "collar.invalid_clock_fraction": 0.1}
-# From an hour before the plan's first move until an hour after its last.
+# The outage lasts from an hour before the plan's first move until an hour after its last.
 WEEK_OUTAGE = {"faults": '[{at_s=244800, duration_s=72000, action="kill", target="gateway", count=12}]'}
 WARM_UP = {"warmup_s": 7200}
 GROUPS = WARM_UP | {"collar.group_fraction": 1}

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
 
-Run = tuple[str, list[str]]  # A name, and the arguments of `cuesta simulate`.
+Run = tuple[str, list[str]]  # A run is a name, and the arguments of `cuesta simulate`.
 
 BASELINE = ["--scheduler", "greedy", "--encoding", "raw"]
 TENTH_SIZE = {"fleet.ranch_count": 14, "fleet.collar_count": 6000, "fleet.gateway_count": 42}
@@ -67,7 +67,7 @@ def list_random_fault_runs() -> Iterator[Run]:
 
 
 def list_partition_runs() -> Iterator[Run]:
-    """Partitions of the primary's machine that heal before, during and after the failover."""
+    """List partitions of the primary's machine that heal before, during and after the failover."""
     for seed in range(1, 9):
         durations_s = random.Random(seed).sample(range(8, 36), 8)
         faults: list[dict[str, object]] = [

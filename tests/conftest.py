@@ -23,7 +23,7 @@ def pytest_collection_modifyitems(items):
 
 @pytest.fixture(scope="session")
 def postgres(tmp_path_factory):
-    """A LocalDatabase with one server, shared by the tests of a worker process."""
+    """Provide a LocalDatabase with one server, shared by the tests of a worker process."""
     config = ClusterConfig(tmp_path_factory.mktemp("postgres"), node_count=0, database_node_count=1)
     with run_cluster_in_thread(config) as cluster:
         # No test cuts this server's power, and its checkpoints would sync every test database.
@@ -34,7 +34,7 @@ def postgres(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def create_database(postgres):
-    """A function that creates an empty database and returns its URL."""
+    """Provide a function that creates an empty database and returns its URL."""
     names = (f"test_{index}" for index in itertools.count())
 
     def create_empty_database():
@@ -47,13 +47,16 @@ def create_database(postgres):
 
 @pytest.fixture
 def database_url(create_database):
-    """The URL of an empty database."""
+    """Provide the URL of an empty database."""
     return create_database()
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Two backend nodes behind nginx, shared by a module. Tests of faults start their own LocalCluster."""
+    """Provide two backend nodes behind nginx, shared by a module.
+
+    Tests of faults start their own LocalCluster.
+    """
     config = ClusterConfig(tmp_path_factory.mktemp("cluster"), node_count=2, database_node_count=1)
     with run_cluster_in_thread(config) as running_cluster:
         yield running_cluster
@@ -61,6 +64,6 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 async def replicated_store(tmp_path):
-    """A partitionable LocalCluster with three database nodes and no backend node."""
+    """Provide a partitionable LocalCluster with three database nodes and no backend node."""
     async with LocalCluster(ClusterConfig(tmp_path / "store", node_count=0, partitionable=True)) as store:
         yield store

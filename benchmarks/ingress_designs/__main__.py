@@ -34,7 +34,8 @@ from cuesta.protocol.report import ActiveSection, Containment, Receipt, Report, 
 
 TOKEN = "benchmark-webhook-token"
 DURATION_S = 8
-PHASES = [(1100, 0.0), (6000, 0.0), (11_000, 300e-6)]  # Webhooks per second, and a node's work for each.
+# Each phase is a rate of webhooks per second, and a node's work for each webhook.
+PHASES = [(1100, 0.0), (6000, 0.0), (11_000, 300e-6)]
 ESCAPE = encode_report(Report(ActiveSection(Receipt(1), Containment.ESCAPED)))
 DURABLE_SHARE = 0.03
 HAPROXY_CONFIG = """

@@ -28,7 +28,7 @@ from cuesta.simulator.run.probes import PROBE_INTERVAL_S
 from cuesta.simulator.scenario_loading import load_scenario
 from cuesta.simulator.world.messages import QueueResponse
 
-RANCH_COUNT = 24  # So that each of four nodes owns one, except once in 250 runs.
+RANCH_COUNT = 24  # With this many ranches, each of four nodes owns one, except once in 250 runs.
 COLLAR_COUNT = 1200
 REPORTED_GAP_S = 1.0
 FENCE = {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01], [0, 0]]]}

@@ -36,7 +36,7 @@ async def pause_ingress(cluster, generators, duration_s):
 
 
 async def restart_ingress(cluster, generators, duration_s):
-    """Its recovery time includes that of starting the program."""
+    """Restart the ingress. Its recovery time includes the time to start the program."""
     [ingress] = cluster.ingresses
     await ingress.kill()
     await asyncio.sleep(duration_s)

@@ -27,9 +27,9 @@ from cuesta.simulator.run import shared_clock
 
 @dataclass(frozen=True)
 class Case:
-    rates: list[int]  # Uplinks per second, in consecutive phases.
+    rates: list[int]  # These are the uplinks per second, in consecutive phases.
     phase_duration_s: int
-    schedule: tuple = ()  # As in `disturbances.run_schedule`.
+    schedule: tuple = ()  # The format is that of `disturbances.run_schedule`.
     collar_count: int = 60_000
     node_count: int = 3
     core_count: int = 3

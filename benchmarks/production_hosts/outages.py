@@ -18,7 +18,7 @@ from benchmarks.promise_probe import run_probes
 probes = asyncio.run(run_probes(float(sys.argv[1]), sys.argv[2:]))
 print(json.dumps([[probe.save_times, probe.read_count, probe.violations] for probe in probes]))
 """
-OUTAGE_DURATION_S = 35  # Above a failover.
+OUTAGE_DURATION_S = 35  # This exceeds the duration of a failover.
 PARTITION_DURATION_S = 50
 STEP_INTERVAL_S = 3
 
@@ -106,7 +106,7 @@ async def cut_all_power_and_resume_without_the_primary(operator):
         find_advice = "journalctl --boot --unit cuesta-etcd | grep 'cuesta deploy resume'"
         await wait_until(f"{host.name} logs the command", partial(host.run, find_advice, check=False))
     await survivors[0].run("cuesta deploy resume --yes")
-    await asyncio.sleep(15)  # Edits that the third machine lacks.
+    await asyncio.sleep(15)  # The third machine lacks the edits that are saved during this time.
     await lost.power_on()
 
 

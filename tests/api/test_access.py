@@ -27,7 +27,8 @@ SHARED_PATH_STATUSES = {
     "/v1/proof-key": 200,
     "/v1/invitation/accept": 401,
 }
-# By operation id. Every other operation needs a viewer if its method is GET, and otherwise a farmer.
+# The operations are listed by id. Every other operation needs a viewer if its method is GET, and otherwise a
+# farmer.
 OPERATIONS_BY_ROLE = {
     "viewer": {"invite_own_device", "revoke_own_device"},
     "owner": {
@@ -124,7 +125,7 @@ def build_requests(operation, template, ids, is_stream_read=False):
             f"?animal_id={quote(PRIVATE_NAME.upper())}",
         ]
     elif template.endswith("/stream") and not is_stream_read:
-        queries = ["?after=-1"]  # Refused after authorization. A stream lasts 30 s.
+        queries = ["?after=-1"]  # This query is refused after authorization. A stream lasts 30 s.
     elif template.endswith("/imports/paddocks"):
         queries, bodies = ["?filename=a.geojson&replace=true"], [make_geojson({"f": EAST_PADDOCK})]
     elif template.endswith("/imports/collars"):

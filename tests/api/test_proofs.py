@@ -19,7 +19,7 @@ PUBLIC_KEY = bytes.fromhex(derive_public_key(SIGNING_KEY))
 
 @pytest.fixture
 async def content(ranch):
-    """The proof of a scheduled move that two collars stored and one of them activated."""
+    """Return the proof of a scheduled move that two collars stored and one of them activated."""
     edit = await ranch.move_herd(activate_at="2090-01-01T06:00:00+13:00")
     await ranch.acknowledge_edit(edit, ranch.dev_euis[:2], ReceiptKind.STORED)
     ranch.set_time(edit.activate_at)

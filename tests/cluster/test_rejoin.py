@@ -17,7 +17,7 @@ from tests.support.cluster import RowWriter, connect_database, find_roles, resto
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
-OBSERVATION_TIME_S = 8  # Long enough for Patroni to promote a restarted leader.
+OBSERVATION_TIME_S = 8  # This is long enough for Patroni to promote a restarted leader.
 CATCH_UP_TIMEOUT_S = 40
 
 

@@ -27,7 +27,7 @@ def phone(browser):
 
 @pytest.fixture(params=["phone", "desktop"])
 def page(request):
-    """Runs the test at both sizes."""
+    """Run the test at both screen sizes."""
     return request.getfixturevalue(request.param)
 
 
@@ -45,6 +45,6 @@ def empty_ranch(browser, backend):
 
 @pytest.fixture
 def ranch(empty_ranch):
-    """A ranch with two unfenced herds of two collars, and three paddocks."""
+    """Provide a ranch with two unfenced herds of two collars, and three paddocks."""
     empty_ranch.add_examples()
     return empty_ranch

@@ -20,7 +20,8 @@ def send_move_offline(ranch, page):
     start_move(page, "cows", "River")
     click_button(page, "Review move")
     expect(page.get_by_role("button", name="Send to")).to_be_visible()
-    for module_name in ("release", "paddocks", "point-editor"):  # Preloaded, for use while offline.
+    # These modules are preloaded for use while offline.
+    for module_name in ("release", "paddocks", "point-editor"):
         page.wait_for_function(HAS_LOADED, arg=f"/{module_name}.js")
     page.context.set_offline(True)
     click_button(page, "Send to")

@@ -7,7 +7,7 @@ from tests.support.browser import check_screen, click_button, follow_link
 
 
 def test_printed_proof_has_a_true_scale_a_north_arrow_and_verification_steps(ranch, desktop):
-    ranch.move_herd("cows", "Home")  # 400 m wide.
+    ranch.move_herd("cows", "Home")  # This paddock is 400 m wide.
     ranch.deliver_fences()
     ranch.sign_in(desktop)
     follow_link(desktop, "cows", "History and proof")

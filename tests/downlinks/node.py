@@ -29,7 +29,7 @@ _METRICS = Metrics()
 
 class Node:
     def __init__(self, world):
-        self.loaded_records = {}  # As the store last returned them to this node.
+        self.loaded_records = {}  # These are the records as the store last returned them to this node.
         self.is_running = True
         self._world = world
         self._context = Context()
@@ -39,7 +39,8 @@ class Node:
         settings = SimpleNamespace(
             delivery=world.settings,
             fleet_key=bytes(32),
-            network_server_url="http://127.0.0.1:1",  # Never connected: the transports are replaced.
+            # Nothing connects to this URL, because the transports are replaced.
+            network_server_url="http://127.0.0.1:1",
             network_server_urls={},
             network_server_key="key",
             gateway_broker_url=None,

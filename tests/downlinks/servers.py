@@ -72,7 +72,7 @@ class _Server:
 class TtsServer(_Server):
     def __init__(self, world):
         super().__init__(world)
-        self._returns_ids = world.stream.random() < 0.7  # A webhook filter of release 0.2.0 omits them.
+        self._returns_ids = world.stream.random() < 0.7  # A webhook filter of release 0.2.0 omits the ids.
         self._open_uplinks = {}
 
     def open_windows(self, uplink):

@@ -17,7 +17,7 @@ class Store:
     def __init__(self, network):
         self.records = {}
         self.revision = 1
-        self.charges = defaultdict(dict)  # By gateway and sub-band, and then by process.
+        self.charges = defaultdict(dict)  # The keys are the gateway with the sub-band, and then the process.
         self.reserve_fractions = {}
         self._network = network
 

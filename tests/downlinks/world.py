@@ -58,7 +58,7 @@ class World:
     def __init__(self, seed):
         self.violations = []
         self.counts = Counter()
-        self.frames = []  # The backend's, where only the backend can account for them.
+        self.frames = []  # These are the backend's frames, where only the backend can account for them.
         self.stream = stream = Random(seed)
         self.network = Network(stream)
         server_name, is_enforced = stream.choice(
@@ -74,9 +74,10 @@ class World:
         self.store = Store(self.network)
         self._collars = {dev_eui: Collar(dev_eui, KEY) for dev_eui in (f"{index:016X}" for index in range(4))}
         self._spreading_factors = stream.choice([[7], [7, 9], [9, 12]])
-        self._last_frames = {}  # By queue item.
+        self._last_frames = {}  # The key is the queue item.
         self._charges = defaultdict(list)
-        self._other_payloads = defaultdict(list)  # Pushed by the other service, and not yet sent.
+        # The other service has pushed these payloads, and they are not yet sent.
+        self._other_payloads = defaultdict(list)
         self._nodes = []  # The first is the owner.
 
     def run(self):

@@ -22,7 +22,7 @@ def import_paddocks(content, filename):
 
 @pytest.fixture
 def unvisited_url():
-    """The URL of a local listener. The test fails if anything connects to it."""
+    """Provide the URL of a local listener. The test fails if anything connects to it."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         yield f"http://127.0.0.1:{listener.getsockname()[1]}/farm.kml"
         assert select.select([listener], [], [], 0)[0] == []

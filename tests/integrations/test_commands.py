@@ -19,7 +19,7 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.gateways.links import GatewayContact, write_gateway_contacts
 from tests.support.network_servers import API_KEY
 
-CUESTA_URL = "http://127.0.0.1:8000"  # Only stored by the stand-in servers.
+CUESTA_URL = "http://127.0.0.1:8000"  # The stand-in servers only store this URL.
 APPLICATION_IDS = {"tts": "collars", "chirpstack": "083d8ec3-b6a6-4de6-9051-256c80f1256e"}
 SETUP = ("setup", "--cuesta-url", CUESTA_URL, "--webhook-token", "secret")
 
@@ -49,7 +49,7 @@ def get_advice(findings):
 
 @pytest.fixture
 async def ranch(cluster, request):
-    """A new ranch's client, and the options that select it."""
+    """Provide a new ranch's client, and the options that select it."""
     ranch_id = request.node.name[:60].replace("[", "-").replace("]", "")
     async with CuestaClient([cluster.url], cluster.secrets.admin_token) as client:
         ranch_client = client.select_ranch(ranch_id)

@@ -14,7 +14,7 @@ import typer
 from tests.model.batches import run_batch
 from tests.model.runner import parse_steps, start_backend
 
-SEEDS_PER_CLUSTER = 25  # Keeps backups small.
+SEEDS_PER_CLUSTER = 25  # This keeps backups small.
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 

@@ -4,10 +4,12 @@ from cuesta.protocol.report import Containment
 from cuesta.simulator.operations.shapes import PADDOCK_NAMES, ROAD_NAMES, get_center
 from tests.support.fences import CENTER
 
-DEPARTURE_DELAY_S = 600  # From a change of fence until an animal that follows its fence walks into it.
+# This is the delay from a change of fence until an animal that follows its fence walks into it.
+DEPARTURE_DELAY_S = 600
 
 _STEP_UNITS = 10
-_GRAZING_OFFSET_UNITS = -40  # West of a paddock's centre, so that a grazing animal is on no road.
+# The offset is west of a paddock's centre, so that a grazing animal is on no road.
+_GRAZING_OFFSET_UNITS = -40
 ROAD_POINTS = {name: get_center(CENTER, name) for name in ROAD_NAMES}
 GRAZING_POINTS = {
     name: (get_center(CENTER, name)[0] + _GRAZING_OFFSET_UNITS, CENTER[1]) for name in PADDOCK_NAMES

@@ -13,7 +13,7 @@ from tests.model.animals import DESTINATIONS, ROAD_POINTS
 from tests.model.stored_moves import are_adjoining
 from tests.support.fences import CENTER
 
-_ESCAPE_DISTANCE_UNITS = 500  # South of the row's axis, which is outside every fence.
+_ESCAPE_DISTANCE_UNITS = 500  # This distance south of the row's axis is outside every fence.
 
 
 async def walk_animals(world, step):

@@ -47,7 +47,7 @@ def _check_returned_plan(ranch, model, step, reply):
 class Farmers:
     def __init__(self, world):
         self.world = world
-        self._change_times_s = {}  # By label.
+        self._change_times_s = {}  # The key is the change's label.
 
     async def operate(self, step):
         request = self.build_request(step)

@@ -29,7 +29,7 @@ class StepGenerator:
         # In some sequences faults are frequent, and concern few collars, so that they combine.
         fault_factor = stream.choice((1, 1, 1, 5))
         faulty_names = COLLAR_NAMES if fault_factor == 1 else stream.sample(COLLAR_NAMES[:5], 2)
-        # In some, collars keep up with the farmers, so that operations meet transfers and handovers.
+        # In some runs, collars keep up with the farmers, so that operations meet transfers and handovers.
         radio_factor = stream.choice((1, 4))
         choose, draw_name = stream.choice, lambda: stream.choice(faulty_names)
         optional_weights = {

@@ -61,7 +61,7 @@ class InstallFirmware(_Step):
 
 
 class WalkAnimals(_Step):
-    """They stay at `destination`, a paddock or a road. Without one, they follow their fences again."""
+    """The animals stay at `destination`, a paddock or a road. Without one, they follow their fences."""
 
     dev_euis: tuple[str, ...]
     destination: str | None

@@ -9,7 +9,7 @@ class Timers:
 
     def __init__(self):
         self._tasks = set()
-        self._sleepers = {}  # By task: its expiry time, and the event that wakes it.
+        self._sleepers = {}  # This maps each task to its expiry time and to the event that wakes it.
 
     def start_task(self, coroutine):
         self._tasks.add(task := asyncio.create_task(coroutine))

@@ -87,7 +87,8 @@ def port(request):
 
 
 async def test_concurrent_calls_beyond_every_limit_get_their_own_responses(port):
-    messages = [b"%04d" % index * 100 for index in range(500)]  # 200 KB, three times the initial windows.
+    # These total 200 KB, three times the initial windows.
+    messages = [b"%04d" % index * 100 for index in range(500)]
     with open_client(port) as client:
         assert await asyncio.gather(*(client.call(METHOD_PATH, each) for each in messages)) == messages
 

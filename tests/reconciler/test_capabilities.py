@@ -23,7 +23,7 @@ def ranch():
 
 @pytest.fixture
 def collar(ranch):
-    """A collar that has confirmed each of PADDOCKS."""
+    """Provide a collar that has confirmed each of PADDOCKS."""
     collar = ranch.add_collar(capabilities=REFERENCE_CAPABILITIES)
     for version, fence in enumerate(PADDOCKS, 1):
         ranch.update_record(collar, assignments=(Assignment(version, fence),))
@@ -112,7 +112,7 @@ def test_delayed_report_from_before_the_first_fence_is_no_storage_loss(ranch):
     ranch.update_record(collar, assignments=plan)
     while len(collar.flash.stored_moves) < len(plan):
         ranch.exchange_frames(collar)
-    delayed_uplink = ranch.build_uplink(collar)  # The only report of the second move.
+    delayed_uplink = ranch.build_uplink(collar)  # This is the only report of the second move.
     ranch.now = first.activate_at + 1
     ranch.update_record(
         collar, confirmed_version=first.version, confirmed_at=ranch.now, assignments=(second,)

@@ -82,7 +82,8 @@ def test_edits_in_quick_succession_predict_further_ones():
 def test_a_herd_that_exhausts_the_hourly_allowance_waits_for_the_next_hours():
     ranch = Ranch(max_downlinks_per_minute=0, rx2_spreading_factor=12, rx_window=2)
     collars = [collar for _ in range(3) for collar in create_herd(ranch)]
-    assert 7200 * 0.9 < assign_herd(ranch, collars, NEW).p90_s < 9000  # 360 fragments, and 150 an hour.
+    # There are 360 fragments, and the allowance is 150 an hour.
+    assert 7200 * 0.9 < assign_herd(ranch, collars, NEW).p90_s < 9000
 
 
 def test_an_estimate_counts_the_fragments_of_large_downlinks():
@@ -95,4 +96,4 @@ def test_an_estimate_counts_the_fragments_of_large_downlinks():
 def test_the_hourly_allowance_adds_no_time_where_the_limit_per_minute_is_tighter():
     ranch = Ranch(rx2_spreading_factor=12)
     collars = [collar for _ in range(5) for collar in create_herd(ranch)]
-    assert assign_herd(ranch, collars, NEW).p90_s == pytest.approx(6000, rel=0.1)  # 600 fragments.
+    assert assign_herd(ranch, collars, NEW).p90_s == pytest.approx(6000, rel=0.1)  # There are 600 fragments.

@@ -29,7 +29,8 @@ class Rollout:
         self.collar = self.ranch.add_collar(capabilities=capabilities)
         self.random = random
         self.timeline, self.assigned, self.sent = [], {}, []
-        self.missed_handovers = set()  # Versions whose previous fence the collar lacked at some uplink.
+        # These are the versions whose previous fence the collar lacked at some uplink.
+        self.missed_handovers = set()
         self.confirmed_version = self.highest_version = 0
 
     def edit_plan(self):

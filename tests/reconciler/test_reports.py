@@ -69,9 +69,9 @@ def test_shuffled_replay_changes_nothing(ranch):
 def test_lost_storage_is_reported_until_it_is_resolved(ranch):
     collar = ranch.add_collar(FIRST)
     ranch.run_transfer(collar)
-    ranch.update_record(collar)  # A record that was read before the receipt.
+    ranch.update_record(collar)  # This record was read before the receipt.
     collar.erase_storage()
-    assert len(ranch.exchange_frames(collar)) == 5  # The probe.
+    assert len(ranch.exchange_frames(collar)) == 5  # This downlink is the probe.
     commands = ranch.handle_event(ranch.build_uplink(collar))
     assert (commands.storage_loss, commands.queue_update) == (StorageLoss(collar.dev_eui, 1, ranch.now), None)
     ranch.reconciler.resolve_storage_loss(commands.storage_loss)

@@ -89,7 +89,7 @@ def run_neighbours(first_assignment, second_assignment):
 def test_older_edit_precedes_a_neighbours_newer_one():
     new_count, old_count = run_neighbours(NEW, OLD)
     assert old_count > 1.4 * new_count
-    assert old_count + new_count >= 80  # Of 90 slots.
+    assert old_count + new_count >= 80  # There are 90 slots.
 
 
 def test_urgent_edit_precedes_a_neighbours_older_one():

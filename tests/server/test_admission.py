@@ -70,7 +70,7 @@ async def test_other_tasks_go_ahead_of_queued_webhooks():
 
     admission = Admission(handle_slowly, OutcomeCounts(), 0.0)
     webhooks = add_webhooks(admission, 200)
-    for _ in range(5):  # The database round trips of an edit.
+    for _ in range(5):  # These stand for the database round trips of an edit.
         await asyncio.sleep(0)
     assert 0 < len(handled) <= 5 * overload.MAX_BATCH_SIZE
     while admission.queue.length:  # noqa: ASYNC110 - The queue has no event.

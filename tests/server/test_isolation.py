@@ -39,7 +39,7 @@ def node(harness):
 
 @pytest_asyncio.fixture(loop_scope="module")
 async def start_request():
-    """A function that sends the head of a POST, and returns the connection's reader and writer."""
+    """Provide a function that sends the head of a POST, and returns the connection's reader and writer."""
     with contextlib.ExitStack() as stack:
 
         async def send_head(base_url, path, body_bytes, token):
@@ -215,7 +215,7 @@ async def test_a_webhook_in_progress_at_shutdown_announces_the_close(harness, no
 async def test_killing_the_node_kills_its_workers(node):
     workers = await list_workers(node)
     for worker in workers:
-        worker.suspend()  # So that none can exit by itself.
+        worker.suspend()  # A suspended worker cannot exit by itself.
     reaper = psutil.Process(node.reaper_pid)
     reaper.suspend()  # It would kill them too.
     try:

@@ -62,7 +62,7 @@ async def test_overload_sheds_reports_keeps_receipts_opens_no_connection_and_mov
     assert await acknowledgement == 204
     assert (await collar.get_status()).confirmed_version == version
     await wait_until("every report is answered", is_answered)
-    assert statuses.keys() <= {204, 503}  # None succeeds if the pause has exceeded the silence timeout.
+    assert statuses.keys() <= {204, 503}  # No webhook succeeds if the pause has exceeded the silence timeout.
     await collar.confirm_new_edit(url)
     assert await get_topology(harness) == expected_topology
 

@@ -11,7 +11,7 @@ from cuesta.cli.main import build_app
 
 @pytest.fixture
 def environment():
-    """Valid settings, except that the port is in use."""
+    """Provide settings that are valid, except that the port is in use."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
         yield {

@@ -20,7 +20,7 @@ async def harness(tmp_path_factory):
 
 @pytest_asyncio.fixture(loop_scope="module")
 async def collar(harness):
-    """A collar whose farmer uses the node that is neither the ranch's owner nor its standby."""
+    """Provide a collar whose farmer uses the node that is neither the ranch's owner nor its standby."""
     await harness.wait_until_healthy()
     new_collar = await harness.create_collar()
     async with CuestaClient(new_collar.list_nodes()[2].url, harness.cluster.secrets.admin_token) as client:
@@ -58,7 +58,7 @@ async def test_the_standby_delivers_when_the_owner_and_the_database_fail_togethe
     owner, standby, other = collar.list_nodes()
     collar.path = "/v1/webhooks/tts"  # The receiving node also has to find the ranch without the database.
     version = await collar.save_edit()
-    await asyncio.sleep(2)  # Two poll intervals.
+    await asyncio.sleep(2)  # This spans two poll intervals.
     async with harness.inject_fault("kill", owner), harness.inject_fault("kill"):
         await collar.receive_version(version, other.url)
         assert await collar.send_uplink(other.url) == 503

@@ -58,7 +58,7 @@ async def assert_ignored(harness, collar, messages, expected):
     for message in messages:
         response = await harness.post(harness.cluster.url + collar.path, json.dumps(message).encode())
         assert response.status == 204
-    await asyncio.sleep(1)  # Two contact write intervals.
+    await asyncio.sleep(1)  # This spans two contact write intervals.
     assert await collar.get_status() == expected
     assert len(harness.queue_requests) == request_count
 

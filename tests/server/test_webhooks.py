@@ -139,7 +139,7 @@ async def test_a_shuffled_replay_across_nodes_changes_and_enqueues_nothing(harne
     replay = [(node.url + collar.path, body) for node in harness.cluster.nodes for body in collar.sent_bodies]
     random.Random(1).shuffle(replay)
     assert {(await harness.post(url, body)).status for url, body in replay} == {204}
-    await asyncio.sleep(1.5)  # Three contact write intervals.
+    await asyncio.sleep(1.5)  # This spans three contact write intervals.
     assert await collar.get_status() == expected
     assert len(harness.queue_requests) == request_count
 
@@ -254,7 +254,8 @@ async def test_split_pipelined_and_chunked_requests_share_a_connection_and_keep_
         ([webhook, malformed], [204, 400]),
         ([webhook + malformed], [204, 400]),
         ([webhook[:20], webhook[20:-10], webhook[-10:]], [204]),
-        ([head + b"Content-Length: %d\r\n\r\n" % len(webhook), webhook], [400]),  # A body, not a request.
+        # The second part is a body, not a request.
+        ([head + b"Content-Length: %d\r\n\r\n" % len(webhook), webhook], [400]),
         ([head + b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)], [204]),
         ([b"HEAD /readyz HTTP/1.1\r\n\r\nGET /v1/ranches HTTP/1.1\r\n\r\n"], [200, 404]),
         ([webhook, b"GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n"], [204, 200]),

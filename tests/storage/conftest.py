@@ -21,7 +21,7 @@ async def database_url(module_database_url):
 
 @pytest.fixture
 async def open_database():
-    """A function that opens a Database, which is closed after the test."""
+    """Provide a function that opens a Database, which is closed after the test."""
     databases = []
 
     def open_url(url):
@@ -47,5 +47,5 @@ async def ranch(database):
 
 @pytest.fixture
 def nodes(open_database, database_url, ranch):
-    """The ranch as four nodes reach it, so that only the database serializes their writes."""
+    """Provide the ranch as four nodes reach it, so that only the database serializes their writes."""
     return [RanchDriver(open_database(database_url), ranch.id) for _ in range(4)]

@@ -80,7 +80,7 @@ async def test_restore_into_a_new_database_reproduces_the_data(
 
     expected = (await ranch.get_collar(COW_1)).model_copy(
         update={"has_due_fence": False}
-    )  # Until it reports.
+    )  # This holds until the collar reports.
     assert await restored.get_collar(COW_1) == expected
     assert await restored.read(list_edits, limit=9) == await ranch.read(list_edits, limit=9)
     assert stat.S_IMODE(backup_path.stat().st_mode) == 0o600

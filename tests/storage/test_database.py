@@ -74,7 +74,7 @@ async def test_node_that_is_paused_between_parse_and_bind_loses_its_locks(databa
         async with database.write(timeout_s=2) as connection:
             await connection.execute(lock_statement)
             await connection.prepare("SELECT 1")
-            with ThreadPoolExecutor() as executor:  # Blocks the event loop until the lock is released.
+            with ThreadPoolExecutor() as executor:  # This blocks the event loop until the lock is released.
                 executor.submit(execute_statement, database_url, lock_statement).result()
             released_locks.append(7)
             await asyncio.sleep(1)

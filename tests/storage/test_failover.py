@@ -28,7 +28,7 @@ CANCEL_COMMIT = """
 
 @pytest.fixture
 async def open_ranch(open_database, replicated_store):
-    """A function that returns a driver with its own, already established connections."""
+    """Provide a function that returns a driver with its own, already established connections."""
     database = open_database(replicated_store.database.url)
     await migrate(database)
     await RanchDriver(database, "north").create(cows=COWS)
@@ -76,7 +76,7 @@ async def test_unreplicated_commit_is_never_exposed(replicated_store, open_ranch
         editor.save("cows", FENCE_B, expected_version=0),
         reader.get_collar(COW_1),
         loader.load_changes(),
-        claimant.record(),  # A transaction that changes no row.
+        claimant.record(),  # This transaction changes no row.
         return_exceptions=True,
     )
     assert list(map(type, results)) == [

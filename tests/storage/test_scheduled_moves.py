@@ -23,7 +23,7 @@ MORNING, NOON, EVENING = (START + hours * HOUR for hours in (6, 12, 18))
 
 @pytest.fixture
 async def move(ranch):
-    """Version 2, stored by COW_1. The herd has confirmed FENCE_A as version 1."""
+    """Provide version 2, stored by COW_1. The herd has confirmed FENCE_A as version 1."""
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(*COWS)
     move = await ranch.save("cows", FENCE_B, activate_at=NOON)

@@ -79,7 +79,7 @@ class ConstantLiveView:
 
 class OffsetClock:
     def __init__(self):
-        self.offsets_s = {}  # By ranch id.
+        self.offsets_s = {}  # The key is the ranch id.
 
     def get_time(self, ranch_id):
         return time.time() + self.offsets_s.get(ranch_id, 0)

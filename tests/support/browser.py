@@ -11,7 +11,7 @@ CHROMIUM_PATH = shutil.which("chromium")
 DESKTOP = {"viewport": {"width": 1280, "height": 800}}
 PHONE = {"viewport": {"width": 390, "height": 780}, "is_mobile": True, "has_touch": True}
 TIMEOUT_MS = 45_000
-# Fractions of the map's width and height, clear of its controls.
+# These are fractions of the map's width and height, clear of its controls.
 CORNERS = [(0.25, 0.2), (0.75, 0.15), (0.85, 0.5), (0.6, 0.72), (0.22, 0.7)]
 
 
@@ -41,7 +41,7 @@ def open_page(browser, device, locale="en-GB"):
 def check_screen(page, name):
     """Fail if the page overflows sideways, or shows an API field name or a missing value.
 
-    Saves a screenshot in $SCREENSHOT_DIRECTORY, if that is set.
+    Save a screenshot in $SCREENSHOT_DIRECTORY, if that is set.
     """
     if directory := os.environ.get("SCREENSHOT_DIRECTORY"):
         page.screenshot(path=f"{directory}/{page.viewport_size['width']}-{name}.png", animations="disabled")

@@ -18,10 +18,10 @@ API_KEY = "test-key"
 class FakeTts:
     def __init__(self):
         self.url = None
-        self.requests = []  # Path and JSON body.
+        self.requests = []  # Each element is a path and a JSON body.
         self.queue_status = 200
         self.queue = []
-        self.statuses_by_path = {}  # A status for every request whose path contains the key.
+        self.statuses_by_path = {}  # Every request whose path contains a key gets that key's status.
         self.rate_limited_count = 0  # This many of the next requests get 429.
         self.delay_s = 0
         self.devices = []

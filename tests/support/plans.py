@@ -16,7 +16,7 @@ from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.shapes import make_polygon, make_rectangle
 
 DAY_S = 86_400
-# In a row from west to east, 100 m apart.
+# The paddocks lie in a row from west to east, 100 m apart.
 PADDOCKS = {
     name: make_polygon(make_rectangle(300 * index, 0, 300 * index + 200, 200))
     for index, name in enumerate(["A", "B", "C", "D", "Pen"])

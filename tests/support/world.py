@@ -22,7 +22,7 @@ PARSERS = {"tts": tts_webhook.parse_webhook, "chirpstack": chirpstack_webhook.pa
 
 
 def load_small_scenario(*overrides):
-    """One herd of 10 collars next to one gateway, edited at once, without loss or replayed webhooks."""
+    """Load one herd of 10 collars next to one gateway, edited at once, without loss or replayed webhooks."""
     defaults = [
         "fleet.ranch_count=1",
         "fleet.collar_count=10",

@@ -12,7 +12,7 @@ NEAR_DB, FAR_DB = 100.0, 200.0
 
 
 def compute_herd_bound(losses_db, *overrides, collar_count=2000, **options):
-    """One herd of protocol 1 collars, which all have the same links and need two fragments."""
+    """Compute the bound for one herd of protocol 1 collars that have equal links and need two fragments."""
     assignments = [
         AssignmentResult(str(index), True, 0, 0, 0, 2, 0, 7, True) for index in range(collar_count)
     ]

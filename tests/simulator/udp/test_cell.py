@@ -94,7 +94,7 @@ async def network():
 async def test_uplink_is_forwarded_with_the_timestamp_of_its_end(network):
     uplink = await network.receive_uplink()
     assert uplink["tmst"] == round(network.cell.time_s * 10**6)
-    assert len(base64.b64decode(uplink["data"])) == uplink["size"] == 23  # A join request.
+    assert len(base64.b64decode(uplink["data"])) == uplink["size"] == 23  # The uplink is a join request.
 
 
 async def test_gateway_transmits_only_what_a_packet_forwarder_accepts(network):

@@ -32,7 +32,7 @@ def list_corruptions(frame):
 
 @pytest.fixture
 def mac():
-    """A device whose second join request awaits TTS_JOIN_ACCEPT."""
+    """Provide a device whose second join request awaits TTS_JOIN_ACCEPT."""
     joining_mac = LoRaWanMac(TTS_IDENTITY, EU868.rx2_frequency_hz)
     build_frame(joining_mac)
     assert build_frame(joining_mac) == "00615f40b77addca02000000000100c0020200a2bdcc7c"
