@@ -49,7 +49,8 @@ def check_invalid_group_setups(script: Script) -> None:
     membership = _draw_membership(script)
     _send_setup(script, membership)
     other = _draw_membership(script)
-    group, schedule = other.group, other.group.schedule
+    group = other.group
+    schedule = other.group.schedule
     invalid_groups = [
         structs.replace(group, label=0),
         structs.replace(group, spreading_factor=13),
@@ -221,7 +222,8 @@ def check_group_checksums(script: Script) -> None:
     """A group checksum covers the group's key and address, and the members that its fragment names."""
     membership = _draw_membership(script)
     _send_setup(script, membership)
-    group, all_members = membership.group, (1 << membership.group.member_count) - 1
+    group = membership.group
+    all_members = (1 << membership.group.member_count) - 1
     for key, identity in [
         (script.key, script.dev_eui),
         (script.key, build_checksum_identity(group, all_members)),

@@ -83,7 +83,8 @@ def check_unusual_deltas(script: Script) -> None:
     script.send_fence(base)
     for fence in (regrouped, NO_FENCE, base):
         script.check_fixes([add_points(CENTER, (50, 0))])
-        move, encoded = script.create_move(fence), encode_fence(fence, None, base=base)
+        move = script.create_move(fence)
+        encoded = encode_fence(fence, None, base=base)
         script.send_plan(
             split_body(move.version, encoded, partial(compute_checksum, assignment=move), is_raw=True)
         )

@@ -42,14 +42,16 @@ def check_random_traffic(script: Script) -> None:
 
 def _draw_transfer(script: Script, fences: list[Fence]) -> TransferPlan:
     random = script.random
-    is_raw, held_fences = random.random() < 0.1, tuple(random.sample(fences[:8], random.randint(0, 8)))
+    is_raw = random.random() < 0.1
+    held_fences = tuple(random.sample(fences[:8], random.randint(0, 8)))
     delay_s = random.choice([None, random.randint(-300, 3000)])
     if not script.is_protocol_2 or random.random() < 0.2:
         move = script.create_move(random.choice(fences), delay_s)
         return plan_transfer(move, is_raw=is_raw, held_fences=held_fences)
     if random.random() < 0.1:
         return plan_due_notice(max(1, script.version - random.randint(0, 2)))
-    moves, previous = [], script.library[0] if script.library else None
+    moves = []
+    previous = script.library[0] if script.library else None
     for _ in range(random.randint(1, 4)):
         has_handover = random.random() < (0.7 if script.capabilities.handover else 0.05)
         fence = random.choice(fences)
@@ -58,5 +60,6 @@ def _draw_transfer(script: Script, fences: list[Fence]) -> TransferPlan:
             moves.append(script.create_set_move(fence, predecessors, random.random() < 0.5, delay_s))
         else:
             moves.append(script.create_move(fence, delay_s, previous if has_handover else None))
-        delay_s, previous = (delay_s or 0) + random.choice([300, 700]), moves[-1].fence
+        delay_s = (delay_s or 0) + random.choice([300, 700])
+        previous = moves[-1].fence
     return plan_move_list(MoveList(tuple(moves)), is_raw=is_raw, held_fences=held_fences)

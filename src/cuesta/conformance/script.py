@@ -21,7 +21,8 @@ class Script:
         self.capabilities = capabilities or NO_CAPABILITIES
         self.random = random
         self.exchanges: list[tuple[str, str]] = []
-        self.dev_eui, self.key = random.randbytes(8).hex(), random.randbytes(16)
+        self.dev_eui = random.randbytes(8).hex()
+        self.key = random.randbytes(16)
         self.now = _START_TIME
         self.has_valid_time = True
         self.version = 0

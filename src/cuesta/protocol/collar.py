@@ -265,7 +265,8 @@ class Collar:
 
     def _accept_body(self, transfer: Transfer, body: bytes) -> None:
         """Store or activate the moves in `body`, or raise `DecodeError` and change nothing."""
-        flash, encoded = self.flash, body[:-TAG_BYTES]
+        flash = self.flash
+        encoded = body[:-TAG_BYTES]
         key, identity = self._checksum_signer
         kept_moves = []
         if self.is_protocol_2 and is_move_list(body):
@@ -283,7 +284,8 @@ class Collar:
             raise DecodeError("handover is not supported")
         if not self.capabilities.corrections and any(move.predecessor_set for move in move_list.moves):
             raise DecodeError("a predecessor set is not supported")
-        moves, due_version = (*kept_moves, *move_list.moves), transfer.version * move_list.is_first_due
+        moves = (*kept_moves, *move_list.moves)
+        due_version = transfer.version * move_list.is_first_due
         future_count = sum(move.version > due_version and not self._is_due(move) for move in moves)
         if future_count > self.capabilities.plan_size:
             raise DecodeError(f"{future_count} stored moves exceed plan_size {self.capabilities.plan_size}")

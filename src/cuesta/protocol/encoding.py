@@ -196,7 +196,8 @@ def _read_delta_corners(reader: BitReader, corner_count: int, library: Iterable[
     corners: list[Point] = []
     while len(corners) < corner_count:
         if reader.read(1):
-            start, length = reader.read(_CORNER_INDEX_BITS), reader.read(_CORNER_INDEX_BITS) + 1
+            start = reader.read(_CORNER_INDEX_BITS)
+            length = reader.read(_CORNER_INDEX_BITS) + 1
             if start + length > len(base_corners) or len(corners) + length > corner_count:
                 raise DecodeError(f"run of {length} corners from index {start} is out of range")
             corners += base_corners[start : start + length]

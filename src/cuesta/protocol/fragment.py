@@ -207,7 +207,8 @@ def decode_fragment(payload: bytes, has_timed_hints: bool = False) -> Fragment:
     reader = BitReader(payload)
     transfer, fragment_index, hint = read_fragment_fields(reader, reader.read_version())
     if has_timed_hints and hint == _TIMED_HINT_MARKER:
-        next_uplink_s, lowers_power = reader.read(_NEXT_UPLINK_BITS) or None, bool(reader.read(1))
+        next_uplink_s = reader.read(_NEXT_UPLINK_BITS) or None
+        lowers_power = bool(reader.read(1))
         hint = _read_hint(reader)._replace(next_uplink_s=next_uplink_s, lowers_power=lowers_power)
     return Fragment(transfer, fragment_index, hint, reader.read_remaining_bytes())
 

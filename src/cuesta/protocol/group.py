@@ -91,7 +91,9 @@ def decode_setup(collar_key: bytes, dev_eui: str, data: bytes) -> Membership | N
 
 def encode_parameters(membership: Membership) -> bytes:
     """Encode everything in `membership` except the group's key."""
-    group, schedule, writer = membership.group, membership.group.schedule, BitWriter()
+    group = membership.group
+    schedule = membership.group.schedule
+    writer = BitWriter()
     writer.write(schedule.seed, SEED_BITS)
     writer.write(schedule.phase_ms // TIME_UNIT_MS, 12)
     writer.write(schedule.slot_spreading_factor - _MIN_SPREADING_FACTOR, 3)

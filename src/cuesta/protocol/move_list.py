@@ -40,7 +40,8 @@ def encode_move_list(
     move_list: MoveList, is_raw: bool, library: Sequence[Fence], preceding_fingerprint: int | None
 ) -> bytes:
     """`library` and `preceding_fingerprint`, of the fence before the first move, are assumptions."""
-    entries, first = BitWriter(), move_list.moves[0]
+    entries = BitWriter()
+    first = move_list.moves[0]
     depends_on_collar = (
         preceding_fingerprint is not None and first.previous_fingerprint == preceding_fingerprint
     )

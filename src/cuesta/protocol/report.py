@@ -178,10 +178,14 @@ def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) 
 
 
 def _read_protocol_2(reader: BitReader) -> Report:
-    has_valid_time, handover = bool(reader.read(1)), reader.read(2)
-    group_label, has_heard_group = 0, False
+    has_valid_time = bool(reader.read(1))
+    handover = reader.read(2)
+    group_label = 0
+    has_heard_group = False
     if handover == _GROUP_MARKER:
-        group_label, has_heard_group, handover = reader.read(LABEL_BITS), bool(reader.read(1)), reader.read(2)
+        group_label = reader.read(LABEL_BITS)
+        has_heard_group = bool(reader.read(1))
+        handover = reader.read(2)
         if not group_label:
             raise DecodeError("group label 0 is reserved")
     kind = reader.read(2)
@@ -190,7 +194,8 @@ def _read_protocol_2(reader: BitReader) -> Report:
     active = progress = stored = telemetry = None
     earlier_stored: tuple[Receipt, ...] = ()
     if kind != _ANNOUNCEMENT:
-        containment, is_tagged = _CONTAINMENTS[reader.read(2)], kind != _SHORT
+        containment = _CONTAINMENTS[reader.read(2)]
+        is_tagged = kind != _SHORT
         active = ActiveSection(_read_small_receipt(reader, is_tagged), containment)
         progress = _read_progress(reader)
         stored = _read_small_receipt(reader, is_tagged) if reader.read(1) else NO_RECEIPT

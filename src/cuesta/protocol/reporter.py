@@ -72,7 +72,8 @@ class Reporter:
         ):
             return self._build_partial_payload(state, max_payload_bytes)
         else:
-            is_full, payload = True, encode_report(Report(status=status))
+            is_full = True
+            payload = encode_report(Report(status=status))
         self._reported_status = status
         if is_full:
             self._remaining_boot_reports = max(0, self._remaining_boot_reports - 1)
