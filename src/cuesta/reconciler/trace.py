@@ -58,9 +58,11 @@ class UplinkLog:
         self._gateway_indices: dict[str, int] = {}
 
     def record_uplink(self, collar: CollarState) -> None:
-        link, signal = collar.link, (0, 0.0, 0.0)
+        link = collar.link
+        signal = (0, 0.0, 0.0)
         if collar.receptions:
-            best, indices = collar.receptions[0], self._gateway_indices
+            best = collar.receptions[0]
+            indices = self._gateway_indices
             signal = indices.setdefault(best.gateway_id, len(indices)), best.rssi_dbm, best.snr_db
         record = _UPLINK_RECORD.pack(
             collar.uplink_at,
@@ -73,10 +75,8 @@ class UplinkLog:
         link.uplink_records = (record + link.uplink_records)[: HISTORY_LENGTH * _UPLINK_RECORD.size]
 
     def list_uplinks(self, collar: CollarState) -> list[TracedUplink]:
-        gateway_ids, records = (
-            list(self._gateway_indices),
-            _UPLINK_RECORD.iter_unpack(collar.link.uplink_records),
-        )
+        gateway_ids = list(self._gateway_indices)
+        records = _UPLINK_RECORD.iter_unpack(collar.link.uplink_records)
         return [
             TracedUplink(
                 time,
@@ -110,7 +110,8 @@ def build_trace(
     ]
     if delivery is None:
         return DeliveryTrace(None, None, None, 0, [], uplinks, downlinks)
-    reason, transfer = delivery.waiting_reason, delivery.plan.transfer
+    reason = delivery.waiting_reason
+    transfer = delivery.plan.transfer
     if reason is WaitingReason.DOWNLINK_QUEUED and downlinks:
         reason = _REASONS_BY_STATE.get(downlinks[0].state, reason)
     missing_indices = delivery.list_missing_fragments(transfer)

@@ -51,7 +51,8 @@ class DownlinkLimitEstimator:
     def restore_limit(self, limit: int) -> None:
         """Start from another node's estimate, unless this one has its own."""
         if self.limit == inf:
-            self.limit, self._no_limit_penalty = limit, 2 * _ACCEPTED_PENALTY
+            self.limit = limit
+            self._no_limit_penalty = 2 * _ACCEPTED_PENALTY
             self._penalties = [self._no_limit_penalty * (item > limit) for item in _LIMITS]
 
     def test_limit(self, time: float, is_sent: bool, penalties: list[float]) -> None:
@@ -69,7 +70,8 @@ class DownlinkLimitEstimator:
             self._confirmation_count = min(self._confirmation_count + 1, 2)
             self._full_count = self._excess_sent_count = 0
         elif self._excess_sent_count >= _REFUTING_SENT_COUNT:
-            self.limit, self._no_limit_penalty = inf, 0.0
+            self.limit = inf
+            self._no_limit_penalty = 0.0
             penalty = _REFUTING_SENT_COUNT * _SENT_BEYOND_LIMIT_PENALTY
             self._penalties = [penalty * (item <= limit) for item in _LIMITS]
             self._full_count = self._excess_sent_count = self._confirmation_count = 0
@@ -95,7 +97,8 @@ class DownlinkLimitEstimator:
 
 def update_limits(estimators: Sequence[DownlinkLimitEstimator], time: float, is_sent: bool) -> None:
     """Record an attempt at `time` for which the server tried the gateways of `estimators`, in order."""
-    penalties, no_limit_penalty = [], 0.0 if is_sent else 1.0
+    penalties = []
+    no_limit_penalty = 0.0 if is_sent else 1.0
     # Any one of the gateways may have a higher limit.
     no_capacity_penalty = is_sent * _SENT_BEYOND_LIMIT_PENALTY / len(estimators)
     for limit, *hypothesis in zip(_LIMITS, *[estimator.sent_times for estimator in estimators], strict=True):

@@ -56,7 +56,8 @@ class DutyCycleGuard:
         are_items_late: bool,
     ) -> float:
         """Make `reservation` cover every way to send the item. Return its lifetime, or 0 if none fits."""
-        can_expire, now = self._settings.profile.can_expire_items, collar.uplink_at
+        can_expire = self._settings.profile.can_expire_items
+        now = collar.uplink_at
         if are_items_late or not can_expire:
             slowest_windows = list_slowest_windows(self._settings)
             if self._cover_windows(reservation, collar, slowest_windows, payload_bytes, MAX_ITEM_LIFETIME_S):
@@ -80,7 +81,8 @@ class DutyCycleGuard:
         payload_bytes: int,
         lifetime_s: float,
     ) -> bool:
-        history, now = self._histories[collar.record.dev_eui], collar.uplink_at
+        history = self._histories[collar.record.dev_eui]
+        now = collar.uplink_at
         covers_later_uplinks = lifetime_s > ITEM_LIFETIME_S
         gateway_ids = {gateway.gateway_id for gateway in reservation.candidates}
         if covers_later_uplinks or self._has_separate_copies:
@@ -94,6 +96,7 @@ class DutyCycleGuard:
                 if airtime_s > self._gateways.get_free_airtime_s(gateway, window.sub_band, now):
                     return False
                 airtimes_s[gateway.get_account(window.sub_band)] = airtime_s
-        reservation.airtimes_s, reservation.covers_later_uplinks = airtimes_s, covers_later_uplinks
+        reservation.airtimes_s = airtimes_s
+        reservation.covers_later_uplinks = covers_later_uplinks
         reservation.charged_until = now + lifetime_s + FRAME_CHARGE_DURATION_S
         return True

@@ -142,7 +142,8 @@ class GatewayLink(Struct):
 
     def build_load(self, now: float) -> GatewayLoad:
         gateway = self.gateway
-        limit, rate = gateway.downlink_limit, gateway.schedule.compute_frames_per_minute(now)
+        limit = gateway.downlink_limit
+        rate = gateway.schedule.compute_frames_per_minute(now)
         utilizations = [item.get_used_s(now) / item.allowance_s for item in gateway.accounts.values()]
         is_rate_unknown = limit == inf and not gateway.duty_cycle_interval_s.sample_count
         return GatewayLoad(

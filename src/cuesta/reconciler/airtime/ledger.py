@@ -92,7 +92,8 @@ class AirtimeAccount:
         self.own.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
 
     def record_measurement(self, measured: MeasuredAirtime) -> None:
-        self._measured, self._reported_at = measured, -inf
+        self._measured = measured
+        self._reported_at = -inf
 
     def get_lease_s(self, now: float) -> float:
         return self.lease_s if now < self._lease_expires_at else 0.0
@@ -105,7 +106,8 @@ class AirtimeAccount:
 
     def pay_airtime(self, airtime_s: float, now: float, charged_until: float) -> None:
         self.own.add_charge(charged_until, airtime_s)
-        self.paid_airtime_s, self.unpaid_airtime_s = airtime_s, 0.0
+        self.paid_airtime_s = airtime_s
+        self.unpaid_airtime_s = 0.0
         if airtime_s > self.get_lease_s(now):
             self.paid_from_reserve.add_charge(charged_until, airtime_s)
         else:
@@ -142,7 +144,8 @@ class AirtimeAccount:
 
     def apply_grant(self, report: AirtimeReport, grant: AirtimeGrant) -> None:
         """Apply `grant`. The airtime that the lease has paid since `report` was built stays deducted."""
-        self.others, self._reported_at = Charges(grant.other_charges), report.now
+        self.others = Charges(grant.other_charges)
+        self._reported_at = report.now
         self.needs_measurement = grant.needs_measurement
         if self._max_lease_s:
             self.lease_s += grant.lease_s - report.held_lease_s

@@ -94,7 +94,8 @@ class OtherDownlinks:
             device.first_unread_counter = uplink.frame_counter - min(missed_count, _UPLINKS_PER_HOUR)
             if uplink.frame_counter:
                 self.new_dev_euis.append(uplink.dev_eui)
-        device.session_id, device.frame_counter = uplink.session_id, uplink.frame_counter
+        device.session_id = uplink.session_id
+        device.frame_counter = uplink.frame_counter
         channel = uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz
         if uplink.receptions and (windows := list_windows(self._settings, *channel)):
             gateways = self._list_gateways(uplink.receptions, uplink.spreading_factor)
@@ -151,9 +152,11 @@ class OtherDownlinks:
         read = CounterRead(
             device, uplink_counters, uplinks, reported_counters, frame_count, device.join_count
         )
-        device.first_unread_counter, device.join_count = end, 0
+        device.first_unread_counter = end
+        device.join_count = 0
         if previous is None or not device.unread_uplinks:  # `counters` can include a later uplink's answer.
-            device.counters, device.reported_counters = counters, ()
+            device.counters = counters
+            device.reported_counters = ()
         if frame_count > 0 or read.join_count:
             return read
         for uplink in uplinks:
@@ -162,7 +165,8 @@ class OtherDownlinks:
 
     def charge_frames(self, read: CounterRead, log: FrameLog, now: float) -> None:
         """Charge the frames of `read` exactly if `log` has them, and otherwise at their worst."""
-        device, latest = read.device, read.device.latest_uplink
+        device = read.device
+        latest = read.device.latest_uplink
         assert latest
         for uplink in read.uplinks:
             uplink.add_unread_airtime(-1)

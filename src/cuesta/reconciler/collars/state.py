@@ -125,12 +125,14 @@ class CollarState(Struct, gc=False):
             self.announced_capabilities = record.capabilities
             encoded_order = record.uplink_order
             self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
-        self.settled_receipts, self.invalid_receipt = (), None
+        self.settled_receipts = ()
+        self.invalid_receipt = None
 
     def apply_uplink(self, uplink: Uplink, report: Report | None, received_at: float) -> None:
         """Apply an uplink that `order` has accepted. `report` is None if it has none."""
         self.last_seen_at = max(received_at, self.last_seen_at + _MIN_CONTACT_INTERVAL_S)
-        self.uplink_at, self.uplink_timestamp = received_at, uplink.received_at
+        self.uplink_at = received_at
+        self.uplink_timestamp = uplink.received_at
         self.receptions = _sort_receptions(self._normalize_receptions(uplink))
         self.frequency_hz = uplink.frequency_hz
         self.spreading_factor = uplink.spreading_factor
@@ -292,7 +294,8 @@ class CollarState(Struct, gc=False):
 
 def merge_receptions(receptions: tuple[Reception, ...], others: Iterable[Reception]) -> tuple[Reception, ...]:
     """Add the gateways that only `others` has."""
-    merged, gateway_ids = list(receptions), set(map(_get_gateway_id, receptions))
+    merged = list(receptions)
+    gateway_ids = set(map(_get_gateway_id, receptions))
     for other in others:
         if other.gateway_id not in gateway_ids:
             merged.append(other)

@@ -15,7 +15,8 @@ def detect_storage_loss(
     collar: CollarState, delivery: Delivery | None, transfer: Transfer, report: Report, received_at: float
 ) -> StorageLoss | None:
     """`transfer` is from `report`, or from an earlier frame of the same sequence."""
-    record, version = collar.record, collar.record.confirmed_version
+    record = collar.record
+    version = collar.record.confirmed_version
     is_unsettled = version not in (0, collar.settled_loss_version)
     if transfer == build_probe_transfer(version):
         return StorageLoss(record.dev_eui, version, received_at) if is_unsettled else None

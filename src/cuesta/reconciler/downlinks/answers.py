@@ -45,8 +45,11 @@ class Answers:
         self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None
     ) -> Downlink | None:
         """Return None if `payload` must not be enqueued, because it could exceed a duty cycle."""
-        collar, tracker, lifetime_s = answer.collar, self._tracker, inf
-        dev_eui, now = collar.record.dev_eui, collar.uplink_at
+        collar = answer.collar
+        tracker = self._tracker
+        lifetime_s = inf
+        dev_eui = collar.record.dev_eui
+        now = collar.uplink_at
         reservation = self._build_reservation(answer)
         if self._guard:
             if reservation is None:
@@ -75,10 +78,8 @@ class Answers:
         due_at = None
         if reservation:
             route = answer.routes[0]
-            downlink.success_probability, downlink.gateway_id = (
-                route.success_probability,
-                route.gateway.gateway_id,
-            )
+            downlink.success_probability = route.success_probability
+            downlink.gateway_id = route.gateway.gateway_id
             if reservation.is_delayed:
                 due_at = route.gateway.last_enqueue_at = answer.arrived_at + route.enqueue_delay_s
         tracker.add_downlink(downlink)

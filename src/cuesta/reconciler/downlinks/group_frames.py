@@ -31,7 +31,8 @@ class GroupFrames:
         self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int, now: float
     ) -> bool:
         frame = self._build_transmission(gateway_id, window, transmit_at, payload_bytes)
-        gateway, off_time_factor = frame.gateway, max(window.off_time_factor, window.gateway_off_time_factor)
+        gateway = frame.gateway
+        off_time_factor = max(window.off_time_factor, window.gateway_off_time_factor)
         return (
             gateway.get_free_frame_count(frame.start) >= 1
             and frame.airtime_s <= self._gateways.get_free_airtime_s(gateway, window.sub_band, now)
@@ -92,5 +93,6 @@ class GroupFrames:
     def _build_transmission(
         self, gateway_id: str, window: Window, transmit_at: float, payload_bytes: int
     ) -> Transmission:
-        gateway, airtime_s = self._gateways.table[gateway_id], window.compute_airtime_s(payload_bytes)
+        gateway = self._gateways.table[gateway_id]
+        airtime_s = window.compute_airtime_s(payload_bytes)
         return _GroupTransmission(gateway, window, transmit_at - self._rx1_delay_s, airtime_s)

@@ -129,7 +129,8 @@ class Downlink(Struct, gc=False):
             self.reservation.release_capacity()
         if transmissions and effect.charges:
             charge_capacity(transmissions)
-            self.gateway_id, self.reservation = transmissions[0].gateway.gateway_id, None
+            self.gateway_id = transmissions[0].gateway.gateway_id
+            self.reservation = None
         if self.state not in (*UNWRITTEN_STATES, DownlinkState.WRITING):
             self.request = None
         return True

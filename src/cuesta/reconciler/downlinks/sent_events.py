@@ -48,7 +48,8 @@ class SentEvents:
 
     def record_timeout(self, downlink: Downlink) -> Signal:
         """Return the signal for `downlink`, whose sent event is no longer expected."""
-        reservation, settings = downlink.reservation, self._settings
+        reservation = downlink.reservation
+        settings = self._settings
         if downlink.state not in AWAITED_STATES or not (reservation and reservation.candidates):
             return Signal.TIMED_OUT
         self.record_windows(is_sent=False, is_delayed=reservation.is_delayed)

@@ -46,8 +46,10 @@ class ServerEvents:
         downlink = self._find_downlink(event, event.sent_at)
         if downlink is None:
             return event.sent_at < collar.uplink_timestamp  # It is a replay, and its downlink is forgotten.
-        downlink.sent_timestamp, queue.unsent_count = event.sent_at, 0
-        reservation, elapsed_s = downlink.reservation, event.sent_at - downlink.uplink_timestamp
+        downlink.sent_timestamp = event.sent_at
+        queue.unsent_count = 0
+        reservation = downlink.reservation
+        elapsed_s = event.sent_at - downlink.uplink_timestamp
         # A frame that left before the write was an earlier item's, and this one awaits the next uplink.
         is_written = event.downlink_id is not None or downlink.accepted_at <= downlink.decided_at + elapsed_s
         if event.downlink_id is None:
@@ -75,7 +77,8 @@ class ServerEvents:
         downlink = self._find_downlink(event, event.failed_at)
         if downlink is None:
             return
-        reservation, signal = downlink.reservation, Signal.FAILED
+        reservation = downlink.reservation
+        signal = Signal.FAILED
         is_prompt = event.failed_at - downlink.uplink_timestamp < SENT_EVENT_TIMEOUT_S
         if event.kind is FailureKind.ITEM:
             signal = Signal.PROBABLY_REJECTED if event.downlink_id is None else Signal.REJECTED

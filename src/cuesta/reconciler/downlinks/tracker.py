@@ -166,7 +166,9 @@ class DownlinkTracker:
         for downlink in queue.downlinks:
             self.cancel_downlink(downlink, "superseded")
             downlink.is_superseded = True
-        queue.unsent_count, queue.is_displaced, queue.carried_over = 0, False, None
+        queue.unsent_count = 0
+        queue.is_displaced = False
+        queue.carried_over = None
         queue.downlinks = _trim_history(queue, _IDLE_HISTORY_LENGTH)
         if self._can_delete_items and queue.address and queue.may_hold_item and not queue.needs_removal:
             queue.needs_removal = True
@@ -182,7 +184,8 @@ class DownlinkTracker:
             downlink.apply_signal(self.sent_events.record_timeout(downlink))
 
     def drain_wakeups(self) -> list[Wakeup]:
-        wakeups, self.wakeups = self.wakeups, []
+        wakeups = self.wakeups
+        self.wakeups = []
         return wakeups
 
     def record_due(self, wakeup: Wakeup) -> None:

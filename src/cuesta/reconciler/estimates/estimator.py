@@ -105,7 +105,9 @@ class CompletionEstimator:
     def _describe_versions(self, now: float) -> dict[int, list[QueuedVersion]]:
         backlog = self._dispatcher.backlog
         if abs(now - self._computed_at) > _CACHE_LIFETIME_S:
-            self._versions, self._estimates, self._computed_at = {}, {}, now
+            self._versions = {}
+            self._estimates = {}
+            self._computed_at = now
         for version in backlog.by_version.keys() - self._versions.keys():
             group = list(backlog.by_version[version].values())
             heard = [delivery for delivery in group if delivery.collar.receptions] or group
@@ -123,7 +125,10 @@ class CompletionEstimator:
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float
     ) -> list[QueuedVersion]:
         """Describe the responsive collars that unicast serves, and those that group frames serve."""
-        unicast_sample, group_sample, burst_delays_s, addresses = [], [], [], set()
+        unicast_sample = []
+        group_sample = []
+        burst_delays_s = []
+        addresses = set()
         for delivery in sample:
             if not (pending_count and _is_responsive(delivery, now)):
                 continue
@@ -138,7 +143,8 @@ class CompletionEstimator:
         def describe_part(deliveries: list[Delivery]) -> QueuedVersion:
             collar_count = pending_count * len(deliveries) / len(sample)
             workload = summarize_deliveries(self._settings, self._dispatcher, deliveries, collar_count)
-            assignment, queued_at = sample[0].assignment, max(delivery.queued_at for delivery in sample)
+            assignment = sample[0].assignment
+            queued_at = max(delivery.queued_at for delivery in sample)
             age_s = max(now - assignment.assigned_at, 0)
             return QueuedVersion(assignment.urgent, queued_at, workload, total_count, age_s)
 

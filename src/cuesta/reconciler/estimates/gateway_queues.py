@@ -63,7 +63,8 @@ class GatewayQueues:
         total_utilization = sum(utilizations.values())
         sharing_factor: float = max(total_utilization, 1) ** SHARING_EXPONENT
         end_s = self._compute_end_s(rates, fragment_count * sharing_factor)
-        shares, spent_allowance = {}, 0.0
+        shares = {}
+        spent_allowance = 0.0
         for gateway_id, utilization in utilizations.items():
             self._busy_s[gateway_id] += (
                 utilization * max(end_s - self._busy_s[gateway_id], 0) / sharing_factor
@@ -82,7 +83,8 @@ class GatewayQueues:
         return Service(end_s, rate, {}, 0.0)
 
     def _compute_end_s(self, rates: dict[str, float], fragment_count: float) -> float:
-        end_s, total_rate = inf, 0.0
+        end_s = inf
+        total_rate = 0.0
         for gateway_id in sorted(rates, key=self._busy_s.__getitem__):
             if self._busy_s[gateway_id] < end_s:
                 fragment_count += rates[gateway_id] * self._busy_s[gateway_id]

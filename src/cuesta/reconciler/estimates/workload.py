@@ -42,7 +42,9 @@ def summarize_deliveries(
     settings: DeliverySettings, dispatcher: Dispatcher, sample: Sequence[Delivery], collar_count: float
 ) -> Workload:
     links: defaultdict[str, list[tuple[float, float, float]]] = defaultdict(list)
-    best_successes, airtimes_s, payload_bytes = [], [], sample[0].plan.payload_bytes
+    best_successes = []
+    airtimes_s = []
+    payload_bytes = sample[0].plan.payload_bytes
     missing_counts = [delivery.missing_count for delivery in sample]
     for index, delivery in enumerate(sample):
         collar = delivery.collar

@@ -84,7 +84,8 @@ class GroupSender:
 
     def fill_window(self, sender_index: int, now: float) -> Downlink | None:
         """Decide the next window, and return its frame."""
-        window, downlink = self._windows.pop(0), None
+        window = self._windows.pop(0)
+        downlink = None
         if len(self._windows) == self._schedule.window_count - 1:
             self._evaluate_burst(now)
         if window.start_ms / 1000 - now >= MIN_LEAD_TIME_S:

@@ -159,7 +159,8 @@ class Router:
             for window in windows
         ]
         for window, slot_count in zip(windows, slot_counts, strict=True):
-            start, airtime_s = now + window.offset_s, window.compute_airtime_s(payload_bytes)
+            start = now + window.offset_s
+            airtime_s = window.compute_airtime_s(payload_bytes)
             frame_count = gateway.get_free_frame_count(start)
             if (
                 min(frame_count, slot_count) >= 1

@@ -106,7 +106,9 @@ def _expect_uplink(
 
 
 def _may_use_route(opportunity: Opportunity, route: Route, priority: float) -> bool:
-    gateway, now, is_urgent = route.gateway, opportunity.now, opportunity.delivery.assignment.urgent
+    gateway = route.gateway
+    now = opportunity.now
+    is_urgent = opportunity.delivery.assignment.urgent
     if gateway is not opportunity.best_gateway and route.success_probability < MIN_FALLBACK_SUCCESS:
         return False
     if route.free_slot_count > MAX_CONTESTED_SLOT_COUNT:

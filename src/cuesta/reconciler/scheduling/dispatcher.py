@@ -67,7 +67,8 @@ class Dispatcher:
         if target or delivery:
             self.end_delivery(dev_eui)
         if target:
-            previous, delivery = delivery, Delivery(collar, target, self._settings.encoding)
+            previous = delivery
+            delivery = Delivery(collar, target, self._settings.encoding)
             if previous:
                 delivery.inherit_queue_position(previous)
             self.backlog.add_delivery(delivery)
@@ -81,7 +82,8 @@ class Dispatcher:
 
     def update_delivery(self, collar: CollarState, previous_timestamp: float) -> Delivery | None:
         """Apply a new report, which `collar` already reflects. Return the delivery that should answer it."""
-        dev_eui, now = collar.record.dev_eui, collar.uplink_at
+        dev_eui = collar.record.dev_eui
+        now = collar.uplink_at
         if collar.record.assignments or collar.may_have_lost_storage() or dev_eui in self.backlog.by_collar:
             self.update_target(collar)
         delivery = self.backlog.by_collar.get(dev_eui)
@@ -123,7 +125,8 @@ class Dispatcher:
 
     def _compute_payload_limit(self, collar: CollarState, windows: Sequence[Window]) -> int:
         """An item that cannot be deleted must fit beside MAC commands, or they could block its queue."""
-        profile, limit = self._settings.profile, windows[0].payload_limit
+        profile = self._settings.profile
+        limit = windows[0].payload_limit
         if profile.can_delete_items and not self._tracker.get_queue(collar.record.dev_eui).is_displaced:
             return limit
         frame_limit = max(window.payload_limit for window in windows) if profile.selects_window else limit
@@ -143,10 +146,12 @@ class Dispatcher:
         answer = self._prepare_answer(delivery.collar, uplink, receptions, arrived_at)
         if answer.windows:
             self.limit_payload(delivery, answer.windows)
-        transfer, queue = delivery.plan.transfer, self._tracker.get_queue(delivery.collar.record.dev_eui)
+        transfer = delivery.plan.transfer
+        queue = self._tracker.get_queue(delivery.collar.record.dev_eui)
         missing_indices = delivery.list_missing_fragments(transfer)
         self.backlog.update_gateway_totals(delivery, len(missing_indices))
-        fragment, hint = FragmentKey(transfer, missing_indices[0]), NO_HINT
+        fragment = FragmentKey(transfer, missing_indices[0])
+        hint = NO_HINT
         if queue.carried_over and queue.carried_over.fragment == fragment:
             return WaitingReason.DOWNLINK_QUEUED
         if queue.carried_over:
@@ -170,7 +175,8 @@ class Dispatcher:
         return WaitingReason.DOWNLINK_QUEUED
 
     def _build_opportunity(self, delivery: Delivery, answer: Answer, may_delay: bool) -> Opportunity:
-        collar, payload_bytes = delivery.collar, delivery.plan.payload_bytes
+        collar = delivery.collar
+        payload_bytes = delivery.plan.payload_bytes
         windows, receptions, candidates = answer.windows, answer.receptions, answer.candidates
         routes = self.router.predict_routes(candidates, windows, payload_bytes, collar.uplink_at, may_delay)
         for route in routes:
@@ -202,6 +208,8 @@ def _explain_refusal(answer: Answer, has_airtime: bool) -> WaitingReason:
 
 def _detect_late_webhook(collar: CollarState) -> None:
     """An old timestamp means a late webhook, unless the collar's last was as old: then a clock is wrong."""
-    link, age_s = collar.link, collar.uplink_at - collar.uplink_timestamp
-    increase_s, link.timestamp_age_s = age_s - link.timestamp_age_s, age_s
+    link = collar.link
+    age_s = collar.uplink_at - collar.uplink_timestamp
+    increase_s = age_s - link.timestamp_age_s
+    link.timestamp_age_s = age_s
     link.is_webhook_late = (abs(increase_s) if age_s > 0 else increase_s) > MAX_WEBHOOK_LATENCY_S

@@ -53,7 +53,8 @@ def choose_hint(opportunity: Opportunity) -> PollHint:
 
 def _should_lower_power(opportunity: Opportunity) -> bool:
     """The stronger frame survives a collision, so a finished collar gives way to those that still wait."""
-    collar, gateway = opportunity.delivery.collar, opportunity.best_gateway
+    collar = opportunity.delivery.collar
+    gateway = opportunity.best_gateway
     return (
         gateway.frame_gap.value > _COLLIDING_FRAMES_PER_UPLINK
         and collar.link.signal_dbm.value > _MIN_LOW_POWER_SIGNALS_DBM.get(collar.spreading_factor, inf)
@@ -63,7 +64,8 @@ def _should_lower_power(opportunity: Opportunity) -> bool:
 
 def _book_slot(opportunity: Opportunity) -> int | None:
     """Return the time until the gateway has a slot for which no other collar has been told to report."""
-    route, now = opportunity.routes[0], opportunity.now
+    route = opportunity.routes[0]
+    now = opportunity.now
     if route.free_slot_count >= _MIN_PROMPT_SLOT_COUNT:
         return _PROMPT_UPLINK_S
     if route.gateway.downlink_limit == inf or opportunity.delivery.assignment.urgent:

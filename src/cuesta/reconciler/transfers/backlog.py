@@ -40,7 +40,8 @@ class Backlog:
         gateway = self._gateways.table[gateway_id] if gateway_id else None
         if gateway is not delivery.gateway or missing_count != delivery.missing_count:
             self._add_to_gateway(delivery, -1)
-            delivery.gateway, delivery.missing_count = gateway, missing_count
+            delivery.gateway = gateway
+            delivery.missing_count = missing_count
             self._add_to_gateway(delivery, 1)
 
     def _add_to_gateway(self, delivery: Delivery, sign: int) -> None:

@@ -24,10 +24,12 @@ def select_target(collar: CollarState) -> Assignment | None:
     """Return the newest assignment that is due, else the next one that the collar has room for."""
     record, active_version, newest_version = collar.record, collar.active_version, collar.newest_version
     upcoming: list[Assignment] = []
-    due, may_store = None, collar.has_reliable_clock
+    due = None
+    may_store = collar.has_reliable_clock
     for assignment in record.assignments:
         if is_due(assignment.activate_at, collar.plan_time):
-            due, upcoming = assignment, []
+            due = assignment
+            upcoming = []
         elif assignment.version <= active_version:
             may_store = False
         else:

@@ -21,7 +21,8 @@ def plan_delivery(
         return target.plan_transfer()
     if isinstance(target, DueNotice):
         return plan_due_notice(target.version)
-    capabilities, is_raw = collar.capabilities, encoding == EncodingName.RAW
+    capabilities = collar.capabilities
+    is_raw = encoding == EncodingName.RAW
     stored_moves = collar.list_stored_moves() if collar.announced_capabilities else []
     kept_moves = list_kept_moves(stored_moves, target.activate_at)
     moves = [target]
@@ -35,9 +36,11 @@ def plan_delivery(
     moves = _choose_forms(collar, moves, kept_moves)
     is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
     is_marked_due &= is_due(target.activate_at, collar.plan_time)
-    library, preceding_fence = collar.record.held_fences, collar.find_fence(collar.active_version)
+    library = collar.record.held_fences
+    preceding_fence = collar.find_fence(collar.active_version)
     if encoding != EncodingName.DELTA:
-        library, preceding_fence = (), None
+        library = ()
+        preceding_fence = None
     elif kept_moves:
         library = tuple(
             dict.fromkeys((*(move.fence for move in reversed(kept_moves) if move.fence.rings), *library))
