@@ -34,7 +34,8 @@ def _convert_error(error: NetworkServerError) -> Signal:
 
 class NetworkServer:
     def __init__(self, settings: NodeSettings, tasks: BackgroundTasks, metrics: Metrics) -> None:
-        dialect, key = Dialect(settings.delivery.network_server), settings.network_server_key
+        dialect = Dialect(settings.delivery.network_server)
+        key = settings.network_server_key
         url, ranch_urls = settings.network_server_url, settings.network_server_urls
         self.multicast = MulticastClient(
             dialect,

@@ -83,7 +83,9 @@ class Node:
         self.network_server = NetworkServer(settings, tasks, metrics)
         self._store_monitor = StoreMonitor(database, settings, metrics)
         self._ownership = ownership = Ownership(settings.node_address)
-        self._hints, self._classifier, outcomes = Hints(), Classifier(), OutcomeCounts()
+        self._hints = Hints()
+        self._classifier = Classifier()
+        outcomes = OutcomeCounts()
         self.ranches = ranches = Ranches(
             settings,
             database,
@@ -171,7 +173,8 @@ class Node:
         )
 
     def update_owners(self) -> None:
-        own_address, addresses = self.settings.node_address, self.peers.get_live_addresses()
+        own_address = self.settings.node_address
+        addresses = self.peers.get_live_addresses()
         if self._is_draining or self._has_clock_fault:
             addresses = addresses or [own_address]
         elif self.is_serving:
@@ -250,7 +253,8 @@ class Node:
         with suppress(StoreUnavailableError, TimeoutError):
             # The successors load these contacts, and so recognise copies of uplinks that were handled here.
             await asyncio.wait_for(self._writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
-        self.is_serving, self._is_draining = False, True
+        self.is_serving = False
+        self._is_draining = True
         self.update_owners()
 
     async def aclose(self) -> None:
@@ -275,7 +279,8 @@ class Node:
         self.peers.check_connections()
         if self._hints.is_pending or self._hints.ranch_ids:
             hints = Hints(self._hints.is_pending, self._hints.ranch_ids)
-            self._hints.is_pending, self._hints.ranch_ids = {}, {}
+            self._hints.is_pending = {}
+            self._hints.ranch_ids = {}
             self.record_hints(hints)
             self.connections.send_hints(hints)
 

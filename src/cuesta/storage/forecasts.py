@@ -79,7 +79,10 @@ async def insert_forecast(database: Database, forecast_id: str, deadline_s: floa
             )
             INSERT INTO forecasts (forecast_id, deadline_s, running_until) VALUES ($1, $2, now() + $3)
             """,
-            *(forecast_id, deadline_s, LEASE, KEPT_FORECAST_COUNT - 1),
+            forecast_id,
+            deadline_s,
+            LEASE,
+            KEPT_FORECAST_COUNT - 1,
         )
     return True
 

@@ -55,10 +55,12 @@ def read_bearer_token(request: Request) -> str:
 
 async def authorize_request(request: Request) -> None:
     """Identify the caller, and refuse a token on any path that names a ranch outside its own."""
-    context, token = await get_context(request), read_bearer_token(request)
+    context = await get_context(request)
+    token = read_bearer_token(request)
     settings = context.settings
     if token.encode() in AcceptedTokens(settings.admin_token, settings.admin_token_alternate, prefix=""):
-        request.state.caller, request.state.accesses = _ADMINISTRATOR, [_ADMINISTRATOR]
+        request.state.caller = _ADMINISTRATOR
+        request.state.accesses = [_ADMINISTRATOR]
         return
     is_stored = token.startswith(TOKEN_PREFIX)
     records = _require_active(
@@ -68,7 +70,8 @@ async def authorize_request(request: Request) -> None:
     if record.last_used_at is None or datetime.now(UTC) - record.last_used_at > tokens.LAST_USE_RESOLUTION:
         context.tasks.start(tokens.record_use(context.database, record.id))
     accesses = [_convert_record(each) for each in records]
-    request.state.caller, request.state.accesses = accesses[records.index(record)], accesses
+    request.state.caller = accesses[records.index(record)]
+    request.state.accesses = accesses
     if request.method != "GET" and not request.scope["path"].startswith(_OWN_ACCOUNT_PATH):
         check_role(request.state.caller, "farmer")
 

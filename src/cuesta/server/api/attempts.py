@@ -60,7 +60,8 @@ async def run_attempt(
 
 async def _confirm_refusal(database: Database, request: Request, error: Exception) -> bool:
     """Return False if another attempt of `request` has been applied."""
-    attempt, is_dry_run = request.state.attempt, request.query_params.get("dry_run") == "true"
+    attempt = request.state.attempt
+    is_dry_run = request.query_params.get("dry_run") == "true"
     if attempt is None or is_dry_run or isinstance(error, RecordedRefusalError):
         return True
     failure = convert_error(error)

@@ -22,7 +22,8 @@ def convert_collar(collar: collar_states.Collar) -> Collar:
     is_current = (collar.reported_version or 0) >= collar.facts.confirmed_version
     is_escaped = collar.containment == Containment.ESCAPED  # An escape outlasts its fence.
     containment = _CONTAINMENT_NAMES.get(collar.containment) if is_current or is_escaped else None
-    facts, flags = collar.facts, list_flags(collar.facts)
+    facts = collar.facts
+    flags = list_flags(collar.facts)
     status = get_status(facts, collar.plan.versions)
     return Collar.model_validate(
         {
@@ -80,7 +81,8 @@ def _describe_contact(collar: collar_states.Collar, is_waiting: bool) -> dict[st
 
 
 def _diagnose_delay(collar: collar_states.Collar) -> ProbableCause:
-    battery_percent, flags = collar.battery_percent, list_flags(collar.facts)
+    battery_percent = collar.battery_percent
+    flags = list_flags(collar.facts)
     if "silent" in flags and battery_percent is not None and battery_percent <= _LOW_BATTERY_PERCENT:
         return "low_battery"
     if flags:

@@ -54,7 +54,9 @@ async def save_edit(operation: Operation, request: EditRequest, key: Idempotency
 async def _estimate_edit(
     operation: PlanOperation, edit: edit_records.Edit, dev_euis: list[str]
 ) -> Estimate | None:
-    context, ranch_id, sample = operation.context, operation.ranch_id, dev_euis[:SAMPLE_SIZE]
+    context = operation.context
+    ranch_id = operation.ranch_id
+    sample = dev_euis[:SAMPLE_SIZE]
     if edit.herd_id:
         sample = await sample_herd(context.database, ranch_id, edit.herd_id, SAMPLE_SIZE)
     proposal = Proposal(

@@ -98,7 +98,8 @@ async def _create_operation(
     ] = None,
 ) -> PlanOperation:
     if dry_run:
-        response.status_code, attempt = 200, None
+        response.status_code = 200
+        attempt = None
     key = attempt.request_id.hex() if attempt else None
     return PlanOperation(
         context, ranch_id, Submission(caller.name, key, b"", dry_run, expected_changes, attempt)

@@ -94,9 +94,11 @@ Subject = Annotated[ProofSubject, Depends(_parse_subject)]
 
 async def _build_proof(context: ApiContext, ranch_id: str, subject: ProofSubject) -> Proof:
     async with context.read_ranch(ranch_id, BULK_TIMEOUT_S) as ranch:
-        record, now = await fetch_ranch(ranch.connection, ranch_id), ranch.plan_time
+        record = await fetch_ranch(ranch.connection, ranch_id)
+        now = ranch.plan_time
         if subject.edit_id is not None:
-            start, end = record.pruned_until, now
+            start = record.pruned_until
+            end = now
             evidence = await proofs.fetch_edit_evidence(ranch, subject.edit_id)
         else:
             start, end = _resolve_times(record, subject, now)
@@ -121,7 +123,8 @@ def _resolve_times(ranch: RanchRecord, subject: ProofSubject, now: float) -> tup
     time_zone = load_time_zone(ranch.time_zone)
     if subject.date is not None:
         midnight = dt.datetime.combine(subject.date, dt.time.min, time_zone)
-        start, end = midnight.timestamp(), math.nextafter((midnight + dt.timedelta(days=1)).timestamp(), 0)
+        start = midnight.timestamp()
+        end = math.nextafter((midnight + dt.timedelta(days=1)).timestamp(), 0)
     else:
         times = subject.at or subject.start, subject.at or subject.end
         start, end = (localize_time(time, time_zone).timestamp() if time else now for time in times)

@@ -33,7 +33,8 @@ class _Connection:
         self._received_count = self._dequeued_count = 0
 
     def admit_webhooks(self, request: Request, now: float) -> None:
-        add_webhook, return_credit = self._admission.add_webhook, self._return_credit
+        add_webhook = self._admission.add_webhook
+        return_credit = self._return_credit
         for number, (ranch_id, priority, event) in enumerate(request.webhooks, self._received_count):
             respond = partial(self._answer_webhook, number)
             add_webhook(Webhook(ranch_id, event, priority, respond, now, self.is_peer, return_credit))

@@ -104,7 +104,8 @@ class OutboundConnection:
         """Return the unsent webhooks and, if the node is unreachable, the unanswered ones."""
         webhooks = []
         if self.status is None:
-            webhooks, self._sent = list(self._sent.values()), {}
+            webhooks = list(self._sent.values())
+            self._sent = {}
         return webhooks + self._queue.take_webhooks(self._queue.length)
 
     async def call(
@@ -205,7 +206,8 @@ class OutboundConnection:
                 await websocket.send(messages.encode_message(self._take_request()))
 
     def _take_request(self) -> Request:
-        request, self._request = self._request, Request()
+        request = self._request
+        self._request = Request()
         request.is_shedding = self._queue.is_shedding(time.monotonic())
         for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
             request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event))
@@ -216,7 +218,8 @@ class OutboundConnection:
 
     def _handle_response(self, response: Response) -> None:
         self._silent_tick_count = 0
-        self._credit_limit, self.batch_interval_s = response.credit_limit, response.batch_interval_s
+        self._credit_limit = response.credit_limit
+        self.batch_interval_s = response.batch_interval_s
         for number in response.accepted_numbers:
             if webhook := self._sent.pop(number, None):
                 webhook.respond(None)
@@ -228,7 +231,8 @@ class OutboundConnection:
         for hints in response.hints:
             self._listener.handle_hints(hints)
         if response.status:
-            self.status, self.is_rejected = response.status, False
+            self.status = response.status
+            self.is_rejected = False
             self.failure_reason = "the node is not serving"
             self._attempt_ended.set()
             self._listener.handle_status(self)
@@ -240,7 +244,9 @@ class OutboundConnection:
             future.set_result(reply)
 
     def _set_unreachable(self, reason: str) -> None:
-        was_reachable, self.status, self.failure_reason = self.status is not None, None, reason
+        was_reachable = self.status is not None
+        self.status = None
+        self.failure_reason = reason
         self._request.calls.clear()
         for call_id in self._replies:
             self._resolve_call(call_id, None)

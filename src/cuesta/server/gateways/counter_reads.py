@@ -41,7 +41,8 @@ class CounterReads:
             ranch_id = ""
         if ranch_id not in self._unknown_devices:
             self._unknown_devices[ranch_id] = OtherDownlinks(self._settings, self._ranches.gateways[ranch_id])
-        downlinks, now = self._unknown_devices[ranch_id], self._clock.get_time(ranch_id)
+        downlinks = self._unknown_devices[ranch_id]
+        now = self._clock.get_time(ranch_id)
         if isinstance(event, Uplink):
             downlinks.record_uplink(event, convert_timestamp(event.received_at, now))
         else:

@@ -97,7 +97,8 @@ class AirtimeLeases:
             for link in gateways.values()
             for account in link.gateway.accounts.values()
         }
-        has_reserve, self._reserve_fraction = self._reserve_fraction > 0, 0.0
+        has_reserve = self._reserve_fraction > 0
+        self._reserve_fraction = 0.0
         await self._exchange_batches(due, in_use=set())
         if has_reserve and not any(
             account.paid_from_reserve.get_total_s(self._clock.get_time(ranch_id))

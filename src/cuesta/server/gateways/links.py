@@ -36,7 +36,8 @@ class GatewayLinks:
     async def write_contacts(self, min_interval_s: float = _CONTACT_RESOLUTION_S) -> None:
         """Write a ranch's contacts at once if it has a new gateway, and otherwise after `min_interval_s`."""
         contacts: list[links.GatewayContact] = []
-        writes, has_new_link = {}, False
+        writes = {}
+        has_new_link = False
         for ranch_id, gateways in self._ranches.gateways.items():
             written_at, link_count = self._writes.get(ranch_id, (0.0, 0))
             if min_interval_s == inf and gateways.heard_count == link_count:
@@ -69,7 +70,8 @@ class GatewayLinks:
         times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
         await self.write_contacts()
         await asyncio.gather(self.load_cells(), self._load_gateways(list(times.keys() - self._owned_since)))
-        previous_poll_at, self._polled_at = self._polled_at, time.monotonic()
+        previous_poll_at = self._polled_at
+        self._polled_at = time.monotonic()
         if self._polled_at > previous_poll_at + _MAX_POLL_GAP_S:
             self._owned_since.clear()
         self._owned_since = {key: self._owned_since.get(key, now) for key, now in times.items()}
@@ -88,7 +90,8 @@ class GatewayLinks:
 
 
 def _build_contact(ranch_id: str, link: GatewayLink) -> links.GatewayContact:
-    gateway, estimator = link.gateway, link.gateway.limit_estimator
+    gateway = link.gateway
+    estimator = link.gateway.limit_estimator
     longitude, latitude = gateway.location or (None, None)
     return links.GatewayContact(
         ranch_id,

@@ -34,7 +34,8 @@ class RequestBatcher:
         self._waiting.append(connection)
 
     def _run_batch(self) -> None:
-        batch, self._waiting = self._waiting[:_MAX_BATCH_SIZE], self._waiting[_MAX_BATCH_SIZE:]
+        batch = self._waiting[:_MAX_BATCH_SIZE]
+        self._waiting = self._waiting[_MAX_BATCH_SIZE:]
         if self._waiting:
             asyncio.get_running_loop().call_soon(self._run_batch)
         for connection in batch:

@@ -87,9 +87,11 @@ class HttpConnection(asyncio.Protocol):
         self._request.body += part
 
     def on_message_complete(self) -> None:
-        request, self._request = self._request, HttpRequest()
+        request = self._request
+        self._request = HttpRequest()
         request.method, request.keeps_alive = self._parser.get_method(), self._parser.should_keep_alive()
-        self.partial_byte_count, self.deadline = 0, time.monotonic() + KEEP_ALIVE_TIMEOUT_S
+        self.partial_byte_count = 0
+        self.deadline = time.monotonic() + KEEP_ALIVE_TIMEOUT_S
         self.requests.append(request)
         if len(self.requests) == 1:
             self._server.handle_request(self)

@@ -82,7 +82,8 @@ def _run_worker(
 
 
 async def _serve_webhooks(settings: IngressSettings, classifier: Classifier, listener: socket.socket) -> None:
-    loop, should_exit = asyncio.get_running_loop(), asyncio.Event()
+    loop = asyncio.get_running_loop()
+    should_exit = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, should_exit.set)
     if parent := multiprocessing.parent_process():

@@ -78,7 +78,8 @@ class Coordinator:
             await self._write_cells(self._place_ranches(list(cell_ids)))
 
     def build_load_report(self) -> LoadReport:
-        previous_report_at, self._reported_at = self._reported_at, time.monotonic()
+        previous_report_at = self._reported_at
+        self._reported_at = time.monotonic()
         counts = {}
         for ranch in self._ranches.list_owned():
             if not ranch.is_stale:
@@ -92,10 +93,12 @@ class Coordinator:
 
     async def update_placement(self) -> None:
         """A cell moves in two steps: its next owner first becomes its standby, and so loads it."""
-        now, own_address = time.monotonic(), self._ownership.own_address
+        now = time.monotonic()
+        own_address = self._ownership.own_address
         live_addresses = {own_address, *self._peers.get_live_addresses()}
         if self._live_addresses - live_addresses:
-            self._frozen_until, self._prepared_move = now + _RETURN_TIMEOUT_S, None
+            self._frozen_until = now + _RETURN_TIMEOUT_S
+            self._prepared_move = None
         self._live_addresses = live_addresses
         if own_address != min(live_addresses):
             self._prepared_move = None
@@ -147,7 +150,8 @@ class Coordinator:
                 load = self._loads.setdefault(ranch_id, Load())
                 added_rate = (counts.collar_count - load.collar_count) / _RATE_TIME_CONSTANT_S
                 load.webhook_rate = max(0.0, load.webhook_rate + added_rate)
-                load.collar_count, load.pending_count = counts.collar_count, counts.pending_count
+                load.collar_count = counts.collar_count
+                load.pending_count = counts.pending_count
         if any(report.was_disturbed for report in reports):
             self._unconfirmed_reports = []
             return

@@ -13,8 +13,10 @@ class Ownership:
         self._nodes_by_ranch: dict[str, list[str]] = {}
 
     def set_placement(self, placement: Placement, live_addresses: Iterable[str]) -> None:
-        previous_cells, previous_addresses = self._placement.cells, self._live_addresses
-        self._placement, self._live_addresses = placement, frozenset(live_addresses)
+        previous_cells = self._placement.cells
+        previous_addresses = self._live_addresses
+        self._placement = placement
+        self._live_addresses = frozenset(live_addresses)
         has_same_nodes = self._live_addresses == previous_addresses
         for ranch_id in self._nodes_by_ranch:
             if not has_same_nodes or placement.cells.get(ranch_id) != previous_cells.get(ranch_id):

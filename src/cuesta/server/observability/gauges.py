@@ -35,7 +35,8 @@ class StateCollector(Collector):
     verified_clock: VerifiedClock
 
     def collect(self) -> Iterator[Metric]:
-        owned, is_disk_full = self.ranches.list_owned(), self.database.is_disk_full
+        owned = self.ranches.list_owned()
+        is_disk_full = self.database.is_disk_full
         is_available = self.ranches.is_store_available and not is_disk_full
         for name, description, value in [
             ("store_available", "1 if the database answers and can write.", is_available),

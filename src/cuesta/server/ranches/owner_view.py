@@ -109,7 +109,8 @@ class OwnerView:
                 return None
             if self._ranches.is_store_available:
                 ranch.loaded_version = max(ranch.loaded_version, query.min_version)
-        reconciler, now = ranch.reconciler, self._clock.get_time(query.ranch_id)
+        reconciler = ranch.reconciler
+        now = self._clock.get_time(query.ranch_id)
         if query.traced_dev_eui:
             return RanchView(
                 self._ownership.own_address, now, {}, [], trace=reconciler.build_trace(query.traced_dev_eui)

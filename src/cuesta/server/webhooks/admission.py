@@ -39,7 +39,8 @@ class Admission:
         self._is_batch_scheduled = False
         # Both values cover the time since the previous tick.
         self._handled_count = self._min_queue_length = 0
-        self._window_count, self._window_started_at = 0, 0.0
+        self._window_count = 0
+        self._window_started_at = 0.0
 
     def add_webhook(self, webhook: Webhook) -> None:
         self.queue.add_webhook(webhook)
@@ -60,7 +61,8 @@ class Admission:
         if (elapsed_s := now - self._window_started_at) > _RATE_WINDOW_S:
             interval_s = round(_BATCH_INTERVAL_PER_RATE * self._window_count / elapsed_s, 3)
             self.batch_interval_s = min(interval_s, self._max_batch_interval_s)
-            self._window_count, self._window_started_at = 0, now
+            self._window_count = 0
+            self._window_started_at = now
 
     def _run_batches(self) -> None:
         deadline = time.monotonic() + overload.MAX_BATCH_TIME_S

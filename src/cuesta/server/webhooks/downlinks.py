@@ -79,10 +79,12 @@ class QueueWriters:
 
     async def _write_queue(self, ranch: LoadedRanch, queue_key: str) -> bool:
         """Send requests until the queue needs none. Return False if a removal has failed."""
-        started_at, ranch_id = time.monotonic(), ranch.ranch_id
+        started_at = time.monotonic()
+        ranch_id = ranch.ranch_id
         async with self._locks.setdefault((ranch_id, queue_key), asyncio.Lock()):
             while ranch.is_active:
-                tracker, now = ranch.reconciler.downlinks, self._clock.get_time(ranch_id)
+                tracker = ranch.reconciler.downlinks
+                now = self._clock.get_time(ranch_id)
                 write = tracker.get_next_write(queue_key, now)
                 if write is None:
                     break

@@ -44,7 +44,8 @@ class WebhookEndpoint:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         """Serve a webhook that is sent straight to a node."""
-        path, headers = scope["path"], dict(scope["headers"])
+        path = scope["path"]
+        headers = dict(scope["headers"])
         if error := self.check_head(scope["method"].encode(), path, headers):
             return await send_problem(send, error)
         try:

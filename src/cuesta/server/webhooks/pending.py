@@ -34,7 +34,8 @@ class PendingOutcome:
     ) -> None:
         self.future: asyncio.Future[WebhookOutcome] = asyncio.Future()
         self.started_at = started_at
-        self._ranch, self._commits = ranch, commits
+        self._ranch = ranch
+        self._commits = commits
         self._awaits_update = awaits_update
         ranch.waiting_webhook_count += 1
         for commit in commits:
@@ -68,7 +69,9 @@ class Deadlines:
         self._outcomes.append(outcome)
 
     def _expire_outcomes(self) -> None:
-        outcomes, self._outcomes, now = self._outcomes, [], time.monotonic()
+        outcomes = self._outcomes
+        self._outcomes = []
+        now = time.monotonic()
         for outcome in outcomes:
             if now >= outcome.started_at + WRITE_ALLOWANCE_S:
                 outcome.stop_awaiting_update()

@@ -125,7 +125,8 @@ class _Worker:
                 raise
             channel = Channel([self.receive_message, self.send_messages, self.call_live_view])
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=connection)
-            self._channel, self._pid = channel, None
+            self._channel = channel
+            self._pid = None
             return channel
 
 

@@ -32,7 +32,8 @@ def load_edit_code(app: FastAPI) -> None:
 
 async def prepare_edit_statements(database: Database) -> None:
     """Edit a temporary ranch and roll back, which prepares the statements and fills the catalog caches."""
-    name, submission = secrets.token_hex(8), Submission(SYSTEM_AUTHOR)
+    name = secrets.token_hex(8)
+    submission = Submission(SYSTEM_AUTHOR)
     request = EditRequest(herd_id=name, geometry=EXAMPLE_POLYGON)
     async with database.write() as connection, roll_back_if(connection, True):
         await insert_ranch(connection, name, name, DEFAULT_TIME_ZONE)

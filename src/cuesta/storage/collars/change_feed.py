@@ -62,7 +62,9 @@ async def read_changes(ranch: RanchSnapshot, position: Position, limit: int) -> 
     is_reset = not _is_continuable(position.since or position.pass_start, present)
     if is_reset:
         position = Position()
-    since, after, removed = position.since, position.after, []
+    since = position.since
+    after = position.after
+    removed = []
     if since is None:
         condition = "dev_eui > $3 AND retired_at IS NULL ORDER BY dev_eui LIMIT $4"
         collars = await select_collars(ranch, condition, after, limit)

@@ -110,7 +110,8 @@ async def _verify_claims(
     assigned = {(row["dev_eui"], row["version"]): row for row in rows}
     assignments = await fetch_assignments(connection, {(row["ranch_id"], row["version"]) for row in rows})
     list_forms = cache(lambda ranch_id, version: assignments[ranch_id, version].list_forms())
-    valid, early_claims = [], defaultdict(list)
+    valid = []
+    early_claims = defaultdict(list)
 
     def verify_claim(claim: ReceiptClaim) -> ClaimResult:
         if (row := assigned.get((claim.dev_eui, claim.version))) is None:

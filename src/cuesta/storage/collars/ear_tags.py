@@ -50,7 +50,9 @@ async def _find_collars(
         SELECT dev_eui FROM collars
         WHERE ranch_id = $1 AND dev_eui = ANY ($2) AND (retired_at IS NULL OR $3)
         """,
-        *(ranch.ranch_id, [name.upper() for name in names], include_retired),
+        ranch.ranch_id,
+        [name.upper() for name in names],
+        include_retired,
     )
     registered = {row["dev_eui"] for row in rows}
     dev_euis = {name: name.upper() for name in names if name.upper() in registered}

@@ -98,7 +98,8 @@ async def skip_foreign_versions(
         if versions := {row["dev_eui"]: row["version"] for row in rows}:
             await ranch.connection.execute(
                 "UPDATE ranches SET last_version = greatest(last_version, $2) WHERE ranch_id = $1",
-                *(ranch_id, max(versions.values())),
+                ranch_id,
+                max(versions.values()),
             )
             floor = rows[0]["version_floor"]
             before = await load_collar_plans(ranch, list(versions))
@@ -110,5 +111,6 @@ async def skip_foreign_versions(
             await ranch.connection.execute(
                 """DELETE FROM refused_receipts r USING collars c
                 WHERE r.dev_eui = ANY ($1) AND c.dev_eui = r.dev_eui AND desired_version > $2""",
-                *(list(versions), floor),
+                list(versions),
+                floor,
             )

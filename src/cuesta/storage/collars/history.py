@@ -45,6 +45,7 @@ async def fetch_periods(
             AND ranch_id || '' = $1  -- Only the index on dev_eui is selective.
         ORDER BY dev_eui, index
         """,
-        *(ranch.ranch_id, *arguments),
+        ranch.ranch_id,
+        *arguments,
     )
     return merge_periods((Period._make([*row[:5], (Membership(*row[5:]),)]) for row in rows), ignored_reasons)

@@ -80,7 +80,8 @@ async def update_collar(
         UPDATE collars SET has_wrong_clock = coalesce($2, has_wrong_clock)
         WHERE dev_eui = $1 RETURNING herd_id
         """,
-        *(dev_eui, has_wrong_clock),
+        dev_eui,
+        has_wrong_clock,
     )
     tag = None if animal_id is ... else animal_id or ""
     return await register_collars(
@@ -111,7 +112,8 @@ async def replace_collar(
     if new_dev_eui == dev_eui:
         raise InvalidInputError(f"collar {dev_eui} cannot replace itself", "same_collar")
     rows = await lock_rows(ranch, [dev_eui, new_dev_eui])
-    old, new = rows[dev_eui], rows.get(new_dev_eui)
+    old = rows[dev_eui]
+    new = rows.get(new_dev_eui)
     before = after = await load_collar_plans(ranch, list(rows))
     if old["replaced_by"] != new_dev_eui:  # Otherwise this is a retry without an idempotency key.
         await resolve_collar(ranch, dev_eui)

@@ -48,14 +48,12 @@ async def record_storage_loss(database: Database, ranch_id: str, loss: StorageLo
                 AND (lost_version IS DISTINCT FROM $3 OR NOT $5)
             RETURNING greatest(stored_version, confirmed_version, $6)
             """,
-            *(
-                ranch_id,
-                loss.dev_eui,
-                loss.confirmed_version,
-                ranch.revision,
-                loss.is_new,
-                loss.spent_version,
-            ),
+            ranch_id,
+            loss.dev_eui,
+            loss.confirmed_version,
+            ranch.revision,
+            loss.is_new,
+            loss.spent_version,
         )
         if spent_version is not None:
             await reissue_plans(ranch, {loss.dev_eui: spent_version})
@@ -70,7 +68,9 @@ async def record_wrong_clocks(ranch: LockedRanch, spent_versions: Mapping[str, i
             ORDER BY dev_eui FOR NO KEY UPDATE
         ))
         """,
-        *(ranch.ranch_id, list(spent_versions), ranch.revision),
+        ranch.ranch_id,
+        list(spent_versions),
+        ranch.revision,
     )
     await reissue_plans(ranch, spent_versions)
 

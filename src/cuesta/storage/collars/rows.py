@@ -41,7 +41,8 @@ async def lock_rows(ranch: LockedRanch, dev_euis: Sequence[str]) -> dict[str, Re
         SELECT dev_eui, herd_id, animal_id, cohort_id, desired_version, replaced_by FROM collars
         WHERE ranch_id = $1 AND dev_eui = ANY ($2) ORDER BY dev_eui FOR NO KEY UPDATE
         """,
-        *(ranch.ranch_id, dev_euis),
+        ranch.ranch_id,
+        dev_euis,
     )
     return {row["dev_eui"]: row for row in rows}
 
@@ -68,8 +69,11 @@ async def upsert_rows(ranch: LockedRanch, registrations: Sequence[Registration])
             WHERE c.ranch_id = $1
             RETURNING dev_eui
             """,
-            *(ranch.ranch_id, ranch.now, ranch.revision),
-            *([each.dev_eui for each in batch if each.animal_id == ""], *columns),
+            ranch.ranch_id,
+            ranch.now,
+            ranch.revision,
+            [each.dev_eui for each in batch if each.animal_id == ""],
+            *columns,
         )
         if len(rows) < len(batch):
             dev_eui = min(set(columns[0]) - {row["dev_eui"] for row in rows})
@@ -87,6 +91,9 @@ async def retire_row(ranch: LockedRanch, dev_eui: str, replaced_by: str | None =
             cohort_id = NULL, queued_at = NULL
         WHERE dev_eui = $1 AND retired_at IS NULL
         """,
-        *(dev_eui, ranch.plan_time, ranch.revision, replaced_by),
+        dev_eui,
+        ranch.plan_time,
+        ranch.revision,
+        replaced_by,
     )
     await update_periods(ranch, [dev_eui])

@@ -23,7 +23,8 @@ async def transfer_collar(
     options: Regrouping,
 ) -> tuple[Outcome, Outcome]:
     """Return the outcome in each ranch. The expected digest of `submission` is that of the new one."""
-    departed, arrived = await claim_submission(ranch, submission), await find_outcome(new_ranch, submission)
+    departed = await claim_submission(ranch, submission)
+    arrived = await find_outcome(new_ranch, submission)
     if departed and arrived:
         return departed, arrived
     holdings = {}
@@ -41,7 +42,8 @@ async def transfer_collar(
     loses_fence = regrouping.has_due_fence(former, dev_eui) and not regrouping.has_due_fence(after, dev_eui)
     if loses_fence and not options.confirm_fence_removal:
         raise FenceRemovalError(herd_id, 1)
-    remaining, details = regrouping.remove_collar(former, dev_eui), ChangeSummary(dev_eui=dev_eui)
+    remaining = regrouping.remove_collar(former, dev_eui)
+    details = ChangeSummary(dev_eui=dev_eui)
     departure = Submission(submission.author, submission.idempotency_key)
     return (
         await save_change(ranch, departure, "transfer", former, remaining, details),
@@ -58,7 +60,10 @@ async def _find_arrived_collar(
         SELECT dev_eui FROM departures d JOIN collars c USING (dev_eui)
         WHERE dev_eui = $1 AND d.ranch_id = $2 AND c.ranch_id = $3 AND herd_id = $4 AND retired_at IS NULL
         """,
-        *(name.upper(), ranch.ranch_id, new_ranch.ranch_id, herd_id),
+        name.upper(),
+        ranch.ranch_id,
+        new_ranch.ranch_id,
+        herd_id,
     )
     return dev_eui
 
@@ -84,7 +89,11 @@ async def _move_row(ranch: LockedRanch, new_ranch: LockedRanch, dev_eui: str, he
         )
         UPDATE ranches SET last_version = greatest(last_version, $5) WHERE ranch_id = $4
         """,
-        *(dev_eui, ranch.ranch_id, ranch.revision, new_ranch.ranch_id, row["desired_version"]),
+        dev_eui,
+        ranch.ranch_id,
+        ranch.revision,
+        new_ranch.ranch_id,
+        row["desired_version"],
     )
     await retire_row(ranch, dev_eui)
     await upsert_rows(new_ranch, [Registration(dev_eui, herd_id, animal_id=animal_id)])

@@ -40,7 +40,8 @@ class WriteQueue:
     @asynccontextmanager
     async def acquire(self, started_at: float, timeout_s: float) -> AsyncIterator[None]:
         """`started_at` is the start of the transaction's timeout, on the event loop's clock."""
-        loop, margin_s = asyncio.get_running_loop(), MAX_QUEUE_FRACTION_AFTER_TIMEOUT * timeout_s
+        loop = asyncio.get_running_loop()
+        margin_s = MAX_QUEUE_FRACTION_AFTER_TIMEOUT * timeout_s
         async with acquire_before(self._lock, started_at + MAX_QUEUE_FRACTION * timeout_s):
             if self._has_timed_out and loop.time() - started_at > margin_s:
                 raise TimeoutError

@@ -103,7 +103,10 @@ async def list_edits(
             ELSE herd_key = (SELECT herd_key FROM herds WHERE ranch_id = $1 AND herd_id = $2)
         END ORDER BY version DESC LIMIT $4
         """,
-        *(ranch.ranch_id, herd_id, after, limit),
+        ranch.ranch_id,
+        herd_id,
+        after,
+        limit,
     )
     return await _fetch_statuses(ranch, [parse_edit(row) for row in rows])
 
@@ -116,9 +119,11 @@ async def fetch_assignment_groups(
     plans = await fetch_collar_plans(ranch.connection, {row["cohort_id"] for row in rows})
     groups = []
     for edit_id, edit_versions, count, dev_euis, assigned, confirmed, cohort_id, *values in rows:
-        facts, versions = CollarFacts(*values), plans[cohort_id].versions
+        facts = CollarFacts(*values)
+        versions = plans[cohort_id].versions
         if version := min(set(edit_versions).intersection(versions), default=0):
-            state, may_switch = status.get_delivery_state(facts, version, version == versions[0]), False
+            state = status.get_delivery_state(facts, version, version == versions[0])
+            may_switch = False
         else:
             version, state = (confirmed, "confirmed") if confirmed else (assigned, "superseded")
             may_switch = status.may_still_switch(facts, assigned, versions)
@@ -156,7 +161,8 @@ async def list_collar_progress(
         FROM unnest($1::text[], $2::integer[]) AS entry (dev_eui, version)
         JOIN receipts USING (dev_eui, version)
         """,
-        *(dev_euis, versions),
+        dev_euis,
+        versions,
     )
     times = {(dev_eui, kind): received_at for dev_eui, kind, received_at in rows}
     collars = {each.dev_eui: each for each in await select_collars(ranch, "dev_eui = ANY ($3)", dev_euis)}

@@ -81,7 +81,8 @@ async def fetch_period_evidence(
     def select_intervals() -> None:
         for period in periods:
             first, last = max(start, period.started_at), min(end, period.ended_at)
-            history, own_intervals = histories[period.dev_eui], get_intervals(period.memberships)
+            history = histories[period.dev_eui]
+            own_intervals = get_intervals(period.memberships)
             confirmed_version = history.get_confirmed_version(first)
             versions = {version for version, time in history.stored_times.items() if first <= time <= last}
             versions.update(

@@ -63,7 +63,8 @@ async def list_ranches_to_check(database: Database, times: Mapping[str, float]) 
         WHERE next_due_at <= now OR ({_AWAITS_REPORTS})
             OR EXISTS (SELECT FROM rollouts r WHERE r.ranch_id = t.ranch_id AND ({_NEEDS_CHECK}))
         """,
-        *(list(times), list(times.values())),
+        list(times),
+        list(times.values()),
     )
     return [row["ranch_id"] for row in rows]
 
@@ -86,7 +87,8 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
             SELECT greatest(plan_time, $2), next_due_at <= $2, {_AWAITS_REPORTS} FROM ranches
             WHERE ranch_id = $1 FOR NO KEY UPDATE SKIP LOCKED
             """,
-            *(ranch_id, now),
+            ranch_id,
+            now,
         )
         if row is None:
             return False

@@ -74,7 +74,10 @@ async def renew_reserve(
                 charged_until = excluded.charged_until
             RETURNING fraction
             """,
-            *(process_id, max_fraction, total_fraction, charge_duration_s),
+            process_id,
+            max_fraction,
+            total_fraction,
+            charge_duration_s,
         )
     return fraction
 

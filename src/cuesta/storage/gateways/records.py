@@ -59,6 +59,9 @@ async def put_gateway(database: Database, gateway_id: str, changes: Mapping[str,
                 location = CASE WHEN 'location' = ANY ($4) THEN excluded.location ELSE stored.location END
             RETURNING gateway_id, name, coalesce(location, reported_location), last_seen_at
             """,
-            *(gateway_id, changes.get("name"), changes.get("location"), list(changes)),
+            gateway_id,
+            changes.get("name"),
+            changes.get("location"),
+            list(changes),
         )
     return GatewayRecord(*row)

@@ -23,7 +23,8 @@ async def is_restore_recent(database: Database) -> bool:
 
 
 async def list_unsettled_herds(database: Database) -> list[UnsettledHerd]:
-    now, herds = await read_database_time(database), []
+    now = await read_database_time(database)
+    herds = []
     for [ranch_id] in await database.fetch("SELECT ranch_id FROM ranches ORDER BY ranch_id"):
         async with read_ranch(database, ranch_id, now) as ranch:
             statuses = await fetch_herds(ranch, None)

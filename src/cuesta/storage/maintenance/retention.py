@@ -153,7 +153,8 @@ async def _prune_edits(ranch: LockedRanch, cutoff: float) -> int:
 
 
 async def _prune_events(database: Database, ranch_id: str, cutoff: float) -> int:
-    total_count, count = 0, EVENT_BATCH_SIZE
+    total_count = 0
+    count = EVENT_BATCH_SIZE
     while count == EVENT_BATCH_SIZE:
         async with database.write(BULK_TIMEOUT_S) as connection:
             status = await connection.execute(_DELETE_EVENTS, ranch_id, cutoff, EVENT_BATCH_SIZE)

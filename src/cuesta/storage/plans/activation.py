@@ -37,7 +37,9 @@ async def activate_due_moves(
         SELECT cohort_id, herd_key, versions, start_times, move_keys, last_move_at
         FROM cohorts JOIN plans USING (herd_key) WHERE ranch_id = $1
     """
-    updates, due_versions, herd_keys = [], [], set()
+    updates = []
+    due_versions = []
+    herd_keys = set()
     rows = await connection.fetch(query, ranch_id)
     for cohort_id, herd_key, versions, start_times, move_keys, last_move_at in rows:
         schedule = Schedule(versions, start_times, move_keys).advance(plan_time)
@@ -55,7 +57,8 @@ async def activate_due_moves(
         await connection.executemany(_ADVANCE_COHORT, updates)
         edit_ids = await connection.fetchval(
             "SELECT array_agg(DISTINCT edit_id) FROM versions WHERE ranch_id = $1 AND version = ANY ($2)",
-            *(ranch_id, due_versions),
+            ranch_id,
+            due_versions,
         )
         await start_rollouts(connection, edit_ids, min(update[4][0] for update in updates))
     await connection.execute(_SET_NEXT_DUE_TIME, ranch_id)
@@ -69,5 +72,7 @@ async def start_rollouts(connection: Connection, edit_ids: Collection[str], star
         SELECT ranch_id, edit_id, greatest(activate_at, $2::float8) + $3 FROM edits WHERE edit_id = ANY ($1)
         ON CONFLICT (edit_id) DO UPDATE SET due_at = coalesce(rollouts.due_at, excluded.due_at)
         """,
-        *(edit_ids, started_at, OVERDUE_AFTER_S),
+        edit_ids,
+        started_at,
+        OVERDUE_AFTER_S,
     )

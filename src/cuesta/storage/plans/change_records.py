@@ -64,8 +64,12 @@ async def insert_change(ranch: LockedRanch, change: ChangeRecord, patch: Patch |
         )
         UPDATE herds SET last_change_id = $2 WHERE herd_key = ANY ($7) AND $9 IS NOT NULL
         """,
-        *(ranch.ranch_id, *change.header, change.revision),
-        *(change.summary.change_set.herd_keys, change.summary, patch),
+        ranch.ranch_id,
+        *change.header,
+        change.revision,
+        change.summary.change_set.herd_keys,
+        change.summary,
+        patch,
         [header.id for header in change.summary.reverted_changes],
     )
 
@@ -87,7 +91,10 @@ async def list_changes(
             (SELECT herd_key FROM herds WHERE ranch_id = $1 AND herd_id = $2) = ANY (herd_keys) OR $2 IS NULL
         ) ORDER BY revision DESC LIMIT $4
         """,
-        *(ranch.ranch_id, herd_id, after, limit),
+        ranch.ranch_id,
+        herd_id,
+        after,
+        limit,
     )
     return [_parse_change(row) for row in rows]
 
@@ -96,7 +103,8 @@ async def fetch_patches(ranch: RanchSnapshot, change_ids: Collection[str]) -> di
     """Return the patch of each of `change_ids` that can be undone."""
     rows = await ranch.connection.fetch(
         "SELECT change_id, patch::text FROM changes WHERE ranch_id = $1 AND change_id = ANY ($2)",
-        *(ranch.ranch_id, change_ids),
+        ranch.ranch_id,
+        change_ids,
     )
     return {change_id: _decode_patch(patch) for change_id, patch in rows if patch is not None}
 
@@ -108,7 +116,9 @@ async def replace_collar_in_patches(ranch: LockedRanch, dev_eui: str, new_dev_eu
         UPDATE changes SET patch = replace(replace(patch::text, $3, '""'), $2, $3)::json
         WHERE ranch_id = $1 AND (strpos(patch::text, $2) > 0 OR strpos(patch::text, $3) > 0)
         """,
-        *(ranch.ranch_id, f'"{dev_eui}"', f'"{new_dev_eui}"'),
+        ranch.ranch_id,
+        f'"{dev_eui}"',
+        f'"{new_dev_eui}"',
     )
 
 
@@ -162,7 +172,9 @@ async def build_conflict(
     if row is None:
         return ConflictError(message, code)
     change = _parse_change(row)
-    header, change_set, edits = change.header, change.summary.change_set, change.summary.edits
+    header = change.header
+    change_set = change.summary.change_set
+    edits = change.summary.edits
     edit_ids = [each.after.edit_id for each in change_set.fences]
     edit_ids += [each.edit_id for each in change_set.added_moves + change_set.dropped_moves]
     return ConflictError(

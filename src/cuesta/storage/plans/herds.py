@@ -48,7 +48,10 @@ async def rename_herd(ranch: LockedRanch, submission: Submission, herd_id: str, 
             ORDER BY dev_eui FOR NO KEY UPDATE
         )) RETURNING dev_eui
         """,
-        *(ranch.ranch_id, herd_id, new_herd_id, ranch.revision),
+        ranch.ranch_id,
+        herd_id,
+        new_herd_id,
+        ranch.revision,
     )
     await update_periods(ranch, [row["dev_eui"] for row in rows])
     return await save_change(ranch, submission, "rename", before, after)

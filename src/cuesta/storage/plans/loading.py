@@ -24,7 +24,8 @@ async def load_plans(
         LEFT JOIN herds h ON h.ranch_id = $1 AND (herd_id = ANY ($2) OR $2 IS NULL)
         WHERE r.ranch_id = $1 ORDER BY herd_id
         """,
-        *(ranch_id, herd_ids),
+        ranch_id,
+        herd_ids,
     )
     herds = {
         key: Herd(key, herd_id, decode_timeline(moves), version, source_keys)
@@ -41,7 +42,9 @@ async def load_plans(
         FROM cohorts LEFT JOIN members USING (cohort_id)
         WHERE ranch_id = $1 AND herd_key = ANY ($2) ORDER BY cohort_id
         """,
-        *(ranch_id, list(herds), [herd.herd_id for herd in herds.values() if with_collars]),
+        ranch_id,
+        list(herds),
+        [herd.herd_id for herd in herds.values() if with_collars],
     )
     cohorts = [
         Cohort(cohort_id, herd_key, frozenset(dev_euis or ()), Schedule(*schedule), decode_timeline(moves))
@@ -57,6 +60,7 @@ async def load_collar_plans(
     """Load the herds of the active collars among `dev_euis`, and those of `herd_ids`."""
     rows = await ranch.connection.fetch(
         "SELECT DISTINCT herd_id FROM collars WHERE ranch_id = $1 AND dev_eui = ANY ($2) AND cohort_id <> ''",
-        *(ranch.ranch_id, dev_euis),
+        ranch.ranch_id,
+        dev_euis,
     )
     return await load_plans(ranch, {*herd_ids, *(row["herd_id"] for row in rows)})

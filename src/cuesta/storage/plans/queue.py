@@ -21,7 +21,9 @@ async def check_queue(ranch: LockedRanch, before: PlanState, issue: Issue, is_ur
             bool_or(queued_at > $2 AND cohort_id = ANY ($4))
         FROM collars WHERE ranch_id = $1 AND queued_at IS NOT NULL
         """,
-        *(ranch.ranch_id, ranch.now - QUEUE_EXPIRY_S, ",".join(dev_euis)),
+        ranch.ranch_id,
+        ranch.now - QUEUE_EXPIRY_S,
+        ",".join(dev_euis),
         [each.cohort_id for each in following],
     )
     added_count = len(dev_euis) - queued_count

@@ -106,7 +106,8 @@ async def undo_release(ranch: LockedRanch, submission: Submission) -> Outcome:
 async def _load_edit(
     ranch: LockedRanch, edit_id: str, expected_version: int | None
 ) -> tuple[Edit, PlanState]:
-    edit, state = await fetch_edit(ranch, edit_id), await load_plans(ranch)
+    edit = await fetch_edit(ranch, edit_id)
+    state = await load_plans(ranch)
     if edit.herd_key is not None:
         await check_herd_version(ranch, state.herds.get(edit.herd_key, NO_HERD), expected_version)
     elif expected_version is not None:

@@ -110,10 +110,8 @@ async def save_reissue(
 ) -> None:
     """Save a state that differs from `before` only in the versions that collars need."""
     issue = await prepare_issue(ranch, before, after)
-    edits, holdings = (
-        _build_edits(after, issue, SYSTEM_AUTHOR, {}),
-        await fetch_affected_holdings(ranch, issue),
-    )
+    edits = _build_edits(after, issue, SYSTEM_AUTHOR, {})
+    holdings = await fetch_affected_holdings(ranch, issue)
     await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=is_rate_limited)
     await _start_rollouts(ranch, issue, set())
 

@@ -59,7 +59,8 @@ async def find_outcome(ranch: RanchSnapshot, submission: Submission) -> Outcome 
         return None
     row = await ranch.connection.fetchrow(
         "SELECT request_hash, edit_ids, change_id FROM idempotency_keys WHERE ranch_id = $1 AND key = $2",
-        *(ranch.ranch_id, submission.idempotency_key),
+        ranch.ranch_id,
+        submission.idempotency_key,
     )
     if row is None:
         return None
@@ -80,6 +81,9 @@ async def record_outcome(ranch: LockedRanch, submission: Submission, outcome: Ou
     if submission.idempotency_key is not None:
         await ranch.connection.execute(
             "INSERT INTO idempotency_keys VALUES ($1, $2, $3, $4, $5)",
-            *(ranch.ranch_id, submission.idempotency_key, submission.request_hash),
-            *([edit.edit_id for edit in outcome.edits], outcome.change.header.id),
+            ranch.ranch_id,
+            submission.idempotency_key,
+            submission.request_hash,
+            [edit.edit_id for edit in outcome.edits],
+            outcome.change.header.id,
         )

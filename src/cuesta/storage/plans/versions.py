@@ -43,7 +43,8 @@ async def allocate_versions(ranch: LockedRanch, last_version: int, is_rate_limit
         UPDATE ranches SET last_version = $2 FROM installation WHERE ranch_id = $1
         RETURNING {VERSION_CEILING}
         """,
-        *(ranch.ranch_id, last_version),
+        ranch.ranch_id,
+        last_version,
     )
     if is_rate_limited and last_version > ceiling + VERSION_BURST:
         raise VersionRateError(VERSION_INTERVAL_S)

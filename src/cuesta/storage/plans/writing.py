@@ -116,8 +116,14 @@ async def _write_cohorts(ranch: LockedRanch, before: PlanState, issue: Issue) ->
 
     arguments = [
         (
-            *(ranch.ranch_id, each.cohort_id, each.herd_key, each.individual_moves, *each.schedule),
-            *(before.now, each.withdrawn_versions, list(map(describe_version, each.new_versions))),
+            ranch.ranch_id,
+            each.cohort_id,
+            each.herd_key,
+            each.individual_moves,
+            *each.schedule,
+            before.now,
+            each.withdrawn_versions,
+            list(map(describe_version, each.new_versions)),
         )
         for each in issue.cohorts
         if each.new_versions or each.individual_moves != stored_moves.get(each.cohort_id)
@@ -133,9 +139,11 @@ async def _write_collars(
     )
     herds = {herd.key: herd for herd in issue.herds}
     members = {cohort.cohort_id: cohort.dev_euis for cohort in before.cohorts}
-    updates, moved_dev_euis = [], set[str]()
+    updates = []
+    moved_dev_euis = set[str]()
     for cohort in cohorts:
-        herd, versions = herds[cohort.herd_key], cohort.schedule.versions
+        herd = herds[cohort.herd_key]
+        versions = cohort.schedule.versions
         edit_version = max(issue.edit_versions.get(edit_id, 0) for edit_id in cohort.edit_ids) or None
         kept_versions = [version for version in versions if version <= before.last_version]
         identity = ",".join(cohort.changed_dev_euis), cohort.cohort_id, herd.herd_id, ranch.revision

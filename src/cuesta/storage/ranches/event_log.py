@@ -64,6 +64,8 @@ async def list_events(database: Database, ranch_id: str, after: int, limit: int)
             SELECT sequence, type, occurred_at, dev_eui, edit_id, details FROM events
             WHERE ranch_id = $1 AND sequence > $2 ORDER BY sequence LIMIT $3
             """,
-            *(ranch_id, after, limit),
+            ranch_id,
+            after,
+            limit,
         )
     return [Event(*row) for row in rows]

@@ -51,7 +51,10 @@ async def put_ranch(
                 queue_limit = coalesce($4, queue_limit)
             WHERE ranch_id = $1
             """,
-            *(ranch_id, name, time_zone, queue_limit),
+            ranch_id,
+            name,
+            time_zone,
+            queue_limit,
         )
     return is_created
 
@@ -66,7 +69,10 @@ async def insert_ranch(connection: Connection, ranch_id: str, name: str, time_zo
         )
         INSERT INTO event_counters SELECT ranch_id, counter_floor FROM ranch, installation RETURNING ranch_id
         """,
-        *(ranch_id, name, time_zone, DEFAULT_QUEUE_LIMIT),
+        ranch_id,
+        name,
+        time_zone,
+        DEFAULT_QUEUE_LIMIT,
     )
     return created_id is not None
 

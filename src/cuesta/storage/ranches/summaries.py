@@ -41,7 +41,10 @@ async def _summarize_ranches(
     for ranch in ranches:
         groups = await fetch_collar_groups(connection, ranch.ranch_id, clock.get_time(ranch.ranch_id))
         summary = RanchSummary(
-            *(ranch.ranch_id, ranch.name, ranch.time_zone, ranch.queue_limit),
+            ranch.ranch_id,
+            ranch.name,
+            ranch.time_zone,
+            ranch.queue_limit,
             queue_length=sum(group.queued_count for group in groups),
             collar_count=sum(group.collar_count for group in groups),
             synced_count=sum(group.collar_count for group in groups if group.facts.is_synced),

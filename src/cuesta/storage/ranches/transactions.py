@@ -61,7 +61,9 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
         RETURNING plan_time, revision, queue_limit, (SELECT version_floor FROM installation),
             next_due_at <= plan_time AS has_due_moves, pg_notify($3, $1)
         """,
-        *(ranch_id, now, CHANGE_CHANNEL),
+        ranch_id,
+        now,
+        CHANGE_CHANNEL,
     )
     if row is None:
         raise RanchNotFoundError(ranch_id)

@@ -65,7 +65,8 @@ async def _observe_ranch(
         }
         herd_moves = {herd_id: HerdMove(None, None) for herd_id in herd_ids if herd_id not in planned_ids}
     else:
-        planned_ids, herd_moves = set(), await _resolve_moves(context, moves, herd_ids)
+        planned_ids = set()
+        herd_moves = await _resolve_moves(context, moves, herd_ids)
     survey = await context.live_view.get_survey(ranch_id) or RanchSurvey(LinkCounts(), [])
     observations = {
         each.dev_eui: each
