@@ -198,7 +198,8 @@ class RanchHistory:
     def _add_collars(self, registration: events.Registration) -> None:
         for dev_eui in registration.dev_euis:
             collar = self.collars.setdefault(dev_eui, CollarHistory(dev_eui, []))
-            collar.herd_id, collar.registered_at = registration.herd_id, registration.time
+            collar.herd_id = registration.herd_id
+            collar.registered_at = registration.time
             collar.edits += self._herd_edits[registration.herd_id]
             collar.allow_reassignment()
 

@@ -38,7 +38,8 @@ def list_saved_edits(edits: Iterable[EditHistory]) -> list[tuple[EditRequest, Ed
 def apply_edit(model: RanchModel, request: EditRequest, response: EditResponse) -> RanchModel:
     """Return the ranch just after a herd edit or a release was saved."""
     saved_s = response.simulated_s if response.saved_s is None else response.saved_s
-    model, key = model.advance_time(saved_s), request.idempotency_key
+    model = model.advance_time(saved_s)
+    key = request.idempotency_key
     if request.herd_id is None:
         return apply_operation(model, operations.ReleaseRanch(key))
     edit = operations.SaveEdit(
@@ -119,7 +120,8 @@ class _Replay:
         comparison.check_herds(model, read.herds, self._shapes)
         for herd_id, herd in read.herds.items():
             for dev_eui in model.list_members(herd_id) if herd.readiness == "ready" else ():
-                fence, collar = model.get_due_fence(dev_eui), self._collars[dev_eui]
+                fence = model.get_due_fence(dev_eui)
+                collar = self._collars[dev_eui]
                 confirmations = _list_confirmations(collar, read)
                 if not any(comparison.is_fence(each.geometry, fence, self._shapes) for each in confirmations):
                     detail = f"herd {herd_id} is ready, but collar {dev_eui} has not confirmed its due fence"

@@ -103,7 +103,8 @@ class CellRun:
                     self._run_groups(reconciler)
 
     def save_edit(self, edit: PlannedEdit, fence: Fence) -> None:
-        now, reconciler = EPOCH + edit.at_s, self.reconcilers[edit.ranch_id]
+        now = EPOCH + edit.at_s
+        reconciler = self.reconcilers[edit.ranch_id]
         activate_at = None if edit.activate_at_s is None else int(EPOCH + edit.activate_at_s)
         history = self._histories[edit.ranch_id, edit.herd_id]
         has_handover = history and not edit.urgent and has_walkable_opening(history[-1].fence, fence)
@@ -136,7 +137,8 @@ class CellRun:
         self.cell.complete_webhook(webhook, succeeded=True)
 
     def _run_groups(self, reconciler: RanchReconciler) -> None:
-        groups, now = reconciler.groups, EPOCH + self.cell.time_s
+        groups = reconciler.groups
+        now = EPOCH + self.cell.time_s
         if groups.take_maintenance(now):
             if regrouping := groups.plan_regrouping(now, self._random):
                 kept_records = (
@@ -184,7 +186,8 @@ class CellRun:
 
     def _update_queue(self, dev_eui: str, update: QueueUpdate, precedes_enqueue: bool) -> Signal:
         """No time passes between two requests here, so an enqueue includes the deletion that precedes it."""
-        item_id, items = get_item_id(dev_eui), []
+        item_id = get_item_id(dev_eui)
+        items = []
         is_queued = any(item.port == update.port for item in self.cell.get_queue(dev_eui))
         if update.payload:
             items.append(

@@ -123,7 +123,8 @@ def _build_observation(collar: CollarHistory, sample: _Sample) -> Observation:
 
 def _check_escapes(ranch: RanchHistory, listing: events.AnimalListing) -> Iterator[Violation]:
     for dev_eui, collar in ranch.collars.items():
-        event_count, reports = listing.escape_event_counts.get(dev_eui, 0), collar.reports
+        event_count = listing.escape_event_counts.get(dev_eui, 0)
+        reports = collar.reports
         min_count = 0 if collar.retired_at < listing.time else reports.min_escape_count
         if not min_count <= event_count <= reports.max_escape_count:
             message = (

@@ -98,7 +98,8 @@ def _check_lost_moves(subject: str, first: RanchModel, second: RanchModel, liste
 def check_herds(ranch: RanchModel, herds: Mapping[str, HerdAnswer], shapes: Shapes) -> None:
     require_equal("herd ids", "the ranch", sorted(herds), sorted(ranch.herd_keys))
     for herd_id, key in ranch.herd_keys.items():
-        herd, move = herds[herd_id], ranch.get_current_move(key)
+        herd = herds[herd_id]
+        move = ranch.get_current_move(key)
         require_equal("collar_count", herd_id, herd.collar_count, len(ranch.list_members(herd_id)))
         require_fence("herd's due fence", herd_id, herd.geometry, move.fence, shapes)
         require_equal("herd's moves", herd_id, herd.moves, summarize_moves(ranch.list_pending_moves(key)))

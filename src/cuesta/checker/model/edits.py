@@ -67,7 +67,8 @@ def _set_end(ranch: RanchModel, collar: Collar, move: Move, edit: operations.Sav
 
 
 def save_transit(ranch: RanchModel, transit: operations.SaveTransit) -> None:
-    key, end_s = ranch.get_herd_key(transit.herd_id), transit.activate_at_s
+    key = ranch.get_herd_key(transit.herd_id)
+    end_s = transit.activate_at_s
     pending = ranch.list_pending_moves(key)
     earlier_times_s = [move.time_s for move in pending if move.time_s < end_s]
     start_s = _resolve_time(ranch, transit.transit_start_at_s)
@@ -101,7 +102,8 @@ def drop_unused_transits(ranch: RanchModel, keys: Iterable[str]) -> None:
 
 
 def _list_unused_transits(ranch: RanchModel, key: str) -> list[Move]:
-    moves, unused = (NO_MOVE, *ranch.timelines[key], NO_MOVE), []
+    moves = (NO_MOVE, *ranch.timelines[key], NO_MOVE)
+    unused = []
     for previous, move, following in zip(moves, moves[1:], moves[2:], strict=False):
         if move.destination_s is None:
             continue

@@ -110,7 +110,8 @@ def delete_herd(ranch: RanchModel, deletion: operations.DeleteHerd) -> None:
 
 
 def replace_collar(ranch: RanchModel, replacement: operations.ReplaceCollar) -> None:
-    collar, dev_eui = ranch.get_collar(replacement.old_dev_eui), replacement.dev_eui
+    collar = ranch.get_collar(replacement.old_dev_eui)
+    dev_eui = replacement.dev_eui
     if dev_eui in ranch.collars:
         if (
             dev_eui == replacement.old_dev_eui

@@ -18,7 +18,8 @@ def undo_change(ranch: RanchModel, undo: operations.UndoChange) -> None:
 
 
 def undo_edit(ranch: RanchModel, undo: operations.UndoEdit) -> None:
-    change, before = _get_change(ranch, undo.edit_name.partition(".")[0]), ranch.copy()
+    change = _get_change(ranch, undo.edit_name.partition(".")[0])
+    before = ranch.copy()
     if change.is_plan:
         deltas = {
             key: Delta(tuple(move for move in delta.added if move.name == undo.edit_name), ())
@@ -79,7 +80,8 @@ def _revert_delta(ranch: RanchModel, key: str, change: Change) -> bool:
     if key not in change.deltas:
         return False
     added, dropped = change.deltas[key]
-    moves, live_moves = ranch.timelines[key], ranch.list_live_moves(key)
+    moves = ranch.timelines[key]
+    live_moves = ranch.list_live_moves(key)
     if added and set(added).isdisjoint(live_moves):
         return False
     _require_known_ends(ranch, key, dropped)

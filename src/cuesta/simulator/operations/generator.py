@@ -155,12 +155,12 @@ class OperationGenerator:
         return operations.RejoinHerd(self.label, self.draw_dev_euis(dev_euis))
 
     def _draw_regrouping(self) -> Operation:
-        label, herd_id, other_id = self.label, self.draw_herd_id(), self.draw_herd_id()
-        new_id, dev_euis, is_confirmed = (
-            self.stream.choice(HERD_IDS),
-            self.draw_dev_euis(),
-            self.draw_flag(0.4),
-        )
+        label = self.label
+        herd_id = self.draw_herd_id()
+        other_id = self.draw_herd_id()
+        new_id = self.stream.choice(HERD_IDS)
+        dev_euis = self.draw_dev_euis()
+        is_confirmed = self.draw_flag(0.4)
         source_id = self.draw_optional(herd_id, 0.3)
         weights: dict[Operation, int] = {
             operations.CreateHerd(label, new_id, dev_euis, source_id, is_confirmed): 8,

@@ -35,7 +35,8 @@ def get_center(origin: Point, name: str) -> Point:
 
 def build_shapes(origin: Point) -> dict[str, Geometry]:
     """Return a row of squares that share edges, and so allow handovers, and then of 32-corner polygons."""
-    radius, star = _RADIUS_UNITS, []
+    radius = _RADIUS_UNITS
+    star = []
     for index in range(_STAR_CORNER_COUNT):
         angle, distance = tau * index / _STAR_CORNER_COUNT, radius * (0.7 + 0.2 * (index % 2))
         star.append((round(distance * cos(angle)), round(3 * distance * sin(angle))))

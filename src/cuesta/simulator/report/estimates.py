@@ -16,7 +16,8 @@ _NO_PREDICTION = PredictedTimes(inf, inf, inf, -inf)
 def summarize_estimates(cells: Sequence[CellResult]) -> EstimateAccuracy:
     last_errors, p90_hits, range_hits = [], [], []
     for result, superseded_at_s in chain.from_iterable(map(_list_edits, cells)):
-        edit, prediction = result.edit, result.prediction or _NO_PREDICTION
+        edit = result.edit
+        prediction = result.prediction or _NO_PREDICTION
         if edit.measured and result.reachable_assignments and result.saved_at_s < inf:
             # The estimate of a scheduled move concerns its storage.
             times_s = (each.delivered_at_s for each in result.reachable_assignments)

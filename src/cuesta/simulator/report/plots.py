@@ -75,7 +75,8 @@ def _prepare_time_axis(axes: Axes, report: Report) -> NDArray[np.float64]:
 
 
 def _draw_confirmations(axes: Axes, report: Report) -> None:
-    edges, timeline = _prepare_time_axis(axes, report), report.timeline
+    edges = _prepare_time_axis(axes, report)
+    timeline = report.timeline
     axes.plot(edges, [0, *timeline.assigned_counts], color=GREY, linestyle="--", label="Assigned")
     if report.scheduled_moves.assignment_count:
         axes.plot(edges, [0, *timeline.delivered_counts], color=ORANGE, label="Stored")
@@ -102,7 +103,8 @@ def _draw_latency(axes: Axes, report: Report) -> None:
 
 
 def _draw_gateway_utilization(axes: Axes, report: Report) -> None:
-    edges, timeline = _prepare_time_axis(axes, report), report.timeline
+    edges = _prepare_time_axis(axes, report)
+    timeline = report.timeline
     axes.stairs(
         timeline.max_downlinks_per_minute, edges, fill=True, color=SKY, alpha=0.3, label="Busiest gateway"
     )
@@ -116,7 +118,8 @@ def _draw_gateway_utilization(axes: Axes, report: Report) -> None:
 
 
 def _draw_uplink_loss(axes: Axes, report: Report) -> None:
-    edges, timeline = _prepare_time_axis(axes, report), report.timeline
+    edges = _prepare_time_axis(axes, report)
+    timeline = report.timeline
     uplink_count = max(1, sum(timeline.uplink_counts))
     baseline = np.zeros(len(timeline.uplink_counts))
     for cause, (name, color) in LOSS_STYLES.items():

@@ -118,7 +118,8 @@ class Farmer:
 
     async def _save_edit(self, parts: list[PlannedEdit]) -> None:
         """`parts` has one element for each herd that the edit or the release concerns."""
-        edit, herd_ids = parts[0], {part.herd_id for part in parts}
+        edit = parts[0]
+        herd_ids = {part.herd_id for part in parts}
         history = EditHistory(
             events.EditRequest(
                 time.monotonic(),
@@ -172,11 +173,9 @@ class Farmer:
         return await self._client.save_edit(body, idempotency_key=request.idempotency_key)
 
     async def _attempt_edit(self, history: EditHistory) -> SavedEdit:
-        ranch_id, key, started_at = (
-            history.request.ranch_id,
-            history.request.idempotency_key,
-            time.monotonic(),
-        )
+        ranch_id = history.request.ranch_id
+        key = history.request.idempotency_key
+        started_at = time.monotonic()
 
         def record_response(status: int | None, **fields: Any) -> events.EditResponse:
             simulated_s = self._clock.synchronize()

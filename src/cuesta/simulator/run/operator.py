@@ -65,7 +65,8 @@ class Operator:
 
     def _draw_interval(self) -> float:
         """An interval ends early at the start of a fault, so that every fault meets operations."""
-        now_s, interval_s = self._clock.synchronize(), self._scenario.operations.mean_interval_s
+        now_s = self._clock.synchronize()
+        interval_s = self._scenario.operations.mean_interval_s
         delays_s = [
             fault.at_s + self._stream.uniform(*_FAULT_OFFSETS_S) - now_s for fault in self._scenario.faults
         ]
@@ -74,7 +75,8 @@ class Operator:
         )
 
     async def _start_model(self, farmer: Farmer, origin: Point, epoch: float) -> RanchModel:
-        ranch_id, shapes = self._ranch.ranch_id, build_shapes(origin)
+        ranch_id = self._ranch.ranch_id
+        shapes = build_shapes(origin)
         edits = farmer.saved_edits
         self._translator = Translator(ranch_id, {**collect_shapes(edits), **shapes}, epoch)
         change_ids = [change["id"] for change in await self._list_items("/changes")]
@@ -95,7 +97,8 @@ class Operator:
                 return operation, self._translator.build_request(operation)
 
     async def _send_operation(self, operation: Operation, request: Request) -> events.OperationResponse:
-        ranch_id, translator = self._ranch.ranch_id, self._translator
+        ranch_id = self._ranch.ranch_id
+        translator = self._translator
         try:
             response = await self._send_request(request)
         except ApiError as error:
@@ -103,10 +106,8 @@ class Operator:
             return events.OperationResponse(time.monotonic(), ranch_id, operation, time_s, error.problem.code)
         translator.record_ids(operation.label, response)
         changes = response["changes"]
-        time_s, change_set = (
-            translator.parse_time(changes["created_at"]),
-            translator.parse_change_set(changes),
-        )
+        time_s = translator.parse_time(changes["created_at"])
+        change_set = translator.parse_change_set(changes)
         return events.OperationResponse(
             time.monotonic(),
             ranch_id,
@@ -123,7 +124,8 @@ class Operator:
         name = self._stream.choice(ROAD_NAMES)
         self._recorded_road_names ^= {name}
         geometry = self._roads[name] if name in self._recorded_road_names else None
-        start_s, response = self._clock.synchronize(), {}
+        start_s = self._clock.synchronize()
+        response = {}
         try:
             response = await self._send_request(self._translator.build_hazard_request(name, geometry, label))
         except ApiError as error:  # An earlier attempt can have deleted it.
@@ -144,9 +146,11 @@ class Operator:
         read_count = ceil(duration_s / _READ_INTERVAL_S)
         for _ in range(read_count):
             await self._sleep(max(_MIN_OPERATION_INTERVAL_S, duration_s / read_count))
-            start_s, started_at = self._clock.synchronize(), time.monotonic()
+            start_s = self._clock.synchronize()
+            started_at = time.monotonic()
             items = await self._list_items("/herds")
-            end_s, herds = self._clock.synchronize(), self._translator.parse_herds(items)
+            end_s = self._clock.synchronize()
+            herds = self._translator.parse_herds(items)
             self._translator.record_copied_ids(model, items)
             self._recorder.write_event(
                 events.HerdRead(time.monotonic(), self._ranch.ranch_id, started_at, start_s, end_s, herds)

@@ -127,8 +127,10 @@ class _ChirpStackServer(_QueueServer):
     @contextlib.asynccontextmanager
     async def serve(self, host: str, port: int) -> AsyncIterator[str]:
         service = api.DeviceServiceServicer()
-        service.Enqueue, service.FlushQueue = self._enqueue_item, self._flush_queue
-        service.DeleteQueueItem, service.GetActivation = self._delete_item, self._get_activation
+        service.Enqueue = self._enqueue_item
+        service.FlushQueue = self._flush_queue
+        service.DeleteQueueItem = self._delete_item
+        service.GetActivation = self._get_activation
         internal_service = api.InternalServiceServicer()
         internal_service.StreamDeviceFrames = self._stream_frame_log
         server = grpc.aio.server()

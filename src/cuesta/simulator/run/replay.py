@@ -49,7 +49,8 @@ class Replayer:
         new_reads = await _fetch_snapshots_until_stable(client, ranch_ids)
         for ranch_id, before, *later_snapshots in zip(ranch_ids, old_snapshots, *new_reads, strict=True):
             changes = list_changes(before, later_snapshots)
-            accepted_count, enqueued = self._accepted_counts[ranch_id], self._enqueued_dev_euis[ranch_id]
+            accepted_count = self._accepted_counts[ranch_id]
+            enqueued = self._enqueued_dev_euis[ranch_id]
             yield events.Replay(time.monotonic(), ranch_id, accepted_count, enqueued, changes)
 
     async def _send_webhooks(self, node_url: str, webhooks: Iterator[Webhook]) -> None:

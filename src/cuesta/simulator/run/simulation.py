@@ -119,7 +119,8 @@ class _Simulation:
     async def _run_scenario(
         self, cluster: LocalCluster, workers: WorkerPool[Worker]
     ) -> tuple[list[WorkerResult], list[FaultResult]]:
-        scenario, access = self._scenario, BackendAccess.from_cluster(cluster)
+        scenario = self._scenario
+        access = BackendAccess.from_cluster(cluster)
         injector = FaultInjector(scenario, self._layouts, cluster, workers, self._probes)
         collar_count = sum(map(_count_collars, self._layouts))
         self._observer.show_message(f"Registering {collar_count:,} collars")

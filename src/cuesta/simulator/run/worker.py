@@ -190,7 +190,8 @@ class Worker:
     async def _create_cell(
         self, layout: CellLayout, edits: list[PlannedEdit], fleet_key: bytes, epoch: float
     ) -> RadioCell:
-        plan, runner_index = self._plan, len(self._runners)
+        plan = self._plan
+        runner_index = len(self._runners)
         if plan.real_server is None:
             return Cell(plan.scenario, layout, edits, fleet_key, epoch)
         context = CellContext(plan.scenario, layout, edits, fleet_key, epoch)

@@ -29,7 +29,8 @@ _MAX_UPLINK_COUNT = 16
 _FINAL_UNANSWERED_COUNT = 2  # A single unanswered uplink can also mean that the server is busy.
 _DATA_RATE = DataRate(7)
 _JOIN_CHANNEL_COUNT = 3  # An EU868 device has no other channels before it joins.
-_RSSI_DBM, _SNR_DB = -60, 10.0
+_RSSI_DBM = -60
+_SNR_DB = 10.0
 
 
 async def activate_collars(

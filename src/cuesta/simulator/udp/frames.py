@@ -102,7 +102,8 @@ def decode_downlink(keys: SessionKeys, min_frame_counter: int, data: bytes) -> D
         compute_data_mic(keys.network_key, nonce, data[:-MIC_BYTES]), data[-MIC_BYTES:]
     ):
         return None
-    content, options_bytes = data[DATA_HEADER.size : -MIC_BYTES], control & MAX_OPTIONS_BYTES
+    content = data[DATA_HEADER.size : -MIC_BYTES]
+    options_bytes = control & MAX_OPTIONS_BYTES
     options, body = content[:options_bytes], content[options_bytes:]
     frame = DataFrame(frame_counter, options, body[0] if body else None, body[1:])
     frame = frame._replace(payload=apply_keystream(_get_payload_key(keys, frame.port), nonce, frame.payload))

@@ -24,7 +24,8 @@ class WebhookRelay:
     async def _relay_request(self, request: Request) -> HTTPStatus:
         if not hmac.compare_digest(request.headers.get("authorization", "").encode(), self._authorization):
             return HTTPStatus.UNAUTHORIZED
-        content_type, query = request.headers.get("content-type", ""), request.url.query
+        content_type = request.headers.get("content-type", "")
+        query = request.url.query
         try:
             body = await request.body()
             event = self._parse_webhook(body, content_type.encode(), query.encode())

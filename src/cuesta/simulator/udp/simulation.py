@@ -54,7 +54,8 @@ async def run_behind_server(
 ) -> Report:
     """Do what `run_simulation` does, behind a real server of the scenario's dialect."""
     scenario = _adapt_scenario(scenario)
-    server, start_lock = _RealServer(settings), asyncio.Lock()
+    server = _RealServer(settings)
+    start_lock = asyncio.Lock()
     async with contextlib.AsyncExitStack() as cleanup:
         observer.show_message("Registering and joining the simulated fleet")
         await run_concurrently(
@@ -102,7 +103,8 @@ class _RealServer:
         layout: CellLayout,
         start_lock: asyncio.Lock,
     ) -> None:
-        settings, region = self._settings, REGIONS[scenario.radio.region]
+        settings = self._settings
+        region = REGIONS[scenario.radio.region]
         inventory = generate_inventory(layout)
         provision = provision_tts if settings.access.dialect == Dialect.TTS else provision_chirpstack
         application_id = await provision(cleanup, settings.access, settings.owner_id, scenario, inventory)
@@ -123,7 +125,8 @@ class _RealServer:
     async def open_cell(
         self, context: CellContext, synchronize: Callable[[], float]
     ) -> AsyncIterator[UdpCell]:
-        settings, token = self._settings, secrets.token_hex(16)
+        settings = self._settings
+        token = secrets.token_hex(16)
         application_id, gateway_euis, macs = self._cells[context.layout.index]
         async with contextlib.AsyncExitStack() as stack:
             forwarders = {

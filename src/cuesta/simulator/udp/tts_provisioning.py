@@ -18,7 +18,8 @@ async def provision_tts(
 ) -> str:
     """Return the application's id. `cleanup` deletes each entity that was created, and no other."""
     api = await cleanup.enter_async_context(aclosing(TtsApi(access.url, access.key, MANAGEMENT_TIMEOUT_S)))
-    user_path, application_id = f"users/{validate_identifier(user_id)}", inventory.name
+    user_path = f"users/{validate_identifier(user_id)}"
+    application_id = inventory.name
     await api.send_request(
         "POST", f"{user_path}/applications", {"application": {"ids": {"application_id": application_id}}}
     )

@@ -42,7 +42,8 @@ class Animal:
 
     def advance_time(self, time_s: float, fence: Fence) -> None:
         """Take one step, which covers the time since the previous call. `fence` is the active fence."""
-        elapsed_s, self._time_s = time_s - self._time_s, time_s
+        elapsed_s = time_s - self._time_s
+        self._time_s = time_s
         is_contained = fence.contains(self.point)
         step_m = GRAZING_STEP_M * sqrt(elapsed_s)
         x, y = self.position
@@ -56,7 +57,8 @@ class Animal:
         point = self._projection.to_point(position)
         is_stimulated = is_contained and not fence.contains(point)
         if not is_stimulated or self._stream.random() < ESCAPE_PROBABILITY:
-            self.position, self.point = position, point
+            self.position = position
+            self.point = point
 
 
 class _Walk(NamedTuple):

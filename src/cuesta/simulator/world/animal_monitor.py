@@ -62,7 +62,8 @@ class AnimalMonitor:
         self._emitted_state: tuple[object, ...] = (0, False, False, None)
 
     def observe_animal(self, point: Point) -> None:
-        collar, flash = self._collar, self._collar.flash
+        collar = self._collar
+        flash = self._collar.flash
         is_handover_open = bool(flash.open_fences)
         state = (
             flash.active.version,

@@ -98,12 +98,14 @@ class CollarApplication:
 
     def pop_reported_state(self) -> ReportedState | None:
         """Return what the latest payload genuinely acknowledges, once."""
-        state, self._reported_state = self._reported_state, None
+        state = self._reported_state
+        self._reported_state = None
         return state
 
     def pop_report_flags(self) -> UplinkFlag:
         """Return what the latest payload is, once."""
-        flags, self._report_flags = self._report_flags, UplinkFlag(0)
+        flags = self._report_flags
+        self._report_flags = UplinkFlag(0)
         return flags
 
     def receive_payload(self, payload: ApplicationPayload) -> None:
@@ -139,7 +141,8 @@ class CollarApplication:
 
     def _start_activation_timer(self) -> None:
         self.cancel_activation_timer()
-        moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
+        moves = self.firmware.flash.stored_moves
+        offset_s = self.firmware.clock_offset_s
         if (moves or self.firmware.flash.active.activate_at) and offset_s and not self._has_used_wrong_clock:
             self._has_used_wrong_clock = True
             self._events.emit(CollarFault(self._events.time_s, self._dev_eui, "wrong_clock"))

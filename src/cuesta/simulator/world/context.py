@@ -39,7 +39,8 @@ class CellContext:
         }
 
     def create_animal(self, collar: CollarLayout, stream: Random) -> Animal:
-        range_m, projection = self.scenario.fleet.herd_radius_m, self.layout.projection
+        range_m = self.scenario.fleet.herd_radius_m
+        projection = self.layout.projection
         if loop := self._loops_by_animal_id.get(collar.animal_id):
             return RotatingAnimal(loop, range_m, projection, stream, self.events.time_s)
         return Animal(collar.position, range_m, projection, stream, self.events.time_s)

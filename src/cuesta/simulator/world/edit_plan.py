@@ -138,14 +138,16 @@ def _draw_herd_edits(scenario: Scenario, herd: _HerdPlan, cell_index: int) -> li
     # Each ring is paired with the position around which it was drawn.
     fences: list[tuple[Ring, Position]] = []
     for at_s, wave_index, repeat_index in sorted(herd.calls):
-        wave, stream = scenario.edits[wave_index], streams[wave_index]
+        wave = scenario.edits[wave_index]
+        stream = streams[wave_index]
         loop: tuple[Paddock, ...] = ()
         ring: Ring = ()
         center = fences[-1][1] if fences else herd.layout.center
         if wave.shape == "rotate":
             if paddocks is None:
                 loop = draw_loop(wave, herd.layout.center, herd.ranch_center, herd.projection, stream)
-                paddocks, opening_corners = cycle(loop), find_opening_corners(loop)
+                paddocks = cycle(loop)
+                opening_corners = find_opening_corners(loop)
             paddock = next(paddocks)
             ring, center = paddock.ring, paddock.center
         elif wave.shape == "new":

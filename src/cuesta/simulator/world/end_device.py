@@ -67,7 +67,8 @@ class Transmission(Struct, frozen=True, gc=False):
 
 class DataRateSelector:
     def __init__(self, context: CellContext, gateways: list[Gateway]) -> None:
-        region, radio = context.region, context.scenario.radio
+        region = context.region
+        radio = context.scenario.radio
         self._gateways = gateways
         self.slowest_data_rate = DataRate(region.max_uplink_spreading_factor)
         self._max_losses_db: dict[DataRate, float] = {}
@@ -239,7 +240,8 @@ class EndDevice:
         return compute_uplink_airtime_s(min(max_report_bytes, max_payload_bytes), data_rate)
 
     def _send_frame(self, channel: Channel, is_regular: bool, burst: TimedBurst | None) -> None:
-        time_s, application = self._events.time_s, self._application
+        time_s = self._events.time_s
+        application = self._application
         frequency_hz, data_rate = channel
         if repeated := self._unanswered_transmission:
             uplink = replace(repeated.uplink, repetition_count=repeated.uplink.repetition_count - 1)

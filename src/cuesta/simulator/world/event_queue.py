@@ -57,5 +57,6 @@ class EventQueue:
                 callback(*arguments)
         if self.time_s < self._until_s < inf:
             self.time_s = self._until_s
-        outputs, self._outputs = self._outputs, []
+        outputs = self._outputs
+        self._outputs = []
         return outputs

@@ -9,7 +9,8 @@ from cuesta.simulator.world.randomness import create_stream, draw_event
 
 
 def create_firmware(scenario: Scenario, layout: CollarLayout, fleet_key: bytes) -> Collar:
-    settings, stream = scenario.collar, create_stream(scenario.seed, "firmware", layout.dev_eui)
+    settings = scenario.collar
+    stream = create_stream(scenario.seed, "firmware", layout.dev_eui)
     key = layout.key or derive_collar_key(fleet_key, layout.dev_eui)
     if stream.random() < settings.protocol_1_fraction:
         collar = Collar(layout.dev_eui, key)

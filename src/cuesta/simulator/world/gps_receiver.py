@@ -49,11 +49,14 @@ class GpsReceiver:
 
     def record_activation(self, time_s: float) -> None:
         self._has_started_handover = self._is_handover_open = bool(self._collar.flash.open_fences)
-        self._fix_time_s, self._margin_passed_s = time_s, inf
+        self._fix_time_s = time_s
+        self._margin_passed_s = inf
 
     def record_fix(self, time_s: float) -> None:
         """Record the outcome of a fix that the collar has just processed."""
-        flash, animal, counts = self._collar.flash, self._animal, self._counts
+        flash = self._collar.flash
+        animal = self._animal
+        counts = self._counts
         if self._is_handover_open and not flash.open_fences:
             self._is_handover_open = False
             counts.closing_delays_s.append(time_s - min(self._margin_passed_s, self._fix_time_s))

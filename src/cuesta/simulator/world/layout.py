@@ -153,13 +153,15 @@ def apportion_count(total: int, weights: Sequence[float]) -> list[int]:
 
 
 def draw_disc_position(center: Position, radius_m: float, stream: Random) -> Position:
-    distance_m, angle = radius_m * sqrt(stream.random()), stream.uniform(0, tau)
+    distance_m = radius_m * sqrt(stream.random())
+    angle = stream.uniform(0, tau)
     return center[0] + distance_m * cos(angle), center[1] + distance_m * sin(angle)
 
 
 def _draw_defects(scenario: Scenario, collar_counts: list[int]) -> list[list[_Defect | None]]:
     """Return each collar's defect, by ranch. The fleet has exactly the scenario's fractions, rounded."""
-    settings, total = scenario.collar, scenario.fleet.collar_count
+    settings = scenario.collar
+    total = scenario.fleet.collar_count
     fractions: dict[_Defect, float] = {
         "silent": settings.silent_fraction,
         "deaf": settings.deaf_fraction,
@@ -216,7 +218,8 @@ class _RanchBuilder:
         serials = iter(range(collar_count))
         herds = []
         for herd_number, size in enumerate(apportion_count(collar_count, [1] * herd_count), start=1):
-            herd_id, center = f"herd-{herd_number:02}", self._draw_ranch_position(west_m)
+            herd_id = f"herd-{herd_number:02}"
+            center = self._draw_ranch_position(west_m)
             collars = [self._build_collar(next(serials), herd_id, center) for _ in range(size)]
             herds.append(HerdLayout(herd_id, center, collars))
         unregistered_devices = [
@@ -245,7 +248,8 @@ class _RanchBuilder:
         return [structs.replace(herd, collars=herd.collars[::2]), new_herd] if moved_dev_euis else [herd]
 
     def _build_collar(self, serial: int, herd_id: str, center: Position) -> CollarLayout:
-        stream, defect = self._stream, self._defects[serial]
+        stream = self._stream
+        defect = self._defects[serial]
         fault_time_s = stream.uniform(0, FAULT_PERIOD_S)
         collar = CollarLayout(
             self._format_eui(_COLLAR_PREFIX, serial),

@@ -124,7 +124,8 @@ class RadioNetwork:
     def _create_devices(
         self, gateways: list[Gateway], create_mac: Callable[[str], DeviceMac]
     ) -> dict[str, EndDevice]:
-        context, radio = self._context, self._context.scenario.radio
+        context = self._context
+        radio = self._context.scenario.radio
         positions = [gateway.layout.position for gateway in gateways]
         # Each gateway has its own stream, so that an extra gateway leaves the other links unchanged.
         shadowing_streams = [context.create_stream("shadowing", gateway_id) for gateway_id in self.gateways]

@@ -141,7 +141,8 @@ class RolloutTracker:
 
     def record_ingestion(self, dev_eui: str, report: ReportedState) -> None:
         """Record that the backend accepted a webhook with `report`."""
-        collar, time_s = self._collars.get(dev_eui), self._events.time_s
+        collar = self._collars.get(dev_eui)
+        time_s = self._events.time_s
         if collar is None:  # The device is not registered.
             return
         collar.delivered.raise_version(max(report.confirmed_version, report.stored_version), time_s)
@@ -183,7 +184,8 @@ class RolloutTracker:
     def record_uplink(self, dev_eui: str, loss_cause: LossCause | None) -> None:
         if not self._pending_collars:
             return
-        key, outcomes = (int(self._events.time_s // 60), loss_cause), self.traffic.uplink_outcomes
+        key = (int(self._events.time_s // 60), loss_cause)
+        outcomes = self.traffic.uplink_outcomes
         outcomes[key] = outcomes.get(key, 0) + 1
         if collar := self._collars.get(dev_eui):
             self.traffic.measured_uplink_count += collar.has_measured_edit

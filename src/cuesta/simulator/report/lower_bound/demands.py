@@ -67,7 +67,8 @@ def _list_edit_demands(
     scenario: Scenario, cell: CellResult, herd_results: list[EditResult], index: int
 ) -> list[Demand]:
     result, *later_results = herd_results[index:]
-    edit, herd_fragment_count = result.edit, _find_min_fragment_count(result)
+    edit = result.edit
+    herd_fragment_count = _find_min_fragment_count(result)
     groups: dict[tuple[int, int, float, bool], list[AssignmentResult]] = defaultdict(list)
     for each in result.reachable_assignments:
         interval_s = _compute_poll_interval_s(scenario, each.is_protocol_1)

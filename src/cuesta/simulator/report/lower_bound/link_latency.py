@@ -29,7 +29,8 @@ def sample_latencies(
     With `can_select_gateway`, a downlink uses the hearing gateway that is most likely to succeed, given the
     true path loss and all earlier outcomes. Otherwise it uses the network server's first choice, in RX1.
     """
-    radio, jitter = scenario.radio, scenario.collar.interval_jitter
+    radio = scenario.radio
+    jitter = scenario.collar.interval_jitter
     entry_probability, persistence_probability = compute_loss_transitions(radio)
     mean_margins_db = np.repeat(demand.uplink_margins_db, samples_per_collar, axis=0)
     probabilities = demand.downlink_probabilities if can_select_gateway else demand.rx1_probabilities
@@ -54,7 +55,8 @@ def sample_latencies(
             ranks = np.minimum(margins_db, PREFERRED_GATEWAY_MARGIN_DB + generator.random(is_heard.shape))
         else:
             ranks = margins_db
-        has_gateway, is_complete = is_heard.any(axis=1), missing_counts[rows] == 0
+        has_gateway = is_heard.any(axis=1)
+        is_complete = missing_counts[rows] == 0
         is_answered = has_gateway & ~is_complete
         links = rows[is_answered], np.where(is_heard, ranks, -1).argmax(axis=1)[is_answered]
         burst_draws, fading_draws = generator.random((2, len(links[0])))

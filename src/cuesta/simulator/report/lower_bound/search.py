@@ -82,6 +82,7 @@ def _count_correlated_collars(demands: Sequence[Demand]) -> int:
 def _find_highest_insufficient(is_sufficient: Callable[[float], bool], low_s: int, max_s: float) -> int:
     high_s = low_s + RESOLUTION_S
     while low_s < max_s and not is_sufficient(high_s):
-        low_s, high_s = high_s, 2 * high_s
+        low_s = high_s
+        high_s = 2 * high_s
     latencies_s = range(low_s, high_s, RESOLUTION_S)
     return latencies_s[bisect_left(latencies_s, True, lo=1, key=is_sufficient) - 1]

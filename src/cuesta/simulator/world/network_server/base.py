@@ -104,7 +104,8 @@ class NetworkServer(ABC):
     def _report_oversized_item(self, session: Session, item: QueueItem) -> None: ...
 
     def _activate_session(self, session: Session, session_number: int) -> None:
-        session.number, session.rejects_mac_command = session_number, False
+        session.number = session_number
+        session.rejects_mac_command = False
         session.downlink_counter = session.mac_command_bytes = 0
         session.repetitions = Repetitions()
 
@@ -116,7 +117,8 @@ class NetworkServer(ABC):
         if not self.queue_service.is_online:
             return
         transmission, receptions = uplink.transmission, uplink.receptions
-        session, frame = self._sessions[transmission.dev_eui], transmission.uplink.frame
+        session = self._sessions[transmission.dev_eui]
+        frame = transmission.uplink.frame
         if isinstance(frame, JoinRequest):
             self._process_join_request(session, uplink)
             return
@@ -153,10 +155,8 @@ class NetworkServer(ABC):
         self, session: Session, frame: DataFrame, uplink: ReceivedUplink
     ) -> None:
         """A gateway with a slow backhaul delivers `frame` again, and the server gives it a new timestamp."""
-        delay_s, signal = (
-            self._stream.uniform(0, self._settings.max_replay_delay_s),
-            uplink.transmission.signal,
-        )
+        delay_s = self._stream.uniform(0, self._settings.max_replay_delay_s)
+        signal = uplink.transmission.signal
         signal = replace(signal, start_s=signal.start_s + delay_s, end_s=signal.end_s + delay_s)
         event = self._encoder.encode_uplink(session, frame, signal, uplink.receptions[-1:])
         self._events.schedule(
@@ -232,7 +232,8 @@ class NetworkServer(ABC):
             payload.port if payload else 0,
         )
         if payload:
-            dev_eui, gateway_id = uplink.transmission.dev_eui, gateway.layout.gateway_id
+            dev_eui = uplink.transmission.dev_eui
+            gateway_id = gateway.layout.gateway_id
             self._events.emit(
                 DownlinkTransmitted(
                     self._events.time_s, dev_eui, gateway_id, window.name, payload.port, payload.data

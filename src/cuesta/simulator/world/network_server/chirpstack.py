@@ -44,7 +44,8 @@ class ChirpStackServer(NetworkServer):
                 return
 
     def _open_receive_windows(self, session: Session, uplink: ReceivedUplink) -> None:
-        signal, counter = uplink.transmission.signal, uplink.transmission.uplink.frame.frame_counter
+        signal = uplink.transmission.signal
+        counter = uplink.transmission.uplink.frame.frame_counter
         self._log_frame(
             session,
             "UnconfirmedDataUp",

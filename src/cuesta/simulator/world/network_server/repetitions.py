@@ -25,7 +25,8 @@ class Repetitions:
         if frame.frame_counter in self.frame_counters[-1:]:
             return False
         if frame.transmission_count != self.count:
-            self.count, self.frame_counters = frame.transmission_count, ()
+            self.count = frame.transmission_count
+            self.frame_counters = ()
         self.frame_counters = (*self.frame_counters, frame.frame_counter)[-_HISTORY_LENGTH:]
         if len(self.frame_counters) >= min_uplink_count:
             loss_ratio = 1 - len(self.frame_counters) / (frame.frame_counter - self.frame_counters[0] + 1)

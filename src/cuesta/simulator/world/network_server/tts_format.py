@@ -142,7 +142,8 @@ def _build_rx_metadata(
             "forwarder_gateway_eui": gateway.eui,
         }
     elif role == "relay":
-        metadata.gateway_ids, metadata.relay = {"gateway_id": "relay"}, {"device_id": gateway.gateway_id}
+        metadata.gateway_ids = {"gateway_id": "relay"}
+        metadata.relay = {"device_id": gateway.gateway_id}
     return metadata
 
 

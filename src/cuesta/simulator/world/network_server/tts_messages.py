@@ -76,7 +76,8 @@ def encode_uplinks(
     reception_groups: Iterable[list[RxMetadata]],
 ) -> list[bytes]:
     """Return one body for each group of receptions. A server that deduplicates has one group."""
-    received_at, counter_us = datetime.fromtimestamp(time, UTC), round(time * 1e6) % 2**32
+    received_at = datetime.fromtimestamp(time, UTC)
+    counter_us = round(time * 1e6) % 2**32
     spreading_factor, bandwidth_hz = channel.data_rate
     lora = {"bandwidth": bandwidth_hz, "spreading_factor": spreading_factor, "coding_rate": "4/5"}
     message = _UplinkMessage(
@@ -94,14 +95,16 @@ def encode_uplinks(
         f_cnt=frame.frame_counter,
     )
     if frame.payload:
-        message.f_port, message.frm_payload = frame.payload.port, frame.payload.data
+        message.f_port = frame.payload.port
+        message.frm_payload = frame.payload.data
     envelope = _build_envelope(device, time, "uplink_message", message)
     token = counter_us.to_bytes(_UPLINK_TOKEN_BYTES)
     bodies = []
     for receptions in reception_groups:
         for metadata in receptions:
             metadata.time = metadata.received_at = received_at
-            metadata.timestamp, metadata.uplink_token = counter_us, token
+            metadata.timestamp = counter_us
+            metadata.uplink_token = token
         message.rx_metadata = receptions
         bodies.append(msgspec.json.encode(envelope))
     return bodies
