@@ -135,7 +135,8 @@ class Farmers:
 
 
 def find_violation(device: Device, status: CollarStatus | None) -> str | None:
-    active, fences = device.collar.flash.active, device.herd.fences
+    active = device.collar.flash.active
+    fences = device.herd.fences
     if status is None:
         return "is missing from the API"
     if active.fence != fences.get(active.version):

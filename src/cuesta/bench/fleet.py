@@ -162,7 +162,8 @@ class Fleet:
         if shared_gateway not in gateways:
             herds[0].gateways[-1] = shared_gateway
         for index in range(ranch_plan.collar_count):
-            dev_eui, key = f"{ranch_plan.first_dev_eui + index:016X}", self._stream.randbytes(KEY_BYTES)
+            dev_eui = f"{ranch_plan.first_dev_eui + index:016X}"
+            key = self._stream.randbytes(KEY_BYTES)
             is_protocol_1 = self._stream.random() < traffic.protocol_1_fraction
             capabilities = None if is_protocol_1 else REFERENCE_CAPABILITIES
             if capabilities and draw_event(self._stream, traffic.group_fraction):

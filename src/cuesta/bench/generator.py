@@ -141,10 +141,8 @@ class Generator:
         self._start_measurement(started_at)
         async with asyncio.TaskGroup() as self._api_calls:
             for index, rate in enumerate(load.rates):
-                initial_cpu_time_s, phase_start = (
-                    time.process_time(),
-                    started_at + index * load.phase_duration_s,
-                )
+                initial_cpu_time_s = time.process_time()
+                phase_start = started_at + index * load.phase_duration_s
                 if rate:
                     await self._run_phase(rate, phase_start, phase_start + load.phase_duration_s)
                 cpu_cores = (time.process_time() - initial_cpu_time_s) / load.phase_duration_s

@@ -79,7 +79,8 @@ class GroupGenerator(Generator):
 
     async def _run_events(self, until_s: float) -> None:
         """Send the uplinks, expire the timers and transmit the group frames that are due by `until_s`."""
-        fleet, event_count = self._fleet, 0
+        fleet = self._fleet
+        event_count = 0
         while (
             time_s := min(fleet.find_next_report_s(), self._timers.next_expiry_s, self._radio.next_frame_s)
         ) <= until_s:

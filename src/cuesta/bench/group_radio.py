@@ -58,7 +58,8 @@ class GroupRadio:
         )
 
     def _receive_frame(self, device: Device, request: MulticastRequest) -> bool:
-        start_ms, membership = round(1000 * request.transmit_at), device.collar.flash.membership
+        start_ms = round(1000 * request.transmit_at)
+        membership = device.collar.flash.membership
         window = next((window for window in device.group_windows if window.start_ms == start_ms), None)
         if window is None or membership is None:
             return False
@@ -68,6 +69,7 @@ class GroupRadio:
         self.reached_devices.add(device)
         if not device.collar.receive_group_frame(payload, request.transmit_at):
             return False
-        device.group_windows, device.open_window = (), None
+        device.group_windows = ()
+        device.open_window = None
         self._fleet.schedule_report(device)
         return True

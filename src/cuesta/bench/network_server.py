@@ -35,7 +35,8 @@ class NetworkServer:
         self._chosen_gateways: dict[Device, Gateway] = {}
 
     def receive_uplink(self, device: Device, payload: bytes, now: float) -> Webhooks:
-        herd, stream = device.herd, self._stream
+        herd = device.herd
+        stream = self._stream
         channel = Channel(stream.choice(EU868.uplink_frequencies_hz), DataRate(herd.spreading_factor))
         device.open_window = channel
         snrs_db = [mean + round(4 * FADING_RANGE_DB * (stream.random() - 0.5)) / 4 for mean in MEAN_SNR_DB]
@@ -79,7 +80,8 @@ class NetworkServer:
         gateway = next((each for each in candidates if each.budget.get_remaining_frame_count(now)), None)
         if gateway is None:
             return None
-        item, device.queue = device.queue[0], device.queue[1:]
+        item = device.queue[0]
+        device.queue = device.queue[1:]
         airtime_s = compute_downlink_airtime_s(len(item.payload), channel.data_rate)
         gateway.budget.record_transmission(now, airtime_s, channel.frequency_hz)
         device.collar.receive_downlink(item.payload, now)

@@ -31,7 +31,8 @@ class NodeTimers:
         task.add_done_callback(self._tasks.discard)
 
     async def sleep_until(self, time_s: float) -> None:
-        expiry, task = asyncio.Event(), asyncio.current_task()
+        expiry = asyncio.Event()
+        task = asyncio.current_task()
         assert task is not None
         heapq.heappush(self._sleepers, (time_s, next(self._sequence), expiry, task))
         await expiry.wait()

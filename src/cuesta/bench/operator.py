@@ -43,7 +43,8 @@ class Operator:
 
     async def wait_for_placement(self) -> None:
         """Wait until ranches no longer move between the nodes."""
-        deadline, previous_nodes = time.monotonic() + _MAX_SETTLING_TIME_S, None
+        deadline = time.monotonic() + _MAX_SETTLING_TIME_S
+        previous_nodes = None
         while time.monotonic() < deadline:
             nodes = msgspec.json.decode(await self._call_api("GET", "/nodes", None), type=_NodePage).items
             if len(nodes) == 1 or nodes == previous_nodes:

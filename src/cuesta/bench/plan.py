@@ -88,7 +88,8 @@ def plan_ranches(
 
     One further ranch has `large_ranch_size` of the collars, unless that is 0.
     """
-    stream, drawn_count = Random(seed), collar_count - large_ranch_size
+    stream = Random(seed)
+    drawn_count = collar_count - large_ranch_size
     ranch_count = max(1, round(drawn_count / COLLARS_PER_RANCH))
     weights = [stream.lognormvariate(0, RANCH_SIZE_SIGMA) for _ in range(ranch_count)]
     sizes = sorted(filter(None, [large_ranch_size, *apportion_count(drawn_count, weights)]), reverse=True)

@@ -75,10 +75,8 @@ def build_report(
         growth_bytes = sum(
             after[name].main_private_bytes - empty[name].main_private_bytes for name in backends
         )
-        backend_cpu_s, uplink_count = (
-            sum(cpu_times_s[name] for name in backends),
-            operations["uplink"].success_count,
-        )
+        backend_cpu_s = sum(cpu_times_s[name] for name in backends)
+        uplink_count = operations["uplink"].success_count
         return PhaseReport(
             offered_rate=load.rates[index],
             webhooks_per_second=webhook_count / duration_s,

@@ -80,7 +80,8 @@ class BenchOptions:
 
 
 async def run_bench(options: BenchOptions, show_progress: ProgressCallback) -> BenchReport:
-    setup, cluster = options.setup, None
+    setup = options.setup
+    cluster = None
     ranches = plan_ranches(
         options.collar_count, options.seed, options.ranches_per_cell, options.large_ranch_size
     )

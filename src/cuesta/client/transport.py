@@ -149,7 +149,8 @@ class Transport:
         if request.method != "GET" and request.idempotency_key is None:
             request = replace(request, idempotency_key=str(uuid.uuid4()))
         deadline = time.monotonic() + self._retry.timeout_s
-        attempt_count, may_be_saved = 0, False
+        attempt_count = 0
+        may_be_saved = False
         timeout_s = self._retry.attempt_timeout_s
         if len(self._base_urls) > 1 and self._retry.failover_timeout_s < self._retry.timeout_s:
             timeout_s = min(timeout_s, self._retry.failover_timeout_s)
@@ -190,7 +191,8 @@ class Transport:
 
     def _select_next_url_index(self, failed_index: int) -> int:
         """Skip the base URLs that recently timed out, unless that applies to all of them."""
-        url_count, now = len(self._base_urls), time.monotonic()
+        url_count = len(self._base_urls)
+        now = time.monotonic()
         indexes = [(failed_index + offset) % url_count for offset in range(1, url_count + 1)]
         return next((index for index in indexes if self._url_backoff_deadlines[index] <= now), indexes[0])
 

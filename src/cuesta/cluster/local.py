@@ -185,7 +185,8 @@ class LocalCluster:
         self.secrets = self.context.secrets.apply_overrides(config.environment)
         self.database = create_database(self.context, config.database_node_count)
         self.nodes = [self._create_node(index) for index in range(config.node_count)]
-        self.ingresses, self.load_balancers = [], []
+        self.ingresses = []
+        self.load_balancers = []
         if addresses := [node.endpoint.address for node in self.nodes]:
             environment = {**config.environment, **self.secrets.to_environment()}
             ingress = Ingress(self.context, addresses, environment, config.ingress_worker_count)

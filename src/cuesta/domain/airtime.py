@@ -42,13 +42,16 @@ class AirtimeGrant(Struct, frozen=True):
 
 def grant_lease(report: AirtimeReport, other_charges: list[Charge], loss_age_s: float = inf) -> AirtimeGrant:
     """A restore has lost the charges and leases that are older than `loss_age_s`."""
-    lost_until, measured, needs_measurement = report.lease_charged_until - loss_age_s, report.measured, False
+    lost_until = report.lease_charged_until - loss_age_s
+    measured = report.measured
+    needs_measurement = False
     if report.is_leased and lost_until > report.now:
         if measured and measured.measured_at >= report.now - loss_age_s:
             lost_charges = [(min(until, lost_until), airtime_s) for until, airtime_s in measured.charges]
             lost_charges.append((lost_until, _UNMEASURED_FRACTION * report.limit_s))
         else:
-            lost_charges, needs_measurement = [(lost_until, report.limit_s)], loss_age_s >= STATISTICS_DELAY_S
+            lost_charges = [(lost_until, report.limit_s)]
+            needs_measurement = loss_age_s >= STATISTICS_DELAY_S
         other_charges = other_charges + lost_charges
     other_charges = [charge for charge in other_charges if charge[0] > report.now]
     free_s = report.limit_s - sum(airtime_s for _, airtime_s in report.charges + other_charges)

@@ -143,7 +143,8 @@ def _create_moves(
     """Create moves with keys after `last_version`. Each new edit takes a version, so no key repeats."""
     moves, edits = [], []
     for key, draft in enumerate(drafts, state.last_version + 1):
-        edit_id, starts_at = state.derive_id(f"move {key}"), max(draft.activate_at or 0, state.now)
+        edit_id = state.derive_id(f"move {key}")
+        starts_at = max(draft.activate_at or 0, state.now)
         moves.append(
             Move(
                 key,

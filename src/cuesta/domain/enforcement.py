@@ -21,15 +21,18 @@ def find_earliest_activations(
     """
     activation_times: dict[int, float] = {}
     # These describe the versions from the present one up to the next confirmed one.
-    next_confirmed_at, has_fast_clock = math.inf, False
+    next_confirmed_at = math.inf
+    has_fast_clock = False
     stored_intervals: list[Interval] = []
     possible_moves: set[tuple[str, float]] = set()
     for interval in reversed(intervals):
-        version, move = interval.version, (interval.edit_id, interval.due_from)
+        version = interval.version
+        move = (interval.edit_id, interval.due_from)
         if version in confirmed_times:
             next_confirmed_at = min(next_confirmed_at, confirmed_times[version])
             has_fast_clock = (interval.activate_at or 0) > next_confirmed_at + EARLY_ACTIVATION_S
-            stored_intervals, possible_moves = [], set()
+            stored_intervals = []
+            possible_moves = set()
         earliest_time = interval.assigned_at if has_fast_clock else interval.due_from
         if version in confirmed_times or (
             earliest_time <= next_confirmed_at

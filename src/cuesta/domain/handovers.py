@@ -72,9 +72,11 @@ def choose_handovers(
         for index, version in enumerate(route.versions):
             if version in usual_predecessors:
                 _add_origins(origins[version], route, index, holding_counts, versions)
-    versions, handovers = dict(versions), {}
+    versions = dict(versions)
+    handovers = {}
     for version in sorted(origins):
-        new, preceding = versions[version], versions.get(usual_predecessors[version])
+        new = versions[version]
+        preceding = versions.get(usual_predecessors[version])
         _check_requested_handover(new, preceding)
         preceding_versions = usual_predecessors[version], *origins[version].preceding_versions
         planned = [versions[each] for each in dict.fromkeys(preceding_versions) if each in versions]

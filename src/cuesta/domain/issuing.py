@@ -216,7 +216,8 @@ def _adopt_versions(parts: Sequence[_Part], version_floor: int) -> None:
     unchanged = sorted((part for part in parts if part.is_unchanged), key=lambda part: part.versions)
     highest = {(part.cohort.herd_key, part.cohort.individual_moves): part.versions for part in unchanged}
     for part in parts:
-        cohort, count = part.cohort, len(part.versions)
+        cohort = part.cohort
+        count = len(part.versions)
         versions = highest.get((cohort.herd_key, cohort.individual_moves), [])
         if (
             count < len(versions)
@@ -225,7 +226,8 @@ def _adopt_versions(parts: Sequence[_Part], version_floor: int) -> None:
             and versions[:count] == part.versions
             and versions[count] > max(cohort.schedule.versions[-1], version_floor)
         ):
-            part.versions, part.has_adopted_versions = list(versions), True
+            part.versions = list(versions)
+            part.has_adopted_versions = True
             part.edit_ids = [step.move.edit_id for step in part.steps]
 
 

@@ -140,7 +140,8 @@ def copy_moves(moves: Timeline, herd_key: str) -> tuple[Timeline, list[EditCopy]
 def _create_herds(
     state: PlanState, founders: Mapping[str, Sequence[Cohort]], options: Regrouping
 ) -> PlanState:
-    herds, edit_copies = [], list(state.edit_copies)
+    herds = []
+    edit_copies = list(state.edit_copies)
     for herd_id, cohorts in sorted(founders.items()):
         source = _choose_source(state, herd_id, cohorts, options)
         key = state.derive_id(f"herd {herd_id}")

@@ -63,7 +63,8 @@ def revert_patch(
     state: PlanState, patch: Patch, herd_keys: Set[str], policy: ScheduledMovePolicy | None
 ) -> PlanState:
     """Undo `patch` where it still applies. Each herd of `herd_keys` takes its own part, or an ancestor's."""
-    now, reverted_keys = state.now, set()
+    now = state.now
+    reverted_keys = set()
     for herd in [herd for key, herd in state.herds.items() if key in herd_keys]:
         source_key = next((key for key in (herd.key, *herd.source_keys) if key in patch.herds), None)
         if source_key is None:
@@ -82,7 +83,10 @@ def revert_patch(
             return cohort
         herd_moves = state.get_herd_of(cohort).moves
         moves = _revert(
-            *(cohort.individual_moves, part, now, policy),
+            cohort.individual_moves,
+            part,
+            now,
+            policy,
             lambda timeline, time: drop_ended_moves(herd_moves, timeline, time),
         )
         return replace(cohort, individual_moves=moves)
@@ -162,7 +166,8 @@ def restate_due_fences(before: PlanState, after: PlanState, draft: EditDraft) ->
             )
             moves = sort_moves([restated, *(move for move in herd.moves if move is not due_move)])
             herds.append(replace(herd, moves=moves))
-    after, restated_keys = after.put_herds(herds), {herd.key for herd in herds}
+    after = after.put_herds(herds)
+    restated_keys = {herd.key for herd in herds}
 
     cohorts = []
     for cohort in after.cohorts:

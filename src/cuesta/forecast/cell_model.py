@@ -83,7 +83,8 @@ class CellModel:
         self, seed: int, *, new_gateway: Point | None = None, is_planned: bool = False
     ) -> dict[tuple[str, str], list[float]]:
         """Return each collar's time until it has acknowledged its move, by ranch id and herd id."""
-        moves, start_times_s = [], self._draw_start_times(seed)
+        moves = []
+        start_times_s = self._draw_start_times(seed)
         for (ranch_id, herd_id), herd in self.herds.items():
             if move := herd.move:
                 start_s = start_times_s.pop() if move.start_s is None else move.start_s

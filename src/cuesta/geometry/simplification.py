@@ -43,7 +43,8 @@ def simplify_inward(polygon: Polygon) -> Fence:
     # and ends at the first candidate that brings no gain.
     has_excess_holes = len(original.interiors) > MAX_HOLE_COUNT
     candidates = _iterate_hole_mergers(original)
-    best_fence, best_area = None, 0.0
+    best_fence = None
+    best_area = 0.0
     for candidate in reversed(list(candidates)) if has_excess_holes else candidates:
         if candidate.area <= best_area:
             break

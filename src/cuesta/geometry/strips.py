@@ -76,7 +76,8 @@ def _select_connected_land(sweep: Sweep, start_m2: float, end_m2: float, previou
 
     if is_connected(new_land):
         return new_land
-    low_m2, high_m2 = 0.0, start_m2
+    low_m2 = 0.0
+    high_m2 = start_m2
     for _ in range(_BACK_FENCE_BISECTION_COUNT):
         middle_m2 = (low_m2 + high_m2) / 2
         land = _remove_slivers(sweep.select_land(middle_m2, end_m2))

@@ -65,7 +65,8 @@ class _Server:
 
     @contextmanager
     def admit_request(self, application_id: str) -> Iterator[None]:
-        server, application = self._breaker, self._application_breakers[application_id]
+        server = self._breaker
+        application = self._application_breakers[application_id]
         server.check_capacity(ServiceRefusedError)
         application.check_capacity(RateLimitedError)
         server.in_flight_count += 1

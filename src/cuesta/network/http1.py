@@ -32,7 +32,8 @@ class Response(Struct, gc=False):
 class _Connection(asyncio.Protocol):
     def __init__(self, idle: dict["_Connection", float], busy: set["_Connection"]) -> None:
         self.deadline = 0.0
-        self._idle, self._busy = idle, busy
+        self._idle = idle
+        self._busy = busy
         self._parser = httptools.HttpResponseParser(self)
         self._future: asyncio.Future[Response] | None = None
         self._headers: list[tuple[bytes, bytes]] = []
@@ -41,7 +42,8 @@ class _Connection(asyncio.Protocol):
     def send_request(self, data: bytes, future: asyncio.Future[Response], deadline: float) -> None:
         if self.transport.is_closing():
             raise ConnectionError("the server closed the connection")
-        self._future, self.deadline = future, deadline
+        self._future = future
+        self.deadline = deadline
         self._busy.add(self)
         self.transport.write(data)
 
@@ -91,7 +93,8 @@ class _Connection(asyncio.Protocol):
             future.set_result(response)
 
     def _take_future(self) -> asyncio.Future[Response] | None:
-        future, self._future = self._future, None
+        future = self._future
+        self._future = None
         self._busy.discard(self)
         return None if future is None or future.done() else future
 

@@ -74,7 +74,8 @@ class Http2Connection(asyncio.Protocol):
 
     def start_exchange(self, exchange: Exchange) -> bytes | None:
         """Return the frames that the caller must write, or None if the server has no capacity for them."""
-        stream_id, size = self._next_stream_id, len(exchange.request_body)
+        stream_id = self._next_stream_id
+        size = len(exchange.request_body)
         if not (
             self.is_usable
             and len(self.exchanges) < self._settings[_MAX_CONCURRENT_STREAMS]
@@ -112,7 +113,8 @@ class Http2Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._received_at = time.monotonic()
-        data, start = self._buffer + data, 0
+        data = self._buffer + data
+        start = 0
         while (payload_start := start + _FRAME_HEAD.size) <= len(data):
             length_and_type, flags, stream_id = _FRAME_HEAD.unpack_from(data, start)
             length, frame_type = divmod(length_and_type, 256)
@@ -127,7 +129,8 @@ class Http2Connection(asyncio.Protocol):
             else:
                 self._handle_connection_frame(frame_type, flags, data[payload_start:start])
         self._buffer = data[start:]
-        refused, self._refused = self._refused, []
+        refused = self._refused
+        self._refused = []
         self._on_change(refused)
 
     def _handle_stream_frame(self, frame_type: int, flags: int, stream_id: int, payload: bytes) -> None:

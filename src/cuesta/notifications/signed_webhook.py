@@ -71,7 +71,8 @@ def _count_fitting_events(notification: Notification, size_limit: int) -> int:
 
 
 def _sign_body(body: bytes, secret: str) -> dict[str, str]:
-    message_id, timestamp = hashlib.sha256(body).hexdigest()[:32], str(int(time.time()))
+    message_id = hashlib.sha256(body).hexdigest()[:32]
+    timestamp = str(int(time.time()))
     key = base64.b64decode(secret.removeprefix(_SECRET_PREFIX))
     signature = hmac.digest(key, f"{message_id}.{timestamp}.".encode() + body, "sha256")
     return {

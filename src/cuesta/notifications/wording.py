@@ -46,7 +46,8 @@ def compose_message(
 
     Unless the service shows plain text, the characters of markup in users' text are replaced.
     """
-    phrases, time_zone = _load_phrases()[language], load_time_zone(notification.time_zone)
+    phrases = _load_phrases()[language]
+    time_zone = load_time_zone(notification.time_zone)
     replacements = {} if is_plain_text else _INERT_CHARACTERS
     sections = {}
     for event_type in get_args(EventType):
@@ -121,7 +122,8 @@ def _format_item(
     def format_time(timestamp: float) -> str:
         return f"{datetime.fromtimestamp(timestamp, time_zone):%Y-%m-%d %H:%M}"
 
-    event, details = events[0], events[0].details
+    event = events[0]
+    details = events[0].details
     occurred_at = event.occurred_at.timestamp()
     # The first of these that an event has is its name in a summary.
     user_texts = {

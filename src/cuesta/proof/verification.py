@@ -67,7 +67,8 @@ def _verify_assignment(
         assignment = _add_handover(move, receipt, stated_fingerprints)
         if not keys:
             raise InvalidProofError(f"no key was given for collar {entry.dev_eui}")
-        kind, tag = ReceiptKind(receipt.kind), bytes.fromhex(receipt.tag)
+        kind = ReceiptKind(receipt.kind)
+        tag = bytes.fromhex(receipt.tag)
         if not any(verify_receipt_tag(kind, key, entry.dev_eui, assignment, tag) for key in keys):
             raise InvalidProofError(
                 f"the {receipt.kind} tag of collar {entry.dev_eui} for version {entry.version} "

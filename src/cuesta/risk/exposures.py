@@ -113,7 +113,8 @@ def _list_herd_exposures(
         if cohort.restated_edit_id not in (None, steps[0].move.edit_id):
             # The collars get the due fence from an edit of their own, which can be urgent.
             restated_move = structs.replace(steps[0].move, edit_id=cohort.restated_edit_id)
-            steps, own_count = [steps[0]._replace(move=restated_move), *steps[1:]], max(own_count, 1)
+            steps = [steps[0]._replace(move=restated_move), *steps[1:]]
+            own_count = max(own_count, 1)
         for index, step in enumerate(steps[:own_count]):
             for kind, previous_move in _list_step_exposures(steps, index, contents):
                 yield Exposure(kind, step, previous_move, herd, cohort.dev_euis, is_whole_herd=False)
@@ -153,10 +154,8 @@ def _list_open_moves(steps: Sequence[Step], contents: Contents) -> Iterator[Move
     """Yield the last of `steps`, and each earlier move from which handovers lead to it."""
     yield steps[-1].move
     for later, earlier in pairwise(reversed(steps[-MOVE_HORIZON:])):
-        origin, (fence, requests_handover, *_) = (
-            contents[earlier.move.edit_id].fence,
-            contents[later.move.edit_id],
-        )
+        origin = contents[earlier.move.edit_id].fence
+        fence, requests_handover, *_ = contents[later.move.edit_id]
         if origin != fence and not (requests_handover and has_walkable_opening(origin, fence)):
             return
         yield earlier.move

@@ -46,5 +46,6 @@ async def undo_change(
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Remove the moves that a change added, and restore those that it dropped."""
-    review, options = Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
+    review = Review(dry_run, yes, digest)
+    options = WaitOptions(wait, timeout_s)
     await run_edit(session, lambda ranch: ranch.undo_change(change_id), review, options)

@@ -137,7 +137,8 @@ async def retire_collar(
     session: Session, dev_eui: CollarArgument, dry_run: DryRunOption = False, yes: YesOption = False
 ) -> None:
     """Stop delivering to a collar. It keeps its fence, and its receipts are kept."""
-    review, summary = Review(dry_run, yes), f"Retired collar {dev_eui}."
+    review = Review(dry_run, yes)
+    summary = f"Retired collar {dev_eui}."
     await run_change(session, lambda ranch: ranch.retire_collar(dev_eui), review, summary, retired=dev_eui)
 
 

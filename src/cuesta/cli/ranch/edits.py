@@ -108,5 +108,6 @@ async def cancel_edit(
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Cancel a scheduled move. A collar that stores it still switches unless the cancellation arrives."""
-    review, options = Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
+    review = Review(dry_run, yes, digest)
+    options = WaitOptions(wait, timeout_s)
     await run_edit(session, lambda ranch: ranch.cancel_edit(edit_id), review, options)

@@ -140,5 +140,6 @@ async def undo_last_change(
     timeout_s: TimeoutOption = None,
 ) -> None:
     """Undo the herd's latest change, for this herd alone. Repeat it to undo earlier ones."""
-    review, options = Review(dry_run, yes, digest), WaitOptions(wait, timeout_s)
+    review = Review(dry_run, yes, digest)
+    options = WaitOptions(wait, timeout_s)
     await run_edit(session, lambda ranch: ranch.undo_herd_change(herd), review, options)

@@ -82,7 +82,8 @@ async def postpone_plan(
 ) -> None:
     """Shift all pending moves. Whole days keep their local time across a clock change."""
     ranch = await session.select_ranch()
-    plan, time_zone = await ranch.get_plan(herd), await get_time_zone(ranch)
+    plan = await ranch.get_plan(herd)
+    time_zone = await get_time_zone(ranch)
     moves = [
         PlanMove(
             id=move.id, activate_at_local=_convert_to_local(move.activate_at, time_zone) + timedelta(days)
@@ -187,7 +188,8 @@ async def _add_moves(
     review: Review,
 ) -> None:
     ranch = await session.select_ranch()
-    plan, first_time = await ranch.get_plan(herd), parse_time(start)
+    plan = await ranch.get_plan(herd)
+    first_time = parse_time(start)
     # An offset applies to the first move only, so that the others keep its local time across a clock change.
     local_start = (
         _convert_to_local(first_time, await get_time_zone(ranch)) if first_time.tzinfo else first_time

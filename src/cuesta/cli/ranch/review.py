@@ -38,7 +38,8 @@ class Review:
 
     async def run(self, session: Session, operate: Callable[[PlanOperations], Awaitable[ResultT]]) -> ResultT:
         """Call `operate`, and print its warnings. At a terminal, first ask before a new risk."""
-        ranch, digest = await session.select_ranch(), self.digest
+        ranch = await session.select_ranch()
+        digest = self.digest
         accepted_warnings: list[RiskWarning] = []
         if has_terminal() and not (self.is_dry_run or self.accepts_risks or digest or session.as_json):
             preview = await operate(ranch.select_dry_run())

@@ -125,7 +125,8 @@ def bench(
             raise CommandError(
                 "--cores, --kill-node-at and --tls apply only to a local cluster, without --url"
             )
-        setup, generator_count = _parse_remote_setup(url, webhook_url, queue_url), 1
+        setup = _parse_remote_setup(url, webhook_url, queue_url)
+        generator_count = 1
     else:
         setup = LocalSetup(nodes, database_nodes, cores, kill_node_at, is_encrypted=tls is not False)
         _validate_local_setup(setup, load)

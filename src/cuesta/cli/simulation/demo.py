@@ -43,7 +43,8 @@ def run_demo(
 async def _run_interactively(scenario: Scenario, speed: int) -> None:
     stderr.print("Starting the cluster")
     async with start_interactive_fleet(scenario) as fleet:
-        cluster, ranch_id = fleet.cluster, scenario.fleet.list_ranch_ids()[0]
+        cluster = fleet.cluster
+        ranch_id = scenario.fleet.list_ranch_ids()[0]
         ranch_token = await fleet.client.select_ranch(ranch_id).create_token("Demo farmer")
         stdout.print(
             f"Console: {cluster.url}/console/#token={cluster.secrets.admin_token}\n"

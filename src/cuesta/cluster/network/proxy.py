@@ -78,7 +78,8 @@ class Proxy:
     async def _classify_connections(self) -> None:
         """Block or unblock each unclassified connection. They share one scan of the isolated processes."""
         async with self._scan_lock:
-            connections, self._unclassified = list(self._unclassified), set()
+            connections = list(self._unclassified)
+            self._unclassified = set()
             partitions = self._state.partitions
             reaper_pids = {name: pid for side in partitions for name, pid in side.items() if pid}
             if connections and reaper_pids:

@@ -23,8 +23,10 @@ class _Pipe:
         on_error: Callable[[], None],
     ) -> None:
         self.has_ended = False
-        self._source, self._target = source, target
-        self._on_end, self._on_error = on_end, on_error
+        self._source = source
+        self._target = target
+        self._on_end = on_end
+        self._on_error = on_error
         self._unsent = b""
 
     def start(self) -> None:
@@ -73,7 +75,8 @@ class Relay:
         ]
         self._target_port = target_port
         self._on_close = on_close
-        self._is_blocked, self._is_connected = True, False
+        self._is_blocked = True
+        self._is_connected = False
 
     def set_blocked(self, is_blocked: bool) -> None:
         if is_blocked == self._is_blocked:

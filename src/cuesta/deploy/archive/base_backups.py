@@ -71,7 +71,8 @@ def download_base_backup(bucket: Bucket, backup: BaseBackup, data_directory: Pat
 
 def delete_expired_backups(bucket: Bucket, now: datetime) -> None:
     """Delete the backups and the WAL that no restore to a time within RETENTION needs."""
-    backups, cutoff = list_base_backups(bucket), now - RETENTION
+    backups = list_base_backups(bucket)
+    cutoff = now - RETENTION
     if not (earlier_ids := [backup.backup_id for backup in backups if backup.finished_at < cutoff]):
         return
     expired_ids = earlier_ids[:-1]  # A restore to the cutoff starts from the last of them.
@@ -85,11 +86,19 @@ def delete_expired_backups(bucket: Bucket, now: datetime) -> None:
 
 
 def _upload_data_directory(bucket: Bucket, superuser_url: str, backup_id: str) -> None:
-    archive, url = bucket.archive, urlsplit(superuser_url)
+    archive = bucket.archive
+    url = urlsplit(superuser_url)
     replication_url = url._replace(netloc=f"replicator@{url.hostname}:{url.port}").geturl()
     arguments = [
-        *("nice", f"{archive.bin_directory}/pg_basebackup", f"--dbname={replication_url}", "--no-password"),
-        *("--format=tar", "--pgdata=-", "--wal-method=none", "--checkpoint=fast", "--no-manifest"),
+        "nice",
+        f"{archive.bin_directory}/pg_basebackup",
+        f"--dbname={replication_url}",
+        "--no-password",
+        "--format=tar",
+        "--pgdata=-",
+        "--wal-method=none",
+        "--checkpoint=fast",
+        "--no-manifest",
     ]
     stem = f"{_BASE_PREFIX}{backup_id}/data.tar"
     try:

@@ -54,7 +54,8 @@ class Bucket:
 
     def __init__(self, archive: Archive) -> None:
         self.archive = archive
-        self._name, self._prefix = archive.bucket_name, archive.key_prefix
+        self._name = archive.bucket_name
+        self._prefix = archive.key_prefix
         self._client = boto3.Session().client("s3", config=Config(max_pool_connections=MAX_CONNECTION_COUNT))
 
     def list_objects(self, prefix: str) -> dict[str, datetime]:
@@ -78,7 +79,8 @@ class Bucket:
 
     def upload_stream(self, stem: str, source: IO[bytes]) -> None:
         """Store `source` under `stem` followed by ENCRYPTED_SUFFIX."""
-        key, config = self._prefix + stem + ENCRYPTED_SUFFIX, TransferConfig(max_concurrency=2)
+        key = self._prefix + stem + ENCRYPTED_SUFFIX
+        config = TransferConfig(max_concurrency=2)
         recipient = Identity.from_str(self.archive.recovery_key).to_public()
         with (
             self._translate_errors("write", stem + ENCRYPTED_SUFFIX),

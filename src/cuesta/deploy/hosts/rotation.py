@@ -20,9 +20,11 @@ _CLIENT_INSTRUCTIONS = {
 
 def advance_rotation(output_directory: Path, secret: RotatableSecret) -> str:
     """Save the next step of the rotation, and return the instructions for the operator."""
-    path, name = output_directory / SECRETS_FILE, secret.replace("-", "_")
+    path = output_directory / SECRETS_FILE
+    name = secret.replace("-", "_")
     current = read_state(path, Secrets)
-    alternates, value = dict(current.alternate_tokens), getattr(current, name)
+    alternates = dict(current.alternate_tokens)
+    value = getattr(current, name)
     alternate = alternates.pop(name, None)
     if secret == "signing-key":
         value = secrets.token_hex(SECRET_BYTES)
@@ -31,7 +33,8 @@ def advance_rotation(output_directory: Path, secret: RotatableSecret) -> str:
         alternates[name] = AlternateToken(secrets.token_hex(SECRET_BYTES), is_new=True)
         instructions = "Step 1 of 3 adds a token. Render, install on every host, and repeat this command."
     elif alternate.is_new:
-        alternates[name], value = AlternateToken(value, is_new=False), alternate.token
+        alternates[name] = AlternateToken(value, is_new=False)
+        value = alternate.token
         instructions = (
             "Step 2 of 3 puts the new token into use. Render, install on every host, "
             f"{_CLIENT_INSTRUCTIONS[name]}and repeat this command."

@@ -211,7 +211,8 @@ class Deployment:
         )
 
     def build_backend_unit(self, host: str) -> Unit:
-        addresses, password = self._list_addresses("postgres"), self.secrets.database_password
+        addresses = self._list_addresses("postgres")
+        password = self.secrets.database_password
         variables = {
             "CUESTA_HOST": host,
             "CUESTA_PORT": str(PORTS["backend"]),

@@ -43,7 +43,8 @@ def export_kml(features: Iterable[SavedFeature]) -> bytes:
         data = SubElement(SubElement(placemark, "ExtendedData"), "Data", name="kind")
         SubElement(data, "value").text = feature.kind
         geometry = _format_counterclockwise(feature.geometry)
-        element, coordinates = SubElement(placemark, geometry["type"]), geometry["coordinates"]
+        element = SubElement(placemark, geometry["type"])
+        coordinates = geometry["coordinates"]
         if geometry["type"] == "Polygon":
             for ring_index, ring in enumerate(coordinates):
                 boundary = SubElement(element, "innerBoundaryIs" if ring_index else "outerBoundaryIs")

@@ -46,9 +46,11 @@ class ChirpStackApplication:
             event_endpoint_url=url,
         )
         if current_url is None:
-            method, request_type = self._applications.CreateHttpIntegration, api.CreateHttpIntegrationRequest
+            method = self._applications.CreateHttpIntegration
+            request_type = api.CreateHttpIntegrationRequest
         else:
-            method, request_type = self._applications.UpdateHttpIntegration, api.UpdateHttpIntegrationRequest
+            method = self._applications.UpdateHttpIntegration
+            request_type = api.UpdateHttpIntegrationRequest
         await self._send_request(method, request_type(integration=integration))
 
     async def list_devices(self) -> list[Device]:

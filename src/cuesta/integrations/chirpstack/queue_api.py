@@ -57,8 +57,10 @@ class ChirpStackQueueApi:
     async def enqueue_item(self, update: QueueUpdate) -> None:
         request = api.EnqueueDeviceQueueItemRequest()
         item = request.queue_item
-        item.id, item.dev_eui = get_item_id(update.queue_address), update.queue_address
-        item.f_port, item.data = update.port, update.payload
+        item.id = get_item_id(update.queue_address)
+        item.dev_eui = update.queue_address
+        item.f_port = update.port
+        item.data = update.payload
         if update.expires_at is not None:
             item.expires_at.seconds, item.expires_at.nanos = divmod(int(update.expires_at * 1e9), 10**9)
         try:

@@ -34,7 +34,8 @@ async def fetch_frame_log(server: ChirpStackApi, dev_eui: str) -> FrameLog:
 def parse_frame_log(entries: Iterable[Any]) -> FrameLog:
     """`entries` are the `LogItem` messages of one device, oldest first."""
     join_accepts, answers = [], []
-    first_uplink_counter, uplink_counter = inf, -1
+    first_uplink_counter = inf
+    uplink_counter = -1
     for entry in entries:
         body = msgspec.json.decode(entry.body)
         payload = body["phy_payload"]["payload"]

@@ -36,7 +36,8 @@ def check_region_file(path: Path | None, rx2_spreading_factor: int, rx_window: i
         return [Finding("RX2 data rate", "unknown", "hidden from API keys", "Pass --region-file.")]
     results = []
     for region in msgspec.toml.decode(path.read_bytes(), type=_Configuration).regions:
-        network, scope = region.network, f"region {region.id}"
+        network = region.network
+        scope = f"region {region.id}"
         remedy = f"Set rx2_dr = {RECOMMENDED_RX2_INDEX}."
         results.append(check_rx2_data_rate(network.rx2_dr, rx2_spreading_factor, scope, remedy))
         if network.rx1_delay > 1:

@@ -36,7 +36,8 @@ class TtsMulticastApi:
 
     async def ensure_session(self, session: MulticastSession) -> None:
         """Create the missing records. Writing an existing one again would reset its frame counter."""
-        application_id, device_id = _get_application_id(session), _get_device_id(session)
+        application_id = _get_application_id(session)
+        device_id = _get_device_id(session)
         ids = {"device_id": device_id}
         with _explain_missing_rights():
             with suppress(AlreadyExistsError):

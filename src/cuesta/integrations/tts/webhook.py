@@ -192,7 +192,8 @@ def _convert_reception(metadata: _RxMetadata) -> Reception:
     gateway_id = metadata.gateway_ids.gateway_id
     rank = _CONSTRAINT_RANKS.get(metadata.downlink_path_constraint, PathRank.NORMAL)
     if forwarder := metadata.packet_broker or metadata.relay:
-        gateway_id, rank = _build_forwarder_id(forwarder), min(rank, PathRank.FORWARDED)
+        gateway_id = _build_forwarder_id(forwarder)
+        rank = min(rank, PathRank.FORWARDED)
     location = fields.convert_location(metadata.location) if metadata.location else None
     return Reception(
         intern(gateway_id),

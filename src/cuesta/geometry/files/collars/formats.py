@@ -89,7 +89,8 @@ def _read_device_sheets(text: str) -> list[Sheet]:
 
 def _iterate_devices(text: str) -> Iterator[object]:
     """The command line writes a device or an array, the API wraps an array, and exports are concatenated."""
-    decoder, offset = json.JSONDecoder(), 0
+    decoder = json.JSONDecoder()
+    offset = 0
     while start := _JSON_VALUE_START.search(text, offset):
         try:
             document, offset = decoder.raw_decode(text, start.start())

@@ -31,7 +31,8 @@ class CollarRow(Struct, gc=False):
         return self.status in ("skipped", "unusable")
 
     def leave_out(self, status: Literal["skipped", "unusable"], note: Note) -> None:
-        self.status, self.notes = status, (note,)
+        self.status = status
+        self.notes = (note,)
 
 
 class RegisteredCollar(NamedTuple):

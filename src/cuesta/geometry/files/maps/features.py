@@ -14,10 +14,31 @@ from cuesta.geometry.files.tables.sheets import format_cell
 # The names are in order of preference, as normalize_column_name writes them. A shapefile keeps 10 characters
 # of a name.
 NAME_COLUMNS = (
-    *("paddockname", "paddockna", "paddocknam", "paddock", "pasturename", "pasturena", "pasture"),
-    *("pastname", "nombrepotrero", "nombredelpotrero", "nombreparcela", "nombredelaparcela"),
-    *("potrero", "cercado", "fieldname", "field", "name", "nombre", "title", "label", "etiqueta"),
-    *("parcela", "lote", "paddockid", "fieldid"),
+    "paddockname",
+    "paddockna",
+    "paddocknam",
+    "paddock",
+    "pasturename",
+    "pasturena",
+    "pasture",
+    "pastname",
+    "nombrepotrero",
+    "nombredelpotrero",
+    "nombreparcela",
+    "nombredelaparcela",
+    "potrero",
+    "cercado",
+    "fieldname",
+    "field",
+    "name",
+    "nombre",
+    "title",
+    "label",
+    "etiqueta",
+    "parcela",
+    "lote",
+    "paddockid",
+    "fieldid",
 )
 KIND_COLUMN = "kind"
 
@@ -59,11 +80,13 @@ class Reading:
         fields_by_name = {}
         for column in self.columns.find_candidates("name", NAME_COLUMNS, properties):
             if name := format_name(properties[column]):
-                feature.name, fields_by_name[column] = name, "name"
+                feature.name = name
+                fields_by_name[column] = "name"
                 break
         for column in self.columns.find_candidates("kind", [KIND_COLUMN], properties):
             if properties[column] in KINDS:
-                feature.declared_kind, fields_by_name[column] = str(properties[column]), "kind"
+                feature.declared_kind = str(properties[column])
+                fields_by_name[column] = "kind"
         self.columns.record_use(properties, fields_by_name)
         return feature
 

@@ -51,7 +51,8 @@ class MapItem(Struct):
     id: str | None = None
 
     def leave_out(self, status: Literal["skipped", "unusable"], note: Note) -> None:
-        self.status, self.kind = status, None
+        self.status = status
+        self.kind = None
         self.notes.insert(0, note)
 
 

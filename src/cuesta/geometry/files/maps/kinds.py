@@ -61,7 +61,8 @@ def _find_inner_boundaries(items: Sequence[MapItem], parts: Sequence[Part]) -> d
             for item, part in zip(items, parts, strict=True)
         ]
     )
-    areas, bounds = shapely.area(polygons), shapely.bounds(polygons) * (-1, -1, 1, 1)
+    areas = shapely.area(polygons)
+    bounds = shapely.bounds(polygons) * (-1, -1, 1, 1)
     shapely.prepare(polygons)
     outer_indices = {}
     # The smallest polygon around another comes last. Comparing bounds first keeps overlapping layers fast.

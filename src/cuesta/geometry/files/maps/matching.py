@@ -87,7 +87,8 @@ class _Matcher:
             box = shape(item.geometry).envelope
             indices = np.sort(boxes.query(box))
             for index in indices[base_names[indices] == get_base_name(item.name)]:
-                feature, other = features[index], boxes.geometries[index]
+                feature = features[index]
+                other = boxes.geometries[index]
                 if feature.id in self._unmatched and 2 * (box & other).area > (box | other).area:
                     self.assign_feature(item, feature)
                     break
@@ -97,9 +98,12 @@ class _Matcher:
         if get_base_name(item.name) != get_base_name(feature.name):
             message = f"named {quote_value(item.name)} in the file; it keeps its name"
             item.notes.append(create_note("name_kept", message, name=item.name))
-        item.id, item.name = feature.id, feature.name
+        item.id = feature.id
+        item.name = feature.name
         if _compute_shape_key(item) == _compute_shape_key(feature):
-            item.status, item.geometry, item.simplification = "unchanged", feature.geometry, None
+            item.status = "unchanged"
+            item.geometry = feature.geometry
+            item.simplification = None
         else:
             item.status = "changed"
             message = (
