@@ -73,7 +73,8 @@ def time_command(directory, command_line):
 async def measure_commands(directory, health_url, templates, **values):
     async with ClientBuilder().error_for_status().build() as http_client:
         for template in templates:
-            durations_s, stall_s = [], 0.0
+            durations_s = []
+            stall_s = 0.0
             for _ in range(REPEAT_COUNT):
                 run = asyncio.create_task(
                     asyncio.to_thread(time_command, directory, template.format(**values))

@@ -35,7 +35,8 @@ def main():
     print("latitude  area_ha  limit_bytes  mean_bytes  max_bytes  share_above_2_fragments")
     for latitude in (0, 40, 55, 70):
         for area_ha in (2, 20, 100, 200):
-            wave, projection = EditWave(area_ha=(area_ha, area_ha)), Projection.from_degrees(0, latitude)
+            wave = EditWave(area_ha=(area_ha, area_ha))
+            projection = Projection.from_degrees(0, latitude)
             rings = [draw_new_ring(wave, (0, 0), projection, stream) for _ in range(SAMPLE_COUNT)]
             plans = [plan_transfer(Assignment(1, Fence((ring,)))) for ring in rings]
             sizes = [len(plan.encoded) + TAG_BYTES for plan in plans]

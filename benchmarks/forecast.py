@@ -33,7 +33,8 @@ PLACEMENT_LABEL = "herds and an early deadline"
 
 async def request_forecasts(scenario, forecasts, access):
     """Add each forecast's ranches to `forecasts`, by a label that says what it was given."""
-    wave, edits = scenario.edits[0], plan_edits(scenario)
+    wave = scenario.edits[0]
+    edits = plan_edits(scenario)
     moves = [ForecastMove(ranch_id=edit.ranch_id, herd_id=edit.herd_id) for edit in edits]
     detailed_moves = [
         move.model_copy(update={"paddock_id": edit.herd_id, "start_s": edit.at_s - wave.start_s})
@@ -97,8 +98,10 @@ def main():
         )
         return report
 
-    dawn, start_s = load_scenario(options.scenario, options.set, options.seed), 3600 * options.observed_hours
-    dawn, forecasts = replace(dawn, edits=dawn.edits[:1]), {}
+    dawn = load_scenario(options.scenario, options.set, options.seed)
+    start_s = 3600 * options.observed_hours
+    dawn = replace(dawn, edits=dawn.edits[:1])
+    forecasts = {}
     day = replace(dawn, max_duration_s=start_s + 86_400, edits=(replace(dawn.edits[0], start_s=start_s),))
     report = simulate_dawn("observed", day, (start_s, partial(request_forecasts, day, forecasts)))
     for label, ranches in forecasts.items():

@@ -40,7 +40,8 @@ def make_map(paddock_count, corner_count, seed):
 
 
 def make_map_with_holes(paddock_count, seed):
-    generator, offsets = random.Random(seed), range(-500, 501, 250)
+    generator = random.Random(seed)
+    offsets = range(-500, 501, 250)
     geometries = {}
     for index in range(paddock_count):
         east, north = index % 20 * 2100, index // 20 * 2100

@@ -20,7 +20,8 @@ class Loads:
     """Runs in its own process, so that it does not delay the measuring one."""
 
     def __init__(self, url, token):
-        self._url, self._token = urlsplit(url), token
+        self._url = urlsplit(url)
+        self._token = token
         self._transport = Transport([url], token, RetryPolicy(timeout_s=0), None)
         self._statuses = Counter()
 

@@ -31,7 +31,8 @@ def build_plan(move_count, first_time):
 
 
 async def main():
-    pen_count, now = int(sys.argv[1]) if len(sys.argv) > 1 else 731, datetime.now(UTC)
+    pen_count = int(sys.argv[1]) if len(sys.argv) > 1 else 731
+    now = datetime.now(UTC)
     with tempfile.TemporaryDirectory() as directory:
         async with (
             start_cluster(Path(directory)) as (cluster, ranch),

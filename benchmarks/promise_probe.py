@@ -40,8 +40,11 @@ class Probe:
     def __init__(self, api):
         self.ranch_id = f"probe-{secrets.token_hex(4)}"
         self.ranch = api.select_ranch(self.ranch_id)
-        self.dev_eui, self.key = secrets.token_hex(8).upper(), secrets.token_bytes(KEY_BYTES)
-        self.edits, self.save_times, self.violations = [], [], []
+        self.dev_eui = secrets.token_hex(8).upper()
+        self.key = secrets.token_bytes(KEY_BYTES)
+        self.edits = []
+        self.save_times = []
+        self.violations = []
         self.desired_version = self.confirmed_version = self.sent_version = self.read_count = 0
 
     async def register_collar(self):

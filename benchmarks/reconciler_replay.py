@@ -48,16 +48,16 @@ def handle_event(reconciler, event, now):
 
 def record_webhooks(dialect):
     """Return the fleet, and each webhook's ranch, time and parser arguments."""
-    traffic, stream = Traffic(Mix.ENQUEUE_HEAVY, dialect, max_downlinks_per_minute=0), Random(1)
-    fleet, server = Fleet(plan_ranches(COLLAR_COUNT, 1), traffic, stream), NetworkServer(traffic, stream)
+    traffic = Traffic(Mix.ENQUEUE_HEAVY, dialect, max_downlinks_per_minute=0)
+    stream = Random(1)
+    fleet = Fleet(plan_ranches(COLLAR_COUNT, 1), traffic, stream)
+    server = NetworkServer(traffic, stream)
     for herd in fleet.herds[::2]:
         herd.fences[1] = Fence((draw_new_ring(EditWave(), herd.center, PROJECTION, stream),))
     fleet.start_reports()
-    reconcilers, parse_webhook, trace = (
-        create_reconcilers(fleet, dialect),
-        load_adapter(dialect).parse_webhook,
-        [],
-    )
+    reconcilers = create_reconcilers(fleet, dialect)
+    parse_webhook = load_adapter(dialect).parse_webhook
+    trace = []
 
     def send_webhook(ranch, now, webhooks):
         target, (body,) = webhooks
@@ -66,7 +66,8 @@ def record_webhooks(dialect):
 
     for _ in range(UPLINK_COUNT):
         device = fleet.pop_transmitter()
-        ranch, now = device.herd.ranch, EPOCH + fleet.time_s
+        ranch = device.herd.ranch
+        now = EPOCH + fleet.time_s
         payload, _, _ = device.build_report(now, stream)
         update = send_webhook(ranch, now, server.receive_uplink(device, payload, now))
         if update and update.payload:
@@ -80,7 +81,8 @@ def record_webhooks(dialect):
 
 def replay_webhooks(dialect, fleet, trace):
     """Return the CPU seconds of parsing and of reconciling, and the queue updates."""
-    reconcilers, parse_webhook = create_reconcilers(fleet, dialect), load_adapter(dialect).parse_webhook
+    reconcilers = create_reconcilers(fleet, dialect)
+    parse_webhook = load_adapter(dialect).parse_webhook
     times = [time.process_time()]
     events = [(reconcilers[ranch], parse_webhook(*arguments), now) for ranch, now, arguments in trace]
     times.append(time.process_time())

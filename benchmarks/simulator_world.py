@@ -52,7 +52,8 @@ def main():
     total_s = 0.0
     for label, (name, overrides) in WORKLOADS.items():
         scenario = load_scenario(name, overrides)
-        edits, measurement = plan_edits(scenario), Measurement()
+        edits = plan_edits(scenario)
+        measurement = Measurement()
         for layout in build_layout(scenario):
             measurement.run_cell(
                 CellDriver(scenario, layout, [edit for edit in edits if edit.cell_index == layout.index])

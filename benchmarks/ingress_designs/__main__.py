@@ -83,8 +83,10 @@ def build_commands(design, port, node_ports, directory):
 
 def build_webhooks():
     """Return targets and bodies, each with whether it must be committed."""
-    stream, traffic = Random(1), Traffic()
-    server, webhooks = NetworkServer(traffic, stream), []
+    stream = Random(1)
+    traffic = Traffic()
+    server = NetworkServer(traffic, stream)
+    webhooks = []
     for device in Fleet(plan_ranches(20_000, seed=1), traffic, stream).devices.values():
         is_durable = stream.random() < DURABLE_SHARE
         payload = ESCAPE if is_durable else device.build_report(1.8e9, stream)[0]
@@ -96,7 +98,8 @@ def build_webhooks():
 
 async def send_load(port, webhooks, rate):
     """Return summaries of all webhooks, and of those that must be committed."""
-    pool, stream = HttpPool([f"http://127.0.0.1:{port}"], TOKEN, 7000), Random(1)
+    pool = HttpPool([f"http://127.0.0.1:{port}"], TOKEN, 7000)
+    stream = Random(1)
     started_at = scheduled_at = time.monotonic()
     samples = {is_durable: Samples(started_at) for is_durable in (False, True)}
 

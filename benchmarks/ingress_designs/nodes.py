@@ -31,7 +31,9 @@ def handle_batch(batch):
         webhook.respond(None)
 
 
-tasks, outcomes, classifier = BackgroundTasks(), OutcomeCounts(), Classifier()
+tasks = BackgroundTasks()
+outcomes = OutcomeCounts()
+classifier = Classifier()
 admission = Admission(handle_batch, outcomes, DEFAULT_BATCH_INTERVAL_MS / 1000)
 
 

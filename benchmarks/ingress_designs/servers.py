@@ -31,7 +31,8 @@ class SocketResponder(asyncio.Protocol):
 
 class ParsingResponder(SocketResponder):
     def __init__(self):
-        self._parser, self._body = httptools.HttpRequestParser(self), b""
+        self._parser = httptools.HttpRequestParser(self)
+        self._body = b""
 
     def data_received(self, data):
         self._parser.feed_data(data)

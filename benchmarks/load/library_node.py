@@ -51,5 +51,6 @@ class LibraryGrpcClient:
 
 
 if __name__ == "__main__":
-    api.Http1Client, queue_api.GrpcClient = LibraryHttpClient, LibraryGrpcClient
+    api.Http1Client = LibraryHttpClient
+    queue_api.GrpcClient = LibraryGrpcClient
     run_node()

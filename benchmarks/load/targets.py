@@ -66,7 +66,8 @@ CASES = {
 
 
 def run_case(case, dialect, seed=1):
-    cpus, traffic = os.sched_getaffinity(0), Traffic(dialect=dialect, is_deduplicated=case.is_deduplicated)
+    cpus = os.sched_getaffinity(0)
+    traffic = Traffic(dialect=dialect, is_deduplicated=case.is_deduplicated)
     options = BenchOptions(
         collar_count=case.collar_count,
         seed=seed,

@@ -14,7 +14,8 @@ from benchmarks.production_hosts.image import run_shell
 from cuesta.cluster.tasks import wait_until
 
 BRIDGE, BRIDGE_ADDRESS = "hosts", "10.99.0.10"
-EXT4_IOC_SHUTDOWN, DISCARD_UNSYNCED_WRITES = 0x8004587D, struct.pack("I", 2)
+EXT4_IOC_SHUTDOWN = 0x8004587D
+DISCARD_UNSYNCED_WRITES = struct.pack("I", 2)
 
 
 def list_own_cgroups():
@@ -31,8 +32,10 @@ class Container:
     """The container with BRIDGE_ADDRESS shares this process's network namespace."""
 
     def __init__(self, name, address, directory):
-        self.name, self.address = name, address
-        self.disk, self._mount = directory / f"{name}.disk", directory / name
+        self.name = name
+        self.address = address
+        self.disk = directory / f"{name}.disk"
+        self._mount = directory / name
         self._directory = directory
         self._cgroups = [path / f"cuesta-{os.getpid()}-{name}" for path in list_own_cgroups()]
         self._process = self._init = None
@@ -45,7 +48,9 @@ class Container:
         await asyncio.to_thread(run_shell, copy)
 
     async def power_on(self):
-        mount, directory, is_bridged = self._mount, self._directory, self.address != BRIDGE_ADDRESS
+        mount = self._mount
+        directory = self._directory
+        is_bridged = self.address != BRIDGE_ADDRESS
         layers = f"lowerdir={directory}/image,upperdir={mount}/upper,workdir={mount}/work"
         script = f"""
             mount -t tmpfs tmpfs /run
@@ -86,7 +91,14 @@ class Container:
     async def run(self, script, *, check=True):
         """Return the standard output of a shell script."""
         process = await asyncio.create_subprocess_exec(
-            *("nsenter", "--all", "--root", "--wd", f"--target={self._init.pid}", "bash", "-ec", script),
+            "nsenter",
+            "--all",
+            "--root",
+            "--wd",
+            f"--target={self._init.pid}",
+            "bash",
+            "-ec",
+            script,
             env={"PATH": "/opt/cuesta/bin:/usr/sbin:/usr/bin", "HOME": "/root"},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,

@@ -142,7 +142,8 @@ async def _run_under_load(operator, client_release, bench_options, duration_s, s
     probe_command = f"cd /srv/{client_release}; {get_python_path(client_release)} -c '{PROBE_PROGRAM}'"
     bench_options += f" --webhook-url http://127.0.0.1:8480 --queue-url {QUEUE_URL} --duration {duration_s}"
     bench_options += "".join(f" --url {url}" for url in URLS)
-    intervals, run = {}, operator.workstation.run
+    intervals = {}
+    run = operator.workstation.run
     async with asyncio.TaskGroup() as tasks:
         bench = tasks.create_task(
             run(f"{exports} {get_python_path('current')} -m cuesta bench {bench_options}")

@@ -85,7 +85,8 @@ async def restore_an_earlier_time(operator, ranch):
     ]:
         output = await operator.hosts[0].run(f"cuesta deploy restore {options} 2>&1", check=False)
         assert expected_message in output, output
-    timeline, started_at = await operator.get_timeline(), time.time()
+    timeline = await operator.get_timeline()
+    started_at = time.time()
     await operator.restore_archive(f"--time {target_time.isoformat(timespec='seconds')}")
     assert max([edit.version async for edit in ranch.list_edits()]) == kept_edit.version
     assert (await ranch.save_edit(EDIT)).version > undone_edit.version

@@ -8,7 +8,9 @@ from tests.support.api import HERD_ID, allocate_dev_euis, collect_items
 
 class CollarCopy:
     def __init__(self, ranch):
-        self._ranch, self._collars, self.cursor = ranch, {}, None
+        self._ranch = ranch
+        self._collars = {}
+        self.cursor = None
 
     async def read_page(self):
         changes = await self._ranch.client.get_collar_changes(self.cursor, limit=2)
@@ -32,7 +34,8 @@ class CollarCopy:
 
 
 async def test_the_feed_sends_each_change_and_nothing_else(ranch, other_ranch):
-    copy, (first, second, third) = CollarCopy(ranch), ranch.dev_euis
+    copy = CollarCopy(ranch)
+    first, second, third = ranch.dev_euis
     assert await copy.update_and_compare() == ranch.dev_euis
     assert await copy.update_and_compare() == []
     await ranch.report_contact(first)
@@ -61,7 +64,8 @@ async def test_a_move_that_falls_due_is_a_change(ranch):
 
 
 async def test_a_write_that_commits_after_a_later_one_is_not_skipped(ranch):
-    copy, (first, *_) = CollarCopy(ranch), ranch.dev_euis
+    copy = CollarCopy(ranch)
+    first, *_ = ranch.dev_euis
     async with ranch.database.write() as connection:
         await connection.execute("UPDATE collars SET animal_id = 'slow' WHERE dev_eui = $1", first)
         await ranch.send_request(

@@ -123,7 +123,8 @@ async def test_repeated_collars_and_ear_tags_are_refused(ranch):
 
 
 async def test_ear_tags_can_be_swapped_but_not_taken(tagged_ranch):
-    client, (first, second, _) = tagged_ranch.client, tagged_ranch.dev_euis
+    client = tagged_ranch.client
+    first, second, _ = tagged_ranch.dev_euis
     result = await approve_import(client, make_csv("dev_eui,tag", (first, "ES 1"), (second, "ES 2")))
     assert summarize_rows(result) == [("unusable", "ear_tag_taken")] * 2
     await approve_import(client, make_csv("dev_eui,tag", (first, "ES 1"), (second, "ES 0")))

@@ -85,7 +85,8 @@ async def test_a_rotation_passes_through_a_clock_change_with_a_note(
 ):
     errors = await run_as_farmer(f"plan rotate heifers West --rounds 3 --from {start}", returns_errors=True)
     assert errors.startswith("note: A clock change")
-    moves, time_zone = (await ranch.client.get_plan(HERD_ID)).moves, load_time_zone("Pacific/Auckland")
+    moves = (await ranch.client.get_plan(HERD_ID)).moves
+    time_zone = load_time_zone("Pacific/Auckland")
     assert [f"{move.activate_at.astimezone(time_zone):%H:%M%z}" for move in moves] == expected_times
     assert [[each.code for each in move.warnings] for move in moves] == [[], ["clock_change"], []]
 

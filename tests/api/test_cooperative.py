@@ -70,7 +70,8 @@ async def test_events_are_filtered_by_type_ranch_and_time(observer, stream_end, 
 
 
 async def test_the_events_of_an_animal_follow_it_from_collar_to_collar(observer, ranch):
-    old_dev_eui, [new_dev_eui] = ranch.dev_euis[0], allocate_dev_euis(1)
+    old_dev_eui = ranch.dev_euis[0]
+    [new_dev_eui] = allocate_dev_euis(1)
     await append_event(ranch, "battery_low")
     await ranch.client.update_collar(old_dev_eui, CollarUpdate(animal_id="ES 0810 77"))
     await append_event(ranch, "collar_silent")

@@ -128,7 +128,8 @@ async def test_a_full_queue_refuses_earlier_attempts_but_not_later_ones(ranch):
 
 
 async def test_a_refusal_is_withdrawn_if_another_attempt_succeeds_before_it_is_recorded(ranch, monkeypatch):
-    write, record_refusal = ("PATCH", "/herds/calves", {"id": "weaners"}, HEADERS), attempts.record_refusal
+    write = ("PATCH", "/herds/calves", {"id": "weaners"}, HEADERS)
+    record_refusal = attempts.record_refusal
     delayed_replies = []
 
     async def record_after_delayed_attempt(*arguments):

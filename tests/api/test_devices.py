@@ -86,7 +86,8 @@ async def test_an_owner_sees_the_name_and_last_use_of_each_device(server, ranch)
 
 
 async def test_a_demoted_owner_loses_the_secrets_that_they_created(server, ranch):
-    eva, path = await join_by_invitation(server, ranch, "owner"), f"/v1/ranches/{ranch.id}"
+    eva = await join_by_invitation(server, ranch, "owner")
+    path = f"/v1/ranches/{ranch.id}"
     laptop = await add_device(server, eva["token"])
     body = {"name": "Spare", "role": "owner"}
     spare = (await server.send_request("POST", f"{path}/tokens", body, token=laptop)).json["token"]
@@ -99,7 +100,8 @@ async def test_a_demoted_owner_loses_the_secrets_that_they_created(server, ranch
 
 
 async def test_staff_act_under_their_names_and_their_secrets_end_with_them(server, ranch):
-    marta, path = await join_by_invitation(server, None, "manager", name="Marta"), f"/v1/ranches/{ranch.id}"
+    marta = await join_by_invitation(server, None, "manager", name="Marta")
+    path = f"/v1/ranches/{ranch.id}"
 
     async def send_request(method, suffix, body=None):
         return await server.send_request(method, path + suffix, body, token=marta["token"])

@@ -42,7 +42,8 @@ class Timeline:
 
 
 async def test_a_dead_gateway_is_one_event_and_a_silent_collar_another(ranch):
-    timeline, (first, second, third) = Timeline(ranch), ranch.dev_euis
+    timeline = Timeline(ranch)
+    first, second, third = ranch.dev_euis
     assert await timeline.advance(300, ranch.dev_euis) == []
     assert await timeline.advance(3600, []) == [("gateway_silent", None)]
     assert await timeline.advance(600, [first]) == [("gateway_recovered", None)]
@@ -53,7 +54,8 @@ async def test_a_dead_gateway_is_one_event_and_a_silent_collar_another(ranch):
 
 
 async def test_a_low_battery_is_reported_again_only_after_it_has_recharged(ranch):
-    timeline, dev_eui = Timeline(ranch), ranch.dev_euis[0]
+    timeline = Timeline(ranch)
+    dev_eui = ranch.dev_euis[0]
     reported_levels = [
         level
         for level in (20, 15, 14, 22, 13, 30, 12)
@@ -66,7 +68,8 @@ async def test_a_low_battery_is_reported_again_only_after_it_has_recharged(ranch
     "fields", [{"containment": Containment.NOT_ENTERED}, {"handover": HandoverState.OPEN}]
 )
 async def test_an_animal_that_stays_out_of_its_new_fence_for_two_hours_is_reported(ranch, fields):
-    timeline, dev_eui = Timeline(ranch), ranch.dev_euis[0]
+    timeline = Timeline(ranch)
+    dev_eui = ranch.dev_euis[0]
     assert await timeline.advance(6900, [dev_eui], **fields) == []
     events = await timeline.advance(1200, [dev_eui], **fields)
     assert events == [("animal_not_entered", dev_eui)]

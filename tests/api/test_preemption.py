@@ -23,7 +23,8 @@ def start_stalled(monkeypatch, ranch):
     monkeypatch.setattr(attempts, "RESTART_WINDOW_S", 3600)
 
     async def start_work(module, name, work):
-        function, has_stalled = getattr(module, name), threading.Event()
+        function = getattr(module, name)
+        has_stalled = threading.Event()
 
         async def call_and_stall(locked, *arguments):
             result = await function(locked, *arguments)

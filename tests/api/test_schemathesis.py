@@ -23,9 +23,15 @@ async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path)
     lines = [f'"path.{name}" = "{value}"' for name, value in parameters.items()]
     (tmp_path / "schemathesis.toml").write_text("\n".join(["[parameters]", *lines]))
     command = [
-        *(Path(sys.executable).with_name("schemathesis"), "run", f"{server.url}/openapi.json"),
-        *("--header", f"Authorization: Bearer {ADMIN_TOKEN}", "--checks", CHECKS),
-        *("--suppress-health-check", "all"),
+        Path(sys.executable).with_name("schemathesis"),
+        "run",
+        f"{server.url}/openapi.json",
+        "--header",
+        f"Authorization: Bearer {ADMIN_TOKEN}",
+        "--checks",
+        CHECKS,
+        "--suppress-health-check",
+        "all",
         *os.environ.get("SCHEMATHESIS_OPTIONS", QUICK_OPTIONS).split(),
     ]
     result = await asyncio.to_thread(subprocess.run, command, cwd=tmp_path)

@@ -23,7 +23,10 @@ async def run_bench(*options, load=("--rate=250", "--duration=4"), **environment
     """Run about 20 minutes of a small fleet's time, and return the exit status and the output."""
     arguments = ["bench", "--collars=200", *load, "--json", *options]
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "cuesta", *arguments),
+        sys.executable,
+        "-m",
+        "cuesta",
+        *arguments,
         env={**os.environ, **environment},
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.PIPE,

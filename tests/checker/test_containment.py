@@ -13,7 +13,8 @@ from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.simulator.operations.shapes import build_roads, build_shapes, get_center
 
 ORIGIN = snap_point(179.998, -43.0)  # The row of paddocks crosses the antimeridian.
-SHAPES, ROADS = build_shapes(ORIGIN), build_roads(ORIGIN)
+SHAPES = build_shapes(ORIGIN)
+ROADS = build_roads(ORIGIN)
 UNFENCED = RiskWarning("unfenced_walk", "cows")
 
 
@@ -28,7 +29,8 @@ class Ranch:
         self.judge = ContainmentJudge(SHAPES)
         self.model = register_collars({"c0": "cows", "c1": "cows"})
         self._supports_handover = supports_handover
-        self._shape, self._version = None, 0
+        self._shape = None
+        self._version = 0
         self.move_herd("A")
         assert self.observe_animal("A", "contained", "A") == []
 

@@ -114,12 +114,11 @@ async def test_unencrypted_segment_is_downloaded_again_after_a_lost_connection(t
     async def answer_request(reader, writer):
         if b"list-type" in await reader.readuntil(b"\r\n\r\n"):
             item = f"<Key>path/cuesta/{format_stem(1)}.zst</Key><LastModified>2027-01-01</LastModified>"
-            body, sent_size = (
-                f"<ListBucketResult><Contents>{item}</Contents></ListBucketResult>".encode(),
-                None,
-            )
+            body = f"<ListBucketResult><Contents>{item}</Contents></ListBucketResult>".encode()
+            sent_size = None
         else:
-            body, sent_size = zstandard.compress(content), sent_sizes.pop(0)
+            body = zstandard.compress(content)
+            sent_size = sent_sizes.pop(0)
         writer.write(f"HTTP/1.0 200 -\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body[:sent_size])
         writer.close()
 
@@ -183,7 +182,8 @@ def test_target_that_the_archive_lacks_is_refused(bucket):
 
 
 async def test_segments_are_not_padded_while_uploads_fail(postgres):
-    url, data_directory = postgres.nodes[0].superuser_url, postgres.nodes[0].directory / "data"
+    url = postgres.nodes[0].superuser_url
+    data_directory = postgres.nodes[0].directory / "data"
 
     async def wait_for_archive_timeout(expected):
         async def has_expected_value():
@@ -210,9 +210,11 @@ async def test_archive_is_private_only_if_an_anonymous_read_is_refused(
 ):
     async def answer_request(reader, writer):
         request = (await reader.readuntil(b"\r\n\r\n")).decode()
-        status, body = 404, ""
+        status = 404
+        body = ""
         if "Authorization:" in request and "prefix=path%2Fcuesta%2F" in request:
-            status, body = 200, "<ListBucketResult><Contents><Key>segment</Key></Contents></ListBucketResult>"
+            status = 200
+            body = "<ListBucketResult><Contents><Key>segment</Key></Contents></ListBucketResult>"
         elif "Authorization:" not in request and request.startswith("HEAD /bucket/segment "):
             status = anonymous_status
         writer.write(f"HTTP/1.0 {status} -\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())

@@ -50,7 +50,9 @@ async def test_inbound_connections_stall_and_then_continue(create_config):
 
 
 async def test_relay_keeps_every_byte_across_congestion_and_blocking():
-    data, received, closed = random.Random(1).randbytes(2**24), asyncio.Future(), asyncio.Event()
+    data = random.Random(1).randbytes(2**24)
+    received = asyncio.Future()
+    closed = asyncio.Event()
 
     async def handle_connection(reader, writer):
         first_byte = await reader.readexactly(1)

@@ -142,7 +142,8 @@ async def test_standby_with_more_wal_is_promoted_so_that_no_commit_waits_for_a_r
 async def test_elected_standby_first_receives_the_wal_that_the_other_got_during_the_election(store):
     primary, elected, advanced = (store.database.nodes[index] for index in await find_roles(store.database))
     log_offset = advanced.log_path.stat().st_size
-    client, etcd_addresses = store.context.http_client, [store.database.etcd_members[0].endpoint.address]
+    client = store.context.http_client
+    etcd_addresses = [store.database.etcd_members[0].endpoint.address]
 
     async def has_won_election():
         state = await fetch_leader_state(client, etcd_addresses)

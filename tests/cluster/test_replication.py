@@ -29,7 +29,8 @@ async def fetch_raft_term(store, member):
 
 
 async def test_etcd_and_patroni_refuse_clients_without_the_certificate(store):
-    member, node = store.database.etcd_members[0], store.database.nodes[0]
+    member = store.database.etcd_members[0]
+    node = store.database.nodes[0]
     context = ssl.create_default_context(cadata=store.context.identity.authority)
     context.maximum_version = ssl.TLSVersion.TLSv1_2  # TLS 1.3 reports the refusal after the handshake.
     for endpoint in (member.endpoint, member.peer_endpoint, node.api_endpoint):

@@ -14,7 +14,8 @@ pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 
 async def resume_from_machine(store, index):
-    member, node = store.database.etcd_members[index], store.database.nodes[index]
+    member = store.database.etcd_members[index]
+    node = store.database.nodes[index]
     await resume_writes(member.build_start_config(), await node.build_start_config())
 
 

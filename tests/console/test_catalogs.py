@@ -19,9 +19,21 @@ TRANSLATIONS = [
 
 # Proper names, HTTP headers and GeoJSON.
 UNTRANSLATED_LITERALS = {
-    *("Cuesta", "English", "Español", "Google Maps", "Apple Maps"),
-    *("Content-Type", "Retry-After", "Idempotency-Key", "Current-Token", "Attempt-Time", "Bearer "),
-    *("GeoJSON", "Point", "LineString", "Polygon"),
+    "Cuesta",
+    "English",
+    "Español",
+    "Google Maps",
+    "Apple Maps",
+    "Content-Type",
+    "Retry-After",
+    "Idempotency-Key",
+    "Current-Token",
+    "Attempt-Time",
+    "Bearer ",
+    "GeoJSON",
+    "Point",
+    "LineString",
+    "Polygon",
 }
 # The console's requests never cause these, or it describes them by their HTTP status.
 GENERIC_CODES = {

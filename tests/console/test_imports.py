@@ -66,7 +66,8 @@ def test_collar_list_with_a_chosen_column_and_a_bad_row_in_spanish(ranch, browse
 
 def test_regrouping_asks_for_a_plan_and_for_the_removal_of_a_fence(ranch, desktop):
     collars = sorted(ranch.list_items("collars"), key=lambda collar: collar["herd_id"])
-    fenced_id, unfenced_id = collars[0]["herd_id"], collars[-1]["herd_id"]
+    fenced_id = collars[0]["herd_id"]
+    unfenced_id = collars[-1]["herd_id"]
     ranch.move_herd(fenced_id, ranch.list_items("paddocks")[0]["id"])
     rows = (
         f"{each['animal_id']},{herd_id}"

@@ -23,7 +23,8 @@ def main():
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.CRITICAL))
-    seeds, totals = range(options.first_seed, options.first_seed + options.count), Counter()
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    totals = Counter()
     with Pool(options.jobs) as pool:
         for seed, violations, counts in pool.imap(run_seed, seeds, chunksize=10):
             totals.update(counts, seeds=1, failures=bool(violations))

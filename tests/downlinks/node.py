@@ -46,7 +46,8 @@ class Node:
             gateway_broker_url=None,
             gateway_broker_urls={},
         )
-        database, clock = SimpleNamespace(add_change_listener=lambda _: None), SystemClock()
+        database = SimpleNamespace(add_change_listener=lambda _: None)
+        clock = SystemClock()
         server = NetworkServer(settings, tasks, _METRICS)
         server.multicast = world.server
         self.ranches = ranches = Ranches(

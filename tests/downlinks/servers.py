@@ -111,7 +111,8 @@ class TtsServer(_Server):
         return SimpleNamespace(status=status, body=json.dumps(content).encode(), get_header=lambda _: None)
 
     def _read_queue(self, dev_eui):
-        uplink, queue = self._open_uplinks.get(dev_eui), self.queues[dev_eui]
+        uplink = self._open_uplinks.get(dev_eui)
+        queue = self.queues[dev_eui]
         if not (uplink and queue) or self.get_timestamp() > uplink.received_at + 5.87:
             return
         del self._open_uplinks[dev_eui]
@@ -187,7 +188,9 @@ class ChirpStackServer(_Server):
         return api.GetDeviceActivationResponse(device_activation=activation).SerializeToString()
 
     def _read_queue(self, uplink):
-        dev_eui, queue, timestamp = uplink.dev_eui, self.queues[uplink.dev_eui], self.get_timestamp()
+        dev_eui = uplink.dev_eui
+        queue = self.queues[uplink.dev_eui]
+        timestamp = self.get_timestamp()
         while queue and queue[0].expires_at < timestamp:
             del queue[0]
             self._world.send_webhook(DownlinkFailed(dev_eui, timestamp, "EXPIRED", FailureKind.EXPIRED))

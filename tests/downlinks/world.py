@@ -238,7 +238,8 @@ class World:
                 node.start_task(node.load_changes)
 
     async def _push_other_item(self):
-        dev_eui, payload = self.stream.choice(list(self._collars)), self.stream.randbytes(6)
+        dev_eui = self.stream.choice(list(self._collars))
+        payload = self.stream.randbytes(6)
         self._other_payloads[dev_eui].append(payload)
         self.server.push_item(dev_eui, Item(OTHER_SERVICE_PORT, payload, item_id=payload.hex()))
 
@@ -246,8 +247,10 @@ class World:
         self._nodes[0].start_task(self._reserve_and_submit_frame, self._nodes[0])
 
     async def _reserve_and_submit_frame(self, node):
-        ranch, now = node.ranches.activate(RANCH_ID), time.time()
-        frames, window = ranch.reconciler.group_frames, find_window(self.settings, RX2_CHANNEL)
+        ranch = node.ranches.activate(RANCH_ID)
+        now = time.time()
+        frames = ranch.reconciler.group_frames
+        window = find_window(self.settings, RX2_CHANNEL)
         frame = MulticastFrame(None, 0, PORT, bytes(51), now + self.stream.uniform(2.5, 20), ("hill",))
         downlink = frames.reserve_frame("group", frame.gateway_ids, window, frame.transmit_at, 51, now)
         await asyncio.sleep(self.stream.uniform(0, frame.transmit_at - now))

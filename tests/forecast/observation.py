@@ -13,7 +13,8 @@ from cuesta.simulator.run.deployment import describe_network
 
 def observe_ranch(run, ranch, edits):
     """Return what a node would collect about `ranch`, with the time and fence of each of `edits`."""
-    reconciler, now_s = run.reconcilers[ranch.ranch_id], run.cell.time_s
+    reconciler = run.reconcilers[ranch.ranch_id]
+    now_s = run.cell.time_s
     survey = reconciler.build_survey(EPOCH + now_s)
     contacts = {contact.dev_eui: contact for contact in reconciler.drain_contacts()}
     moves = {

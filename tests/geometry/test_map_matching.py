@@ -24,7 +24,8 @@ NAMES = st.sampled_from(
 
 @st.composite
 def draw_feature(draw):
-    kind, generator = draw(st.sampled_from(KINDS)), random.Random(draw(st.integers(0, 3)))
+    kind = draw(st.sampled_from(KINDS))
+    generator = random.Random(draw(st.integers(0, 3)))
     radius_m = draw(st.sampled_from([100, 400, 5000]))
     rings = [make_star(generator, draw(st.integers(5, 28)), radius_m)[:: draw(st.sampled_from([1, -1]))]]
     rings += draw(st.sampled_from([[], [make_rectangle(-10, -10, 10, 10)]]))

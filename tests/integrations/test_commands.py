@@ -98,7 +98,8 @@ async def test_tts_check_says_what_to_change(tts, parameters, setting, expected_
     ],
 )
 async def test_tts_check_reports_a_gateway_without_a_duty_cycle(tts, fields, rights, expected_status):
-    tts.gateways, tts.gateway_rights = [{"ids": {"gateway_id": "tts-mast"}, **fields}], rights
+    tts.gateways = [{"ids": {"gateway_id": "tts-mast"}, **fields}]
+    tts.gateway_rights = rights
     _, findings = await run_command("tts", tts, *SETUP)
     assert (findings[-1]["setting"], findings[-1]["status"]) == ("Duty cycle", expected_status)
 
@@ -201,7 +202,8 @@ async def test_chirpstack_region_file_is_checked(chirpstack, tmp_path):
 
 @pytest.mark.parametrize(("dialect", "prefix"), [("tts", "AA"), ("chirpstack", "BB")])
 async def test_import_reads_every_page(tts, chirpstack, ranch, dialect, prefix):
-    (client, options), server = ranch, tts if dialect == "tts" else chirpstack
+    client, options = ranch
+    server = tts if dialect == "tts" else chirpstack
     for index in range(PAGE_SIZE):
         server.add_device(f"{prefix}{index:014X}", {})
     server.add_device(prefix + "E" * 14, {"herd": "heifers", "ear-tag": "ES 0042"})
@@ -246,7 +248,8 @@ async def test_invalid_device_imports_nothing(tts, ranch, attributes):
 
 @pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
 async def test_gateways_get_the_names_of_the_server(tts, chirpstack, cluster, ranch, dialect):
-    (client, options), server = ranch, tts if dialect == "tts" else chirpstack
+    client, options = ranch
+    server = tts if dialect == "tts" else chirpstack
     contacts = [
         GatewayContact(options[-1], f"{dialect}-{suffix}", time.time(), 0, None, None, None)
         for suffix in ("foreign", "mast")

@@ -33,7 +33,8 @@ def open_client(dialect, url=None, broker_url=None, region="EU868"):
 
 @contextlib.asynccontextmanager
 async def connect_client(group):
-    cell, scenario = group.cell, group.driver.scenario
+    cell = group.cell
+    scenario = group.driver.scenario
     async with (
         serve_queue_api("tts", KEY, cell.update_queue, handle_multicast=cell.request_multicast) as url,
         serve_gateway_broker(KEY, cell.request_multicast) as broker_url,

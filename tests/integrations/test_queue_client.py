@@ -69,7 +69,8 @@ async def test_tts_queue_is_only_listed_and_an_own_item_is_reported(tts):
 
 
 async def test_tts_key_that_cannot_list_the_queue_still_delivers(tts):
-    tts.queue, tts.statuses_by_path = [FOREIGN_TTS_ITEM], {"GET ": 403}
+    tts.queue = [FOREIGN_TTS_ITEM]
+    tts.statuses_by_path = {"GET ": 403}
     async with open_client(tts.url) as client:
         for update in (QueueUpdate(ADDRESS, 10, None), UPDATE):
             await client.update_queue("north", update)

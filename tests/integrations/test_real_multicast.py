@@ -47,7 +47,8 @@ class RealNetwork:
             stack, self.access, options["--owner"], load_scenario("interop"), inventory
         )
         host, port = options["--gateway-address"].split(":")
-        self.requests, self.forwarders = [], {}
+        self.requests = []
+        self.forwarders = {}
         for eui in euis:
             gateway_id = (f"{inventory.name}-{eui}" if dialect == "tts" else eui).lower()
             self._add_gateway(

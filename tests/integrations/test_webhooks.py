@@ -123,7 +123,8 @@ def test_tts_error_names_the_invalid_field(path, value):
 
 def test_chirpstack_uplink_ignores_the_gateway_clock(parse_chirpstack):
     message = change_field(CHIRPSTACK["up"], "time", "2040-01-01T00:00:00Z")
-    eui, receptions = CHIRPSTACK_EUI, [Reception("0280aaf01ba616c2", -100, 0)]
+    eui = CHIRPSTACK_EUI
+    receptions = [Reception("0280aaf01ba616c2", -100, 0)]
     assert parse_chirpstack("up", message) == Uplink(
         eui,
         eui.lower(),

@@ -48,9 +48,12 @@ def test_per_minute_limit_applies_without_a_duty_cycle():
 
 
 def test_frames_recorded_out_of_order_exceed_no_limit_and_use_the_allowance():
-    stream, budget, frames = Random(1), TransmitBudget(EU868, "sliding_hour", max_per_minute=6), []
+    stream = Random(1)
+    budget = TransmitBudget(EU868, "sliding_hour", max_per_minute=6)
+    frames = []
     for time_s in range(4 * 3600):
-        start_s, airtime_s = time_s + stream.uniform(0, 6), stream.uniform(0.05, 0.4)
+        start_s = time_s + stream.uniform(0, 6)
+        airtime_s = stream.uniform(0.05, 0.4)
         if budget.can_transmit(start_s, airtime_s, RX1_HZ):
             budget.record_transmission(start_s, airtime_s, RX1_HZ)
             frames.append((start_s, airtime_s))

@@ -28,7 +28,8 @@ def run_sequences(
     minimization_timeout_s: float = 60,
 ):
     """Run one random sequence for each seed, and print each failure in minimized form."""
-    started_at, seeds = time.monotonic(), range(first_seed, first_seed + sequence_count)
+    started_at = time.monotonic()
+    seeds = range(first_seed, first_seed + sequence_count)
     batch_count = max(process_count, sequence_count // SEEDS_PER_CLUSTER)
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         batches = [seeds[index::batch_count] for index in range(batch_count)]

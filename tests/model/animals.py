@@ -50,7 +50,8 @@ class Animal:
             self._check_state(time_s)
             flash = self._device.firmware.flash
             if flash.active.fence != self._fence:
-                self._fence, self._departure_s = flash.active.fence, time_s + DEPARTURE_DELAY_S
+                self._fence = flash.active.fence
+                self._departure_s = time_s + DEPARTURE_DELAY_S
             if time_s == self._departure_s and self.follows_fence:
                 self.walk_into_fence(time_s)
             if time_s == end_s:
@@ -61,7 +62,8 @@ class Animal:
             time_s = min(each for each in times_s if each > time_s)
 
     def walk_into_fence(self, time_s):
-        fence, position = self._device.firmware.flash.active.fence, self._device.position
+        fence = self._device.firmware.flash.active.fence
+        position = self._device.position
         if points := [point for point in GRAZING_POINTS.values() if fence.rings and fence.contains(point)]:
             self.walk_to(min(points, key=lambda point: abs(point[0] - position[0])), time_s)
 
@@ -69,7 +71,9 @@ class Animal:
         device = self._device
         containment = device.take_fix()
         for point in _list_route(device.position, destination):
-            previous_point, previous_containment, flash = device.position, containment, device.firmware.flash
+            previous_point = device.position
+            previous_containment = containment
+            flash = device.firmware.flash
             device.position = point
             containment = device.take_fix()
             is_stimulated = (previous_containment, containment) == (

@@ -31,7 +31,8 @@ async def visit_roads(world, _=None):
     visits = []
     for ranch in world.ranches:
         for name in ranch.model.collars:
-            animal, device = world.animals[name], world.devices[name]
+            animal = world.animals[name]
+            device = world.devices[name]
             start = device.position
             for road_name in ranch.judge.hazards if get_containment(device.firmware) == "contained" else ():
                 animal.walk_to(ROAD_POINTS[road_name], world.now_s)
@@ -47,7 +48,8 @@ async def visit_roads(world, _=None):
 async def check_hazard_marks(world):
     """A herd stays marked for as long as one of its converged collars permits a road."""
     for ranch, name, road_name in await visit_roads(world):
-        collar, device = ranch.collars[name], world.devices[name]
+        collar = ranch.collars[name]
+        device = world.devices[name]
         if collar["has_due_fence"] and _reports_fully(device) and not device.is_off_plan:
             warnings = parse_warnings(ranch.herds[collar["herd_id"]], world.epoch)
             if not any(road_name in warning.hazard_names for warning in warnings):
@@ -57,7 +59,8 @@ async def check_hazard_marks(world):
 
 async def escape_fence(world, step):
     name = step.dev_eui
-    animal, device = world.animals[name], world.devices[name]
+    animal = world.animals[name]
+    device = world.devices[name]
     world.get_active_ranch(name)
     if get_containment(device.firmware) != "contained":
         raise UnspecifiedError(f"the animal of {name} is not contained")
@@ -129,7 +132,9 @@ def check_needless_warnings(world, ranch, after, operation, warnings):
     if not isinstance(operation, operations.SaveEdit) or operation.herd_id not in before.herd_keys:
         return
     for name in before.list_members(operation.herd_id):
-        device, collar, shown = world.devices[name], after.collars[name], ranch.collars.get(name)
+        device = world.devices[name]
+        collar = after.collars[name]
+        shown = ranch.collars.get(name)
         old_fence = before.get_due_fence(name)
         new_move = [after.get_due_move(collar, after.now_s), *after.list_future_moves(collar)][-1]
         is_known_to_be_contained = (

@@ -21,7 +21,9 @@ _REPAIRED_FLAGS = {"storage_lost", "unknown_version", "key_mismatch"}
 
 
 def _check_convergence(world, ranch, name):
-    model, collar, device = ranch.model, ranch.collars[name], world.devices[name]
+    model = ranch.model
+    collar = ranch.collars[name]
+    device = world.devices[name]
     flash = device.firmware.flash
     versions = [move.version for move in (flash.active, *flash.stored_moves)]
     awaits_farmer = max(versions) > world.backup_versions.get(name, inf) and world.has_restored_fence(collar)

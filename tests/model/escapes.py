@@ -4,7 +4,8 @@ from cuesta.checker.model.comparison import MismatchError, require_equal
 
 
 async def check_accepted_uplink(world, ranch, name, uplink):
-    device, report = world.devices[name], uplink.report
+    device = world.devices[name]
+    report = uplink.report
     if name not in ranch.model.collars or not report.containment:
         return
     if (

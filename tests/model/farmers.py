@@ -36,7 +36,8 @@ def _check_returned_plan(ranch, model, step, reply):
     """`model` is the ranch just after `step`, whatever was saved before the response was sent."""
     if not isinstance(step.operation, operations.ReplacePlan):
         return
-    herd_id, edits = step.operation.herd_id, reply.json["moves"]
+    herd_id = step.operation.herd_id
+    edits = reply.json["moves"]
     moves = model.list_pending_moves(model.get_herd_key(herd_id))
     times_s = [ranch.translator.parse_time(edit["activate_at"]) for edit in edits]
     require_equal("returned plan's move times", herd_id, times_s, [move.time_s for move in moves])
@@ -67,7 +68,8 @@ class Farmers:
         self.record_replies([(step, reply)])
 
     async def operate_concurrently(self, step):
-        steps, ranch = [step.first, step.second], self.world.ranches[step.first.ranch_index]
+        steps = [step.first, step.second]
+        ranch = self.world.ranches[step.first.ranch_index]
         requests = list(map(self.build_request, steps))
         for first, second in (steps, steps[::-1]):
             predict_model(predict_model(ranch.model, first), second)
@@ -82,7 +84,8 @@ class Farmers:
         return self.record_replies(pairs if replies[1].json["changes"]["id"] == latest["id"] else pairs[::-1])
 
     async def interrupt_review(self, step, perform_step):
-        reviewed, ranch = step.reviewed, self.world.ranches[step.reviewed.ranch_index]
+        reviewed = step.reviewed
+        ranch = self.world.ranches[step.reviewed.ranch_index]
         request = self.build_request(reviewed)
         review = await self.send_request(reviewed, add_query(request, dry_run="true"))
         if review.refusal:
@@ -109,7 +112,8 @@ class Farmers:
 
     def build_request(self, step):
         """Raise UnspecifiedError if the model has no expectation for `step`."""
-        ranch, operation = self.world.ranches[step.ranch_index], step.operation
+        ranch = self.world.ranches[step.ranch_index]
+        operation = step.operation
         entries = operation.collars if isinstance(operation, operations.RegisterCollars) else [operation]
         if any(
             self.world.find_ranch(getattr(each, "dev_eui", None)) not in (None, ranch) for each in entries

@@ -48,7 +48,8 @@ async def transfer_collar(world, step):
 
 
 async def save_paddock(world, step):
-    ranch, path = world.ranches[0], f"/paddocks/{step.paddock_id}"
+    ranch = world.ranches[0]
+    path = f"/paddocks/{step.paddock_id}"
     if (step.is_import or not step.shape) and step.paddock_id not in ranch.model.paddock_shapes:
         raise UnspecifiedError(f"paddock {step.paddock_id} does not exist")
     ranch.model = ranch.model.copy()
@@ -69,13 +70,16 @@ async def save_paddock(world, step):
 
 async def save_hazard(world, step):
     """A road meets every due and pending fence that contains its centre."""
-    ranch, geometry = world.ranches[0], None if step.is_deletion else ROADS[step.name]
+    ranch = world.ranches[0]
+    geometry = None if step.is_deletion else ROADS[step.name]
     if step.is_deletion and step.name not in ranch.judge.hazards:
         raise UnspecifiedError(f"hazard {step.name} does not exist")
     reply = await world.send_request(ranch.translator.build_hazard_request(step.name, geometry))
     require_equal("refusal of a hazard", step.name, reply.refusal, None)
     world.counts["operations"] += 1
-    model, saved, center = ranch.model, reply.json, convert_to_degrees(ROAD_POINTS[step.name])
+    model = ranch.model
+    saved = reply.json
+    center = convert_to_degrees(ROAD_POINTS[step.name])
     ranch.judge.record_hazard(step.name, geometry)
     warnings = parse_warnings(saved, world.epoch)
     ranch.judge.record_warnings(model, warnings)

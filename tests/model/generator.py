@@ -31,7 +31,11 @@ class StepGenerator:
         faulty_names = COLLAR_NAMES if fault_factor == 1 else stream.sample(COLLAR_NAMES[:5], 2)
         # In some runs, collars keep up with the farmers, so that operations meet transfers and handovers.
         radio_factor = stream.choice((1, 4))
-        choose, draw_name = stream.choice, lambda: stream.choice(faulty_names)
+        choose = stream.choice
+
+        def draw_name():
+            return stream.choice(faulty_names)
+
         optional_weights = {
             self._draw_concurrent_operations: 5,
             self._draw_interrupted_review: 4,
@@ -106,7 +110,8 @@ class StepGenerator:
         return steps.InterruptReview(self._draw_operation(0, ["plain"]), other, self._stream.random() < 0.4)
 
     def _draw_registration(self):
-        stream, generator = self._stream, self._create_generator()
+        stream = self._stream
+        generator = self._create_generator()
         entries = tuple(
             operations.CollarEntry(
                 name, stream.choice(HERD_IDS), generator.draw_optional(stream.choice(ANIMAL_IDS), 0.6)
@@ -122,7 +127,8 @@ class StepGenerator:
         return steps.Operate(registration, mode=stream.choice(modes))
 
     def _draw_collar_removal(self):
-        label, names = self._create_generator().label, self._stream.sample(COLLAR_NAMES, 2)
+        label = self._create_generator().label
+        names = self._stream.sample(COLLAR_NAMES, 2)
         is_replacement = self._stream.random() < 0.8
         return steps.Operate(
             operations.ReplaceCollar(label, *names)
@@ -131,7 +137,8 @@ class StepGenerator:
         )
 
     def _draw_transfer(self):
-        stream, generator = self._stream, self._create_generator()
+        stream = self._stream
+        generator = self._create_generator()
         herd_id = stream.choice(("cows", *HERD_IDS))
         return steps.TransferCollar(
             generator.label, stream.choice(COLLAR_NAMES), herd_id, generator.draw_flag(0.5)
@@ -146,7 +153,8 @@ class StepGenerator:
         return tuple(self._stream.sample(COLLAR_NAMES, self._stream.randint(1, len(COLLAR_NAMES))))
 
     def _draw_exchange(self):
-        stream, names = self._stream, tuple(sorted(self._draw_names()))
+        stream = self._stream
+        names = tuple(sorted(self._draw_names()))
         return steps.ExchangeFrames(names, stream.randint(1, 3), stream.choice((0.0, 0.3)))
 
     def _draw_proof(self):

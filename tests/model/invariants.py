@@ -20,7 +20,8 @@ async def check_ranch(world, ranch):
     herds = (await world.require_success(ranch, "GET", "/herds"))["items"]
     collars = (await world.require_success(ranch, "GET", "/collars"))["items"]
     ranch.collars = {collar["dev_eui"]: collar for collar in collars}
-    ranch.herds, ranch.checked_change_count = {herd["id"]: herd for herd in herds}, len(model.changes)
+    ranch.herds = {herd["id"]: herd for herd in herds}
+    ranch.checked_change_count = len(model.changes)
     check_herds(model, ranch.translator.parse_herds(herds), SHAPES)
     ranch.translator.record_copied_ids(model, herds)
     require_equal("active collars", "the ranch", sorted(ranch.collars), sorted(model.collars))
@@ -41,7 +42,8 @@ async def check_ranch(world, ranch):
 
 def _check_lost_version(world, ranch, name, previous):
     """A collar keeps a version that a restore has lost, until another move is due or it needs a repair."""
-    model, collar = ranch.model, ranch.collars[name]
+    model = ranch.model
+    collar = ranch.collars[name]
     move = model.get_due_move(model.collars[name], model.now_s)
     if move.sequence >= ranch.restored_change_count and world.has_restored_fence(collar):
         raise MismatchError("version from before a restore", f"move {move.name} of {collar}")
@@ -91,7 +93,8 @@ async def _check_plan(world, ranch, name):
 
 
 def _check_collar(world, model, name, collar):
-    expected, device = model.collars[name], world.devices[name]
+    expected = model.collars[name]
+    device = world.devices[name]
     require_equal("herd_id", name, collar["herd_id"], model.get_herd_id(expected))
     require_equal("animal_id", name, collar["animal_id"], expected.animal_id)
     require_equal(

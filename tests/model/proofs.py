@@ -100,12 +100,14 @@ def _list_subjects(present, snapshot, step):
 
 
 def _check_instant(snapshot, entries, expected_names):
-    names, instant = sorted(entry["dev_eui"] for entry in entries), f"at {snapshot.now_s} s"
+    names = sorted(entry["dev_eui"] for entry in entries)
+    instant = f"at {snapshot.now_s} s"
     expected_names = [name for name in expected_names if name in names or snapshot.get_due_fence(name)]
     require_equal("proof's collars", f"the proof {instant}", names, sorted(expected_names))
     for entry in entries:
         name = entry["dev_eui"]
-        collar, owner = snapshot.collars[name], f"{name} {instant}"
+        collar = snapshot.collars[name]
+        owner = f"{name} {instant}"
         require_equal("proof's animal_id", owner, entry["animal_id"], collar.animal_id)
         require_equal("proof's herd_id", owner, entry["herd_id"], snapshot.get_herd_id(collar))
         require_fence("proof's fence", owner, entry["geometry"], snapshot.get_due_fence(name), SHAPES)

@@ -21,12 +21,14 @@ def are_adjoining(first, second):
 
 def check_stored_moves(world, model, name, until_s):
     """Without any further downlink, the collar must enforce the due fence at all times up to `until_s`."""
-    flash, collar = world.devices[name].firmware.flash, model.collars[name]
+    flash = world.devices[name].firmware.flash
+    collar = model.collars[name]
     stored = {move.activate_at - world.epoch: move for move in flash.stored_moves}
     move = flash.active
     for time_s in sorted(stored.keys() | {each.time_s for each in model.list_future_moves(collar)}):
         if time_s <= until_s:
-            move, expected = stored.get(time_s, move), model.get_due_move(collar, time_s).fence
+            move = stored.get(time_s, move)
+            expected = model.get_due_move(collar, time_s).fence
             require_fence(
                 "stored plan", f"{name} at {time_s} s", convert_to_geojson(move.fence), expected, SHAPES
             )
@@ -34,7 +36,8 @@ def check_stored_moves(world, model, name, until_s):
 
 def check_stored_handovers(world, model, name):
     """A stored herd move keeps the preceding fence open exactly if the two join and the edit allows it."""
-    firmware, collar = world.devices[name].firmware, model.collars[name]
+    firmware = world.devices[name].firmware
+    collar = model.collars[name]
     if not firmware.capabilities.handover or model.list_live_moves(collar.timeline_key):
         return
     for previous, stored in pairwise((firmware.flash.active, *firmware.flash.stored_moves)):

@@ -30,10 +30,16 @@ SEQUENCES = {
     "transferred": list_steps_out_of_coverage(steps.TransferCollar("sale", "c0", "cows", True)),
     "wiped": list_steps_out_of_coverage(steps.EraseStorage("c0")),
     "redraw between group and unicast fragments": [
-        *(MOVE, steps.ExchangeFrames(MEMBERS, 1, 0.3), REDRAW, steps.ExchangeFrames(MEMBERS, 2, 0.3)),
+        MOVE,
+        steps.ExchangeFrames(MEMBERS, 1, 0.3),
+        REDRAW,
+        steps.ExchangeFrames(MEMBERS, 2, 0.3),
     ],
     "second owner repeats the superseded move": [
-        *(MOVE, steps.ExchangeFrames(MEMBERS, 1), REDRAW, steps.ExchangeFrames(MEMBERS, 1)),
+        MOVE,
+        steps.ExchangeFrames(MEMBERS, 1),
+        REDRAW,
+        steps.ExchangeFrames(MEMBERS, 1),
         *(steps.RepeatDownlinks(name, age=3, count=2) for name in MEMBERS),
     ],
     "restore": [steps.WriteBackup(), MOVE, Converge(), steps.RestoreBackup(), steps.FormGroups(), REDRAW],

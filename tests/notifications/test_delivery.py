@@ -38,7 +38,11 @@ async def run_command(harness, collar, *arguments):
         "CUESTA_RANCH": collar.ranch_id,
     }
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "cuesta", "notifications", *arguments),
+        sys.executable,
+        "-m",
+        "cuesta",
+        "notifications",
+        *arguments,
         env=os.environ | environment,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
@@ -72,13 +76,15 @@ async def test_a_redirect_is_a_failure_and_the_message_is_repeated(harness, rece
 
 async def test_a_mass_escape_reaches_all_despite_a_refusal_a_size_limit_and_a_killed_node(harness, receiver):
     collar = await harness.create_collar()
-    ranch, dev_euis = collar.ranch, allocate_dev_euis(MASS_ESCAPE_COUNT)
+    ranch = collar.ranch
+    dev_euis = allocate_dev_euis(MASS_ESCAPE_COUNT)
     ear_tags = [f"ES 0810 {index:04}" for index in range(MASS_ESCAPE_COUNT)]
     await ranch.register_collars(
         CollarRegistration(dev_eui=dev_eui, herd_id="herd", animal_id=ear_tag)
         for dev_eui, ear_tag in zip(dev_euis, ear_tags, strict=True)
     )
-    receiver.refused_addresses, receiver.max_webhook_size = {"absent@example.com"}, 20_000
+    receiver.refused_addresses = {"absent@example.com"}
+    receiver.max_webhook_size = 20_000
     email_url = f"{receiver.email_url},absent@example.com,luis@example.com"
     await ranch.notifications.put_destination("family", DestinationRequest(url=email_url))
     hook = await ranch.notifications.put_destination("hook", DestinationRequest(url=receiver.webhook_url))

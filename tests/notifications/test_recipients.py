@@ -119,7 +119,8 @@ async def test_a_permanent_failure_is_shown_to_the_owner_and_told_to_the_others_
 
 
 async def test_messages_shrink_until_each_receiver_accepts_them(ranch, receiver):
-    receiver.max_email_size, receiver.max_webhook_size = 1500, 1000
+    receiver.max_email_size = 1500
+    receiver.max_webhook_size = 1000
     await put_destination(ranch, "mail", receiver.email_url)
     hook = await put_destination(ranch, "hook", receiver.webhook_url)
     await report_escapes(ranch, count=30)
@@ -169,7 +170,8 @@ async def test_a_farmer_changes_only_their_own_notifications(ranch, receiver):
     await ranch.admin.create_token("Luis")
     for destination_id in ("ana", "luis", "office"):
         await put_destination(ranch, destination_id, receiver.email_url)
-    notifications, silence = ranch.client.notifications, Subscription(event_types=[])
+    notifications = ranch.client.notifications
+    silence = Subscription(event_types=[])
     for destination_id, request in [
         ("luis", silence),
         ("office", silence),

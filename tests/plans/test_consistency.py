@@ -13,9 +13,11 @@ HERD_IDS = [HERD_ID, HERD_ID, "cows", "bulls"]
 
 def draw_request(farmer, generator, day, dev_euis, history):
     choose = generator.choice
-    herd_id, collars = choose(HERD_IDS), generator.sample(dev_euis, choose([1, 2]))
+    herd_id = choose(HERD_IDS)
+    collars = generator.sample(dev_euis, choose([1, 2]))
     times = [farmer.get_time(day + offset).isoformat() for offset in generator.sample(range(1, 5), 3)]
-    policy, consent = choose(["keep", "keep", "cancel"]), {"confirm_fence_removal": True}
+    policy = choose(["keep", "keep", "cancel"])
+    consent = {"confirm_fence_removal": True}
     move = {"geometry": choose([*PADDOCKS.values(), None]), "activate_at": choose([None, times[0]])}
     move["scheduled_moves"] = policy
     plan = [{"paddock_id": choose("ABC"), "activate_at": time} for time in times[: choose(range(4))]]
@@ -66,7 +68,9 @@ def assert_every_loss_is_listed(before, after, changes):
 
 @pytest.mark.parametrize("seed", [1])
 async def test_every_view_agrees_after_each_operation(farmer, collars, seed):
-    generator, dev_euis, day = random.Random(seed), collars + allocate_dev_euis(1), 0
+    generator = random.Random(seed)
+    dev_euis = collars + allocate_dev_euis(1)
+    day = 0
     plans = await read_plans(farmer)
     for _ in range(OPERATION_COUNT):
         history = [(await farmer.get(path, limit=4))["items"] for path in ("/edits", "/changes")]
@@ -79,7 +83,8 @@ async def test_every_view_agrees_after_each_operation(farmer, collars, seed):
                 method, f"{path}expected_changes={changes['digest']}", body
             )
             assert reply.status in (200, 201), reply.text
-            earlier_plans, plans = plans, await read_plans(farmer)
+            earlier_plans = plans
+            plans = await read_plans(farmer)
             assert_every_loss_is_listed(earlier_plans, plans, changes)
         if generator.random() < 0.2:
             assert await farmer.deliver(round_count=2) == [fence for fence, _ in plans.values()]

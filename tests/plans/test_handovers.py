@@ -113,7 +113,9 @@ async def test_reissued_fence_keeps_its_handover_for_collars_that_missed_it(farm
 async def test_proof_of_a_mixed_herd_shows_which_receipts_cover_the_previous_fence(farmer, collars):
     edit = await farmer.move("AB")
     records = await load_records(farmer)
-    dev_eui, key, kind = records[0].dev_eui, records[0].key, ReceiptKind.CONFIRMED
+    dev_eui = records[0].dev_eui
+    key = records[0].key
+    kind = ReceiptKind.CONFIRMED
     tag = compute_receipt_tag(kind, key, dev_eui, records[0].assignments[0].remove_handover())
     claim = ReceiptClaim(dev_eui, kind, edit["version"], tag, farmer.ranch.now, ())
     assert await record_claims(farmer.ranch.database, [claim], FLEET_KEY) == [ClaimResult.RECORDED]

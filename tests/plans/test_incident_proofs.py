@@ -95,7 +95,8 @@ async def test_the_page_shows_an_escape_beside_the_road_in_the_readers_language(
     road = {"type": "LineString", "coordinates": [convert_offset(-90, y) for y in (-5000, 5000)]}
     await farmer.send("PUT", "/hazards/road", {"name": "<N-502>", "geometry": road})
     await report_escape(farmer, collars[0])
-    path, headers = f"/proof.html?edit_id={farmer.first_edit['id']}", {"Accept-Language": "ca, es-ES;q=0.9"}
+    path = f"/proof.html?edit_id={farmer.first_edit['id']}"
+    headers = {"Accept-Language": "ca, es-ES;q=0.9"}
     page = (await farmer.ranch.send_request("GET", path, None, headers)).text
     for expected in ["Escapes: 1", "Detectado fuera", 'class="marker escape"', "&lt;N-502&gt;</text>"]:
         assert expected in page

@@ -81,7 +81,8 @@ def test_correction_leaves_no_gap_in_an_armed_exclusion_zone():
 
 
 def test_gps_error_closes_no_land_under_an_animal_that_stands_just_inside_it():
-    animal, random = Animal(), Random(1)
+    animal = Animal()
+    random = Random(1)
     animal.collar.enforcer.fix_error_m = 8
     animal.send_move(SECOND, [FIRST])
     animal.send_move(REDRAWN, [SECOND, FIRST], is_correction=True)

@@ -77,7 +77,8 @@ def test_group_and_unicast_fragments_combine(group_indices, order):
 
 
 def test_frame_for_other_members_does_not_displace_a_half_received_pen():
-    collar, pen = create_member(), Assignment(MOVE.version - 1, FENCE)
+    collar = create_member()
+    pen = Assignment(MOVE.version - 1, FENCE)
     first, last = build_payloads(pen)
     collar.receive_downlink(first, 0)
     assert not collar.receive_group_frame(build_group_payload(GROUP, OTHER_MEMBERS, PLAN, 0, NO_HINT), 0)

@@ -60,7 +60,8 @@ def test_back_fence_closes_only_after_a_minute_of_fixes_beyond_the_margin(eastin
 
 
 def test_gps_error_closes_no_fence_in_front_of_an_animal_that_rests_in_the_opening():
-    walker, random = Walker(), Random(1)
+    walker = Walker()
+    random = Random(1)
     walker.send_move(PADDOCKS[1], PADDOCKS[0])
     assert {walker.take_fix(random.gauss(199, 6)) for _ in range(10_000)} == {Containment.CONTAINED}
 
@@ -77,7 +78,8 @@ def test_outer_boundary_tolerates_twice_the_fix_error_until_the_handover_ends(fi
 
 
 def test_gps_error_stimulates_no_animal_that_walks_along_the_outer_boundary():
-    walker, random = Walker(), Random(1)
+    walker = Walker()
+    random = Random(1)
     walker.collar.enforcer.fix_error_m = 8
     walker.send_move(PADDOCKS[1], PADDOCKS[0])
     assert {walker.take_fix(random.gauss(3, 6)) for _ in range(1000)} == {Containment.CONTAINED}
@@ -102,7 +104,8 @@ def test_new_exclusion_zone_applies_once_the_animal_is_outside_it():
 
 
 def test_straggler_reports_itself_and_is_released_rather_than_cut_off():
-    walker, states = Walker(), []
+    walker = Walker()
+    states = []
     for index in range(1, 10):
         walker.send_move(PADDOCKS[index], PADDOCKS[index - 1])
         states.append(
@@ -118,10 +121,14 @@ def test_straggler_reports_itself_and_is_released_rather_than_cut_off():
 @SEEDED
 @given(st.randoms(use_true_random=True), st.booleans())
 def test_walk_to_the_active_fence_gets_no_stimulus_through_superseded_handovers(random, skips_versions):
-    walker, easting, herd_index, active_index = Walker(), 100, 0, 0
+    walker = Walker()
+    easting = 100
+    herd_index = 0
+    active_index = 0
     for _ in range(300):
         if random.random() < 0.1:
-            previous_index, herd_index = herd_index, min(max(herd_index + random.choice([-1, 1, 1]), 0), 7)
+            previous_index = herd_index
+            herd_index = min(max(herd_index + random.choice([-1, 1, 1]), 0), 7)
             if not skips_versions or random.random() < 0.7:
                 walker.send_move(PADDOCKS[active_index := herd_index], PADDOCKS[previous_index])
         if random.random() < 0.05:

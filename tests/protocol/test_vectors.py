@@ -48,8 +48,10 @@ def test_uplinks_of_the_vectors_decode_without_loss(protocol):
     ids=lambda vector: vector["version"],
 )
 def test_fingerprint_and_tags_match_the_vectors(vector):
-    key, dev_eui = bytes.fromhex(VECTORS_BY_PROTOCOL[2]["key"]), VECTORS_BY_PROTOCOL[2]["dev_eui"]
-    fence, handover = Fence.from_bytes(bytes.fromhex(vector["fence"])), vector["handover"]
+    key = bytes.fromhex(VECTORS_BY_PROTOCOL[2]["key"])
+    dev_eui = VECTORS_BY_PROTOCOL[2]["dev_eui"]
+    fence = Fence.from_bytes(bytes.fromhex(vector["fence"]))
+    handover = vector["handover"]
     move = Assignment(
         vector["version"],
         fence,

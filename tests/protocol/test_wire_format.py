@@ -96,8 +96,10 @@ def test_arbitrary_bytes_decode_consistently_or_raise_decode_error(payload):
 
 
 def test_containment_agrees_with_shapely_for_a_fence_with_a_hole():
-    outer, hole = PADDOCK.rings[0][::2], create_paddock(2, radius=150).rings[0][::2]
-    fence, polygon = Fence((outer, hole)), shapely.Polygon(outer, [hole])
+    outer = PADDOCK.rings[0][::2]
+    hole = create_paddock(2, radius=150).rings[0][::2]
+    fence = Fence((outer, hole))
+    polygon = shapely.Polygon(outer, [hole])
     points = [(CENTER[0] + x, CENTER[1] + y) for x in range(-600, 600, 37) for y in range(-600, 600, 41)]
     for point in points:
         if not polygon.touches(shapely.Point(point)):

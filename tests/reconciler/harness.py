@@ -27,7 +27,8 @@ def accept_writes(tracker, now):
         while write := tracker.get_next_write(wakeup.queue_key, now):
             tracker.record_write(write, Signal.WRITE_STARTED, now)
             tracker.record_write(write, Signal.WRITE_ACCEPTED, now)
-            request, due_at = write.request, wakeup.due_at
+            request = write.request
+            due_at = wakeup.due_at
     return request, due_at
 
 

@@ -81,7 +81,8 @@ def test_collar_without_valid_time_gets_each_move_when_it_is_due(ranch, collar):
 def test_due_notices_pause_until_a_small_report_has_room_for_the_receipt(ranch, collar):
     ranch.update_record(collar, assignments=(plan := create_plan(2)))
     ranch.run_transfer(collar)
-    collar.clock_offset_s, ranch.max_report_bytes = -DAY_S, 11
+    collar.clock_offset_s = -DAY_S
+    ranch.max_report_bytes = 11
     ranch.now = plan[0].activate_at + 100
     for _ in range(15):
         ranch.exchange_frames(collar)

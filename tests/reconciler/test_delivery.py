@@ -119,7 +119,9 @@ def test_weak_collar_gets_more_attempts_than_a_deaf_one_and_recovers():
 def test_late_enqueues_do_not_double_the_downlinks():
     ranch = Ranch(encoding=EncodingName.RAW)
     ranch.run_transfer(ranch.add_collar(FIRST))
-    collar, queued, downlink_count = ranch.add_collar(FIRST), None, 0
+    collar = ranch.add_collar(FIRST)
+    queued = None
+    downlink_count = 0
     for _ in range(20):
         update = ranch.handle_event(ranch.build_uplink(collar)).queue_update
         if queued:

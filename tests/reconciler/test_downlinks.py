@@ -56,7 +56,8 @@ def test_fragment_that_is_superseded_while_it_waits_for_a_lease_is_not_written()
 
 def test_late_failure_of_a_write_leaves_the_next_downlink_charged():
     ranch = Ranch(network_server="chirpstack")
-    collar, tracker = ranch.add_collar(FIRST), ranch.reconciler.downlinks
+    collar = ranch.add_collar(FIRST)
+    tracker = ranch.reconciler.downlinks
     write = decide_write(ranch, collar)
     tracker.record_write(write, Signal.WRITE_STARTED, ranch.now)
     collar.receive_downlink(write.request.payload, ranch.now)
@@ -72,7 +73,8 @@ def test_late_failure_of_a_write_leaves_the_next_downlink_charged():
 )
 def test_only_an_answered_failure_releases_airtime(signal, is_charged):
     ranch = Ranch(network_server="chirpstack")
-    write, tracker = decide_write(ranch, ranch.add_collar(FIRST)), ranch.reconciler.downlinks
+    write = decide_write(ranch, ranch.add_collar(FIRST))
+    tracker = ranch.reconciler.downlinks
     for each in (Signal.WRITE_STARTED, signal):
         tracker.record_write(write, each, ranch.now)
     tracker.expire_downlinks(ranch.now + 9)

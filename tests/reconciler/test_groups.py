@@ -196,7 +196,9 @@ def test_silent_collar_with_a_pending_fence_does_not_block_the_setups():
 
 @pytest.mark.parametrize("spreading_factor", range(7, 13))
 def test_bursts_end_within_the_listening_limit_and_do_not_overlap(spreading_factor):
-    layout, schedules, random = BurstLayout(DeliverySettings()), [], Random(1)
+    layout = BurstLayout(DeliverySettings())
+    schedules = []
+    random = Random(1)
     member_count = layout.get_max_member_count(spreading_factor)
     for _ in range(30):
         schedule = layout.build_schedule(spreading_factor, member_count)

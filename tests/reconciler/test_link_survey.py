@@ -4,7 +4,9 @@ from tests.reconciler.harness import STRONG, Ranch
 
 def test_a_burst_is_counted_before_it_ends_and_only_once():
     ranch = Ranch()
-    collar, counts, other = ranch.add_collar(), ranch.reconciler.link_survey.counts, Reception("b", -110, 5)
+    collar = ranch.add_collar()
+    counts = ranch.reconciler.link_survey.counts
+    other = Reception("b", -110, 5)
     for receptions in ([STRONG, other], [other], [other]):
         ranch.exchange_frames(collar, receptions=receptions)
     assert (counts.lost_count, counts.burst_count, counts.ended_burst_count) == (2, 1, 0)
@@ -13,7 +15,8 @@ def test_a_burst_is_counted_before_it_ends_and_only_once():
 
 
 def test_the_sample_shrinks_once_the_loss_is_known():
-    ranch, heard_counts = Ranch(), []
+    ranch = Ranch()
+    heard_counts = []
     collars = [ranch.add_collar() for _ in range(500)]
     for _ in range(7):
         for collar in collars:

@@ -37,7 +37,8 @@ def test_only_a_strong_collar_lowers_its_power_and_only_while_others_lose_collis
 
 @pytest.mark.parametrize("has_separate_copies", [False, True])
 def test_the_survey_reports_the_signals_of_full_power(has_separate_copies):
-    ranch, low_power_count = Ranch(), 0
+    ranch = Ranch()
+    low_power_count = 0
     collar, _ = deliver_fence(ranch)
     for _ in range(15):
         uplink = ranch.build_uplink(collar, spreading_factor=11)

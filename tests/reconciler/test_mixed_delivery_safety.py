@@ -28,14 +28,17 @@ class Rollout:
         self.ranch = Ranch(encoding=encoding)
         self.collar = self.ranch.add_collar(capabilities=capabilities)
         self.random = random
-        self.timeline, self.assigned, self.sent = [], {}, []
+        self.timeline = []
+        self.assigned = {}
+        self.sent = []
         # These are the versions whose previous fence the collar lacked at some uplink.
         self.missed_handovers = set()
         self.confirmed_version = self.highest_version = 0
 
     def edit_plan(self):
         """Replace the plan from some time on, and give the backend a random belief about the library."""
-        random, now = self.random, int(self.ranch.now)
+        random = self.random
+        now = int(self.ranch.now)
         activate_at = random.choice([None, now + random.randint(1, 3000)])
         self.timeline = [move for move in self.timeline if (move.activate_at or 0) < (activate_at or 0)]
         for _ in range(random.randint(1, 6)):

@@ -135,7 +135,8 @@ def test_contact_shows_that_a_collar_waits_for_airtime():
 
 
 def test_new_owner_recovers_from_missed_windows_before_collars_report_twice():
-    ranch, payloads = Ranch(network_server="chirpstack", max_downlinks_per_minute=0), []
+    ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
+    payloads = []
     for index in range(60):
         collar = ranch.add_collar(Assignment(1, create_paddock(1)))
         payloads.append((ranch.request_payload if index < 12 else ranch.exchange_frames)(collar, after_s=1))

@@ -47,7 +47,8 @@ def test_second_gateway_is_used_in_a_window_that_the_collar_can_hear(fallback, r
 
 
 def test_enqueues_are_rarely_delayed_once_delayed_items_stay_unsent():
-    ranch, delays = Ranch(), []
+    ranch = Ranch()
+    delays = []
     for _ in range(100):
         collar = ranch.add_collar(NEW)
         delays.append(bool(ranch.handle_event(ranch.build_uplink(collar, 30, [DISTANT])).enqueue_at))
@@ -162,7 +163,8 @@ def test_there_is_no_limit_per_minute_until_items_stay_unsent():
 
 
 def test_limit_that_lost_events_imitated_is_dropped_within_minutes():
-    ranch, stream = Ranch(max_downlinks_per_minute=0), Random(2)
+    ranch = Ranch(max_downlinks_per_minute=0)
+    stream = Random(2)
     limits = []
     for index in range(300):
         collar = ranch.add_collar(NEW)
@@ -175,7 +177,8 @@ def test_limit_that_lost_events_imitated_is_dropped_within_minutes():
 
 
 def test_collars_are_told_to_report_at_different_free_slots():
-    ranch, report_times = Ranch(), []
+    ranch = Ranch()
+    report_times = []
     for _ in range(6):
         collar = ranch.add_collar(NEW, capabilities=REFERENCE_CAPABILITIES)
         payload = ranch.exchange_frames(collar, after_s=3)
@@ -185,7 +188,9 @@ def test_collars_are_told_to_report_at_different_free_slots():
 
 def test_collar_behind_a_gateway_with_a_slow_clock_gets_an_item_that_has_not_expired():
     ranch = Ranch(network_server="chirpstack")
-    roaming, other, lifetimes_s = ranch.add_collar(NEW), ranch.add_collar(), []
+    roaming = ranch.add_collar(NEW)
+    other = ranch.add_collar()
+    lifetimes_s = []
     for _ in range(5):
         ranch.request_payload(other)
         uplink = ranch.build_uplink(roaming)

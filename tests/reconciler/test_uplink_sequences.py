@@ -85,7 +85,9 @@ def test_replay_that_looks_like_a_counter_reset_changes_no_position_or_containme
 
 @pytest.mark.parametrize("seed", range(20))
 def test_no_order_of_a_healthy_collars_reports_is_a_storage_loss(ranch, seed, monkeypatch):
-    stream, uplinks, handle_event = random.Random(seed), [], ranch.handle_event
+    stream = random.Random(seed)
+    uplinks = []
+    handle_event = ranch.handle_event
     monkeypatch.setattr(ranch, "handle_event", lambda event: uplinks.append(event) or handle_event(event))
     collar = ranch.add_collar(FIRST, *MOVES)
     for _ in range(stream.randint(1, 3)):

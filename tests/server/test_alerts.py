@@ -37,7 +37,8 @@ class Herd:
     """The only herd of a ranch, with one gateway."""
 
     def __init__(self, harness, clock, ranch_id, collar_numbers):
-        self.ranch_id, self.ranch = ranch_id, harness.client.select_ranch(ranch_id)
+        self.ranch_id = ranch_id
+        self.ranch = harness.client.select_ranch(ranch_id)
         self.collars = [ScriptedCollar(harness, number, ranch_id) for number in collar_numbers]
         for collar in self.collars:
             collar.firmware = Collar(collar.dev_eui, bytes.fromhex(collar.dev_eui * 2))

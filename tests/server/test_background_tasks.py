@@ -13,11 +13,9 @@ async def test_failing_rollout_checks_are_reported_and_other_ranches_get_their_e
         start_harness(tmp_path, node_count=1) as harness,
         Database(harness.cluster.database.url) as database,
     ):
-        [node], failing, healthy = (
-            harness.cluster.nodes,
-            await harness.create_collar(),
-            await harness.create_collar(),
-        )
+        [node] = harness.cluster.nodes
+        failing = await harness.create_collar()
+        healthy = await harness.create_collar()
         async with database.write() as connection:
             await connection.execute(f"""
                 CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE query_canceled; END';

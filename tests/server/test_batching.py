@@ -47,7 +47,8 @@ async def test_the_queue_and_each_batch_are_bounded():
 
 @pytest.mark.parametrize(("duration_s", "expected_pause_s"), [(1, 4), (3, 6), (20, 10)])
 async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, duration_s, expected_pause_s):
-    clock, sleep = SimpleNamespace(now=0), AsyncMock()
+    clock = SimpleNamespace(now=0)
+    sleep = AsyncMock()
     monkeypatch.setattr(batching, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monkeypatch.setattr(batching, "asyncio", SimpleNamespace(Future=asyncio.Future, sleep=sleep))
 
@@ -62,7 +63,9 @@ async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, dura
 
 
 async def test_one_locked_ranch_does_not_cause_a_transaction_for_each_other_ranch():
-    locked_ranch_ids, batches, tasks = {"ranch-7"}, [], BackgroundTasks()
+    locked_ranch_ids = {"ranch-7"}
+    batches = []
+    tasks = BackgroundTasks()
 
     async def commit_batch(ranch_ids):
         batches.append(ranch_ids)

@@ -4,7 +4,8 @@ from cuesta.server.gateways.links import GatewayLinks
 
 
 async def test_no_gateway_is_judged_until_collars_have_reported_after_an_outage_of_the_node(monkeypatch):
-    storage, clock = AsyncMock(), Mock()
+    storage = AsyncMock()
+    clock = Mock()
     monkeypatch.setattr("cuesta.server.gateways.links.links", storage)
     ranches = Mock(gateways={}, list_owned=lambda: [Mock(ranch_id="north")])
     gateway_links = GatewayLinks(Mock(), ranches, AsyncMock(), clock)

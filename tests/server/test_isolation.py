@@ -81,7 +81,8 @@ async def test_a_webhook_without_a_token_is_refused_before_its_body(node, collar
 
 @pytest.mark.parametrize("is_direct", [True, False])
 async def test_excess_imports_are_refused_before_their_body(harness, node, collar, start_request, is_direct):
-    url, token = node.url if is_direct else harness.cluster.url, harness.cluster.secrets.admin_token
+    url = node.url if is_direct else harness.cluster.url
+    token = harness.cluster.secrets.admin_token
     path = f"/v1/ranches/{collar.ranch_id}/imports/collars"
     connections = [await start_request(url, path, MAX_UPLOAD_BYTES, token) for _ in range(40)]
     reads = [asyncio.create_task(read_response_head(reader)) for reader, _ in connections]
@@ -129,7 +130,8 @@ async def test_a_ranch_that_blocks_its_worker_does_not_block_another_ranch(harne
 async def test_urgent_changes_are_saved_while_the_ranch_is_at_its_request_limit(
     harness, node, collar, start_request
 ):
-    root, token = f"/v1/ranches/{collar.ranch_id}", harness.cluster.secrets.admin_token
+    root = f"/v1/ranches/{collar.ranch_id}"
+    token = harness.cluster.secrets.admin_token
     connections = [
         await start_request(node.url, f"{root}/herds", 100, token) for _ in range(MAX_REQUESTS_PER_RANCH + 1)
     ]
@@ -192,7 +194,8 @@ async def test_a_full_database_disk_shows_in_the_metrics(harness, node, collar):
 
 async def test_a_webhook_in_progress_at_shutdown_announces_the_close(harness, node, collar, start_request):
     await collar.receive_version(await collar.save_edit())
-    body, token = collar.build_uplink(), harness.cluster.secrets.webhook_token
+    body = collar.build_uplink()
+    token = harness.cluster.secrets.webhook_token
     async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
         table = await connection.fetchval(
             "SELECT oid::regclass::text FROM pg_class WHERE relname = 'receipts'"

@@ -38,8 +38,10 @@ async def get_topology(harness):
 async def test_overload_sheds_reports_keeps_receipts_opens_no_connection_and_moves_no_cell(harness, collar):
     version = await collar.save_edit()
     await collar.receive_version(version)
-    report, url = collar.sent_bodies[0], harness.cluster.webhook_url
-    expected_topology, statuses = await get_topology(harness), Counter()
+    report = collar.sent_bodies[0]
+    url = harness.cluster.webhook_url
+    expected_topology = await get_topology(harness)
+    statuses = Counter()
     pool = HttpPool([url], harness.cluster.secrets.webhook_token, max_connection_count=900)
     flood_size = overload.MAX_CREDIT + 200
 

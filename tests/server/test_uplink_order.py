@@ -33,7 +33,8 @@ async def collar(harness):
 
 async def report_position(collar, position):
     """Send one uplink from `position`, and return the collar's status once its contact is stored."""
-    build_report, battery_percent = collar.firmware.build_report, len(collar.sent_bodies)
+    build_report = collar.firmware.build_report
+    battery_percent = len(collar.sent_bodies)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(collar.firmware, "build_report", lambda *_: build_report(position, battery_percent))
         assert await collar.send_uplink() == 204

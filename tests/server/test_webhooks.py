@@ -97,7 +97,8 @@ async def test_timestamps_in_the_future_do_not_drop_a_kept_move(collar):
 async def test_no_copy_of_an_acknowledgement_succeeds_before_its_commit(harness, collar):
     version = await collar.save_edit()
     await collar.receive_version(version)
-    body, url = collar.build_uplink(), harness.cluster.url + collar.path
+    body = collar.build_uplink()
+    url = harness.cluster.url + collar.path
     async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
         await connection.execute("LOCK receipts IN SHARE MODE")
         responses = await asyncio.gather(*(harness.post(url, body) for _ in range(3)))
@@ -154,7 +155,8 @@ async def test_a_collar_that_lost_its_storage_gets_its_fence_again(collar):
 
 async def test_a_change_without_a_notification_is_found_by_polling(harness, collar):
     await collar.save_edit()
-    owner, key = collar.list_nodes()[0], ("cuesta_pending_collars", collar.ranch_id)
+    owner = collar.list_nodes()[0]
+    key = ("cuesta_pending_collars", collar.ranch_id)
     await harness.wait_for_metric(owner, key, 1)
     async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
         for change in ("collars SET retired_at = 1,", "ranches SET"):
@@ -309,7 +311,8 @@ async def test_uplink_waits_for_the_load_of_its_collars_registration(harness, co
 
 async def test_every_node_shows_the_trace_of_a_collar_whose_downlinks_are_rejected(harness, collar):
     version = await collar.save_edit()
-    accepted, harness.queue_response = harness.queue_response, QueueResponse(404)
+    accepted = harness.queue_response
+    harness.queue_response = QueueResponse(404)
 
     async def needs_attention():
         await collar.send_uplink()

@@ -30,7 +30,8 @@ FRAME_S = 0.37
 
 class Process:
     def __init__(self, database):
-        self.database, self.process_id = database, uuid4()
+        self.database = database
+        self.process_id = uuid4()
         self.account = AirtimeAccount("hill", EU868.sub_bands[0], is_enforced=False, is_leased=True)
 
     async def renew_lease(self, now, is_in_use=True, is_answered=True):
@@ -45,7 +46,8 @@ class Process:
 
 
 async def test_concurrent_owners_that_crash_and_lose_answers_stay_within_the_allowance(database):
-    stream, sent_times = Random(1), []
+    stream = Random(1)
+    sent_times = []
     processes = [Process(database) for _ in range(3)]
     for now in range(0, 5 * 3600, 240):
         renewals = [process.renew_lease(now, is_answered=stream.random() < 0.8) for process in processes]
@@ -113,7 +115,8 @@ async def test_reserve_is_never_overcommitted_by_restarts(database):
 
 async def spend_airtime(database, now, max_count=100):
     """Return the number of frames that a new process sends before it stops."""
-    process, sent_count = Process(database), 0
+    process = Process(database)
+    sent_count = 0
     for _ in range(20):
         await process.renew_lease(now)
         sent_count += process.send_frames(now, max_count - sent_count)

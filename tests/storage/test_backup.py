@@ -196,7 +196,8 @@ async def test_commands_report_their_results_and_errors(
 
 
 async def test_directory_is_synced_after_the_backup_appears(database, tmp_path, monkeypatch):
-    path, synced = tmp_path / "backup.zip", []
+    path = tmp_path / "backup.zip"
+    synced = []
     monkeypatch.setattr(
         os, "fsync", lambda descriptor: synced.append((os.fstat(descriptor).st_ino, path.exists()))
     )

@@ -27,7 +27,8 @@ def build_change(ranch, destination_id):
 
 
 async def put_destination(ranch, destination_id, url):
-    change, address = build_change(ranch, destination_id), destinations.Address(url, "", None)
+    change = build_change(ranch, destination_id)
+    address = destinations.Address(url, "", None)
     await destinations.put_destination(
         ranch.database, change, address, {"event_types": ["battery_low"]}, True
     )

@@ -126,7 +126,8 @@ async def open_database(url):
 
 @contextlib.asynccontextmanager
 async def serve_api(database_url, clock=None):
-    database, clock = Database(database_url), clock or OffsetClock()
+    database = Database(database_url)
+    clock = clock or OffsetClock()
     # asyncio sets TCP_NODELAY only if the protocol is explicit.
     with socket.socket(proto=socket.IPPROTO_TCP) as listener:
         listener.bind(("127.0.0.1", 0))

@@ -48,7 +48,8 @@ class ConsoleRanch:
         self.console_url = f"{backend.cluster.url}/console/"
         self.admin_token = backend.cluster.secrets.admin_token
         self.dev_euis = {}
-        self._backend, self._http = backend, http
+        self._backend = backend
+        self._http = http
         self._firmware = {}
         self.call_api("PUT", "", name="La Loma", time_zone=TIME_ZONE)
 
@@ -101,7 +102,9 @@ class ConsoleRanch:
 
     def send_uplink(self, animal_id, offset_m=(100, 100), gateway_id=None):
         """Report a position, and return whether the collar received a downlink in response."""
-        backend, firmware, dev_eui = self._backend, self._firmware[animal_id], self.dev_euis[animal_id]
+        backend = self._backend
+        firmware = self._firmware[animal_id]
+        dev_eui = self.dev_euis[animal_id]
         payload = firmware.build_report(snap_point(*convert_offset(*offset_m, origin=ORIGIN)), 90)
         gateways = [(gateway_id or self.gateway_id, -90)]
         [body] = encode_uplink_copies(self.id, dev_eui, time.time(), next(_identifiers), payload, 7, gateways)

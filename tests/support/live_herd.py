@@ -36,7 +36,8 @@ CENTERS = {
 
 class LiveHerd:
     def __init__(self, farmer, capabilities):
-        self.farmer, self.ranch = farmer, farmer.ranch
+        self.farmer = farmer
+        self.ranch = farmer.ranch
         self.collars = [
             Collar(dev_eui, derive_collar_key(FLEET_KEY, dev_eui), capabilities)
             for dev_eui in self.ranch.dev_euis
@@ -60,7 +61,8 @@ class LiveHerd:
         ranch, owner = self.ranch, self._owner
         for record in (await load_ranch(ranch.database, ranch.id, FLEET_KEY)).collars:
             owner.reconciler.update_collar(record)
-        owner.now, owner.claims = ranch.now, []
+        owner.now = ranch.now
+        owner.claims = []
         payload = owner.exchange_frames(collar, is_lost=True, after_s=after_s)
         ranch.set_time(datetime.fromtimestamp(owner.now, UTC))
         if owner.claims:

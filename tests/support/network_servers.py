@@ -107,12 +107,15 @@ class FakeChirpStack:
 
     @contextlib.asynccontextmanager
     async def serve(self):
-        devices, profiles = api.DeviceServiceServicer(), api.DeviceProfileServiceServicer()
+        devices = api.DeviceServiceServicer()
+        profiles = api.DeviceProfileServiceServicer()
         devices.Enqueue = devices.FlushQueue = devices.DeleteQueueItem = self._update_queue
         devices.GetActivation = self._get_activation
-        devices.List, profiles.Get = self._list_devices, self._get_profile
+        devices.List = self._list_devices
+        profiles.Get = self._get_profile
         applications = api.ApplicationServiceServicer()
-        applications.Get, applications.GetHttpIntegration = self._get_application, self._get_integration
+        applications.Get = self._get_application
+        applications.GetHttpIntegration = self._get_integration
         applications.CreateHttpIntegration = applications.UpdateHttpIntegration = self._set_integration
         gateways = api.GatewayServiceServicer()
         gateways.Get = self._get_gateway

@@ -95,7 +95,8 @@ class Harness:
 
 class ScriptedCollar:
     def __init__(self, harness, number, ranch_id=None):
-        self.ranch_id, self.dev_eui = ranch_id or f"ranch-{number}", f"{number:016X}"
+        self.ranch_id = ranch_id or f"ranch-{number}"
+        self.dev_eui = f"{number:016X}"
         self.ranch = harness.client.select_ranch(self.ranch_id)
         self.path = f"/v1/webhooks/tts/{self.ranch_id}"
         self.firmware = Collar(self.dev_eui, KEY)

@@ -25,7 +25,8 @@ def read_shared_input(filename):
 
 
 def make_workbook(rows_by_sheet):
-    workbook, output = openpyxl.Workbook(write_only=True), io.BytesIO()
+    workbook = openpyxl.Workbook(write_only=True)
+    output = io.BytesIO()
     for name, rows in rows_by_sheet.items():
         sheet = workbook.create_sheet(name)
         for row in rows:

@@ -43,7 +43,8 @@ class Device:
 
     def advance(self, now):
         if self.stored.version and (self.stored.activate_at or 0) <= now + self.clock_error_s:
-            self.active, self.stored = self.stored, _UNASSIGNED
+            self.active = self.stored
+            self.stored = _UNASSIGNED
 
     def receive(self, record, now):
         assignments = [each for each in record.assignments if each.version > self.active.version]
@@ -120,7 +121,8 @@ class Farmer:
         return [_NAMES.get(self.devices[dev_eui].active.fence, "other") for dev_eui in dev_euis]
 
     async def _report(self, record, device):
-        ranch, dev_eui = self.ranch, record.dev_eui
+        ranch = self.ranch
+        dev_eui = record.dev_eui
         claims = [
             ReceiptClaim(
                 dev_eui,

@@ -91,7 +91,9 @@ class CellDriver:
 
     def run_rollout(self):
         """Save the edits, and enqueue the next missing fragment on every uplink, until convergence."""
-        cell, edits, end_s = self.cell, self._edits, self.scenario.max_duration_s
+        cell = self.cell
+        edits = self._edits
+        end_s = self.scenario.max_duration_s
         while not cell.is_converged() and cell.time_s < end_s:
             for webhook, event in self.advance_to_webhooks(edits[0].at_s if edits else end_s):
                 if isinstance(event, Uplink) and event.dev_eui in self._plans:
@@ -114,7 +116,8 @@ class CellDriver:
             self.cell.rollout.record_replacement(replacement, assignment.version)
 
     def _answer_uplink(self, webhook, uplink):
-        dev_eui, plan = uplink.dev_eui, self._plans[uplink.dev_eui]
+        dev_eui = uplink.dev_eui
+        plan = self._plans[uplink.dev_eui]
         if webhook.report and plan.transfer.version in webhook.report[:2]:
             del self._plans[dev_eui]
             self.cell.update_queue(QueueRequest(dev_eui, [], replace=True))

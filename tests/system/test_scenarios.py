@@ -52,12 +52,10 @@ async def test_shared_gateways_keep_their_duty_cycle_through_takeovers(tmp_path)
 
 async def test_downlinks_to_unregistered_devices_count_against_the_duty_cycle(tmp_path):
     overrides = [
-        *(
-            "faults=[]",
-            "backend.node_count=1",
-            "fleet.collar_count=16",
-            "fleet.unregistered_devices_per_ranch=40",
-        ),
+        "faults=[]",
+        "backend.node_count=1",
+        "fleet.collar_count=16",
+        "fleet.unregistered_devices_per_ranch=40",
         *(f"fleet.{key}=1" for key in ("ranch_count", "gateway_count", "ranches_per_cell")),
         "network_server.mac_command_probability=0.005",
         "network_server.other_downlink_probability=0.02",

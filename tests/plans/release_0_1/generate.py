@@ -118,7 +118,8 @@ async def write_files(server, database, directory, ranch_count):
     scripted, *ranches = (Ranch(server, database, index) for index in range(ranch_count + 1))
     for ranch in [scripted, *ranches]:
         await ranch.populate()
-    proof, generator = await run_script(scripted), random.Random(1)
+    proof = await run_script(scripted)
+    generator = random.Random(1)
     for ranch in ranches * 25:
         await run_random_operation(ranch, generator.choice(ranches).id, generator)
     await asyncio.sleep(2)

@@ -36,7 +36,8 @@ class RecordingCollar(Collar):
         dev_eui = f"{index:016X}"
         capabilities = None if role == "protocol 1" else REFERENCE_CAPABILITIES
         super().__init__(dev_eui, derive_collar_key(FLEET_KEY, dev_eui), capabilities)
-        self.paddock, self.inputs = "A", []
+        self.paddock = "A"
+        self.inputs = []
 
     def build_report(self, _, *arguments):
         position = snap_point(*convert_offset(150 + 300 * "ABC".index(self.paddock), 200))
@@ -59,7 +60,8 @@ async def deliver(ranch, owner, collars):
 
 async def write_files(ranch, directory):
     """The herd has moved from A through B to C, and returns to B on the next day."""
-    farmer, owner = Farmer(ranch), Ranch(max_downlinks_per_minute=600)
+    farmer = Farmer(ranch)
+    owner = Ranch(max_downlinks_per_minute=600)
     collars = [RecordingCollar(index, role) for index, role in enumerate(ROLES, 1)]
     entered, waiting, _, missed, _ = collars
     owner.frame_counters = {collar.dev_eui: 0 for collar in collars}

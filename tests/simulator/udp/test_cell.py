@@ -111,7 +111,8 @@ async def test_gateway_transmits_only_what_a_packet_forwarder_accepts(network):
 
 async def test_multicast_frame_is_timed_by_gps_or_by_the_gateways_counter(network):
     uplink = await network.receive_uplink()
-    end_s, frame = network.cell.time_s, base64.b64encode(bytes(14)).decode()
+    end_s = network.cell.time_s
+    frame = base64.b64encode(bytes(14)).decode()
     assert await network.send_downlink(uplink, 0, tmms=uplink["tmms"] + 7_250, data=frame) == "NONE"
     assert await network.send_downlink(uplink, 0, tmst=uplink["tmst"] + 9_500_000, data=frame) == "NONE"
     assert await network.send_downlink(uplink, 0, tmms=uplink["tmms"] - 1, data=frame) == "TOO_LATE"

@@ -59,7 +59,8 @@ def measure_lorasim_delivery_ratio(node_count, mean_interval_s, coding_rate_deno
         frame_loss_probability=0,
     )
     airtime_s = compute_airtime_s(20, DataRate(12), coding_rate_denominator=coding_rate_denominator)
-    stream, signals = Random(seed), []
+    stream = Random(seed)
+    signals = []
     for _ in range(node_count):
         links = Links(radio, draw_disc_position((0, 0), 98.95, stream), [(0, 0)], [0.0], stream)
         time_s = 0.0

@@ -159,7 +159,8 @@ def test_only_chirpstack_keeps_an_item_without_a_positive_transmit_acknowledgeme
 
 
 def test_device_drops_a_reused_frame_counter_and_frames_of_another_session():
-    mac, payload = SimulatedMac(1, 9), ApplicationPayload(10, b"a")
+    mac = SimulatedMac(1, 9)
+    payload = ApplicationPayload(10, b"a")
     frames = [
         DataFrame(0, 0, payload),
         DataFrame(0, 0, payload),

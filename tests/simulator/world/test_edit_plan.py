@@ -29,7 +29,8 @@ def measure_area_ha(edit):
 
 def test_dawn_gives_half_of_the_collars_an_irregular_paddock_around_their_herd():
     scenario = load_scenario("dawn")
-    edits, herds = plan_edits(scenario), index_herds(scenario)
+    edits = plan_edits(scenario)
+    herds = index_herds(scenario)
     assert 29_800 < sum(len(herds[edit.ranch_id, edit.herd_id][0].collars) for edit in edits) <= 30_000
     assert [edit.at_s for edit in edits] == sorted(edit.at_s for edit in edits)
     assert edits[0].at_s < 60 and 1740 < edits[-1].at_s <= 1800
@@ -47,7 +48,9 @@ def test_dawn_gives_half_of_the_collars_an_irregular_paddock_around_their_herd()
 
 def test_rotation_returns_advances_strips_and_selects_disjoint_herds():
     scenario = load_scenario("rotation")
-    herds, rings_by_herd, shapes = index_herds(scenario), defaultdict(list), Counter()
+    herds = index_herds(scenario)
+    rings_by_herd = defaultdict(list)
+    shapes = Counter()
     for edit in plan_edits(scenario):
         rings_by_herd[edit.ranch_id, edit.herd_id].append(edit.ring)
     assert {len(rings) for rings in rings_by_herd.values()} == {2, 3}

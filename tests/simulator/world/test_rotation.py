@@ -72,7 +72,8 @@ def test_animal_walks_through_each_opening_within_an_hour():
 
 def test_animal_that_has_escaped_into_the_next_paddock_does_not_walk_back():
     loop, _, projection = draw_loop()
-    animal, fence = RotatingAnimal(loop, 300, projection, Random(1)), Fence((loop[1].ring,))
+    animal = RotatingAnimal(loop, 300, projection, Random(1))
+    fence = Fence((loop[1].ring,))
     animal.position, animal.point = loop[1].center, projection.to_point(loop[1].center)
     for time_s in range(0, 3600, 30):
         animal.advance_time(time_s, fence)
@@ -110,7 +111,8 @@ def test_redraw_moves_two_corners_inward_and_keeps_the_openings(first_shape):
         f'edits=[{{shape="{first_shape}"}}, {{start_s=2000, shape="redraw"}}]',
         "edits.herd_fraction=1",
     )
-    projection, edits = build_layout(scenario)[0].projection, plan_edits(scenario)
+    projection = build_layout(scenario)[0].projection
+    edits = plan_edits(scenario)
     originals = {edit.herd_id: edit for edit in edits if edit.at_s < 2000}
     assert len(edits) == 2 * len(originals) > 2
     for redraw in edits[len(originals) :]:
