@@ -21,7 +21,8 @@ Priority = Literal["LOWEST", "LOW", "BELOW_NORMAL", "NORMAL", "ABOVE_NORMAL", "H
 HOUR_S = 3600.0
 MINUTE_S = 60.0
 
-# The fraction of the hourly allowance up to which The Things Stack schedules a downlink of each priority.
+# This is the fraction of the hourly allowance up to which The Things Stack schedules a downlink of each
+# priority.
 PRIORITY_CEILINGS: dict[Priority, float] = {
     "LOWEST": 0.6,
     "LOW": 0.7,

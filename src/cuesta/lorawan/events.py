@@ -54,7 +54,7 @@ class Uplink(Struct, frozen=True, gc=False, tag=True):
     spreading_factor: int
     bandwidth_hz: int
     receptions: list[Reception]
-    session_id: str = ""  # It changes with each join. Sessions have no order.
+    session_id: str = ""  # The id changes with each join. Sessions have no order.
 
 
 class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, kw_only=True):

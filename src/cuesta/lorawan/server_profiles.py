@@ -6,11 +6,13 @@ ServerName = Literal["tts", "chirpstack"]
 
 
 class ServerProfile(NamedTuple):
-    # It tries each gateway in order of rank and signal, and its events do not name the one that it used.
-    # Otherwise it draws one gateway among those with enough margin, and names it in the sent event.
+    # If this is true, the server tries each gateway in order of rank and signal, and its events do not name
+    # the one that it used. Otherwise it draws one gateway among those with enough margin, and names it in the
+    # sent event.
     tries_all_gateways: bool
-    # It selects the receive window by its own schedule, among those that fit the item and are still open.
-    # Otherwise the item must fit the first window, and the gateway tries the windows in turn.
+    # If this is true, the server selects the receive window by its own schedule, among those that fit the
+    # item and are still open. Otherwise the item must fit the first window, and the gateway tries the windows
+    # in turn.
     selects_window: bool
     enforces_duty_cycle: bool  # This describes the server's default configuration.
     # This is true if the server can delete an item without affecting the items of other services.

@@ -8,7 +8,7 @@ from cuesta.protocol.bits import DecodeError
 
 CAPABILITY_BITS = 24
 GROUPS_BIT = 1
-MIN_LIBRARY_SIZE = 8  # The field counts in multiples of this.
+MIN_LIBRARY_SIZE = 8  # The capabilities field counts the library size in multiples of this value.
 MIN_DOWNLINK_BYTES = 51  # This size fits every downlink data rate of EU868, US915 and AU915.
 MAX_DOWNLINK_BYTES = 242
 

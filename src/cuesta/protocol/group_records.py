@@ -16,7 +16,8 @@ class GroupRecord(Struct, frozen=True):
 
     group: Group
     dev_euis: tuple[str, ...]  # These are the members, in the order of their member indices.
-    member_key_digest: bytes  # It shows whether a member has been given another key since.
+    # The digest shows whether a member's key has changed since the group was created.
+    member_key_digest: bytes
     # This is the queue address of one member. It identifies the network server's application.
     queue_address: str
     created_at: float
@@ -24,7 +25,7 @@ class GroupRecord(Struct, frozen=True):
 
 
 class RanchGroups(Struct, frozen=True):
-    records: tuple[GroupRecord, ...]  # The oldest is first.
+    records: tuple[GroupRecord, ...]  # The oldest record is first.
     last_version: int  # This is the ranch's version counter.
 
 

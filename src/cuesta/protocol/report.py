@@ -41,7 +41,7 @@ class TransferState(IntEnum):
 class HandoverState(IntEnum):
     NONE = 0
     OPEN = 1  # The previous fence is still open.
-    STRAGGLING = 2  # Several earlier fences are.
+    STRAGGLING = 2  # Several earlier fences are still open.
 
 
 class Receipt(Struct, frozen=True, gc=False):
@@ -75,7 +75,7 @@ class StatusSection(Struct, frozen=True, gc=False):
     has_valid_time: bool
     handover: HandoverState
     capabilities: Capabilities | None = None  # This is present in full reports and announcements.
-    group_label: int = 0  # It is 0 if the collar is in no group.
+    group_label: int = 0  # The label is 0 if the collar is in no group.
     has_heard_group: bool = False  # The collar has received a frame of that group since it joined or booted.
 
 

@@ -21,7 +21,8 @@ from cuesta.protocol.report import (
 
 FULL_REPORT_INTERVAL_S = 1440  # With one more report interval and its jitter, this stays under 30 minutes.
 BOOT_FULL_REPORT_COUNT = 3
-TAGGED_REPORT_COUNT = 12  # After each change, because the collar cannot know which report was heard.
+# This many reports are tagged after each change, because the collar cannot know which report was heard.
+TAGGED_REPORT_COUNT = 12
 
 _SECTION_NAMES = ("active", "progress", "stored", "telemetry")
 
