@@ -46,7 +46,8 @@ class Gateway:
         self.location: Location | None = None
         self.frame_gap = RecentMean()
         self.pending_fragment_count = 0  # This counts the fragments of all ranches.
-        self.neighbours: set[Gateway] = set()  # They have heard an uplink that this one could answer.
+        # These gateways have heard an uplink that this one could answer.
+        self.neighbours: set[Gateway] = set()
         self.schedule = TransmitSchedule(settings.basics_station or settings.duty_cycle_model == "off_time")
         self.accounts: dict[SubBand, AirtimeAccount] = {}
         self.limit_estimator = DownlinkLimitEstimator()
@@ -115,7 +116,7 @@ class GatewayTable(dict[str, Gateway]):
     """A node's gateways by id, each added on first use. `is_shared` means that other nodes use them too."""
 
     def __init__(self, settings: DeliverySettings, is_shared: bool = False) -> None:
-        # Each loaded ranch's CompletionEstimator, by the id of its RanchGateways.
+        # This holds each loaded ranch's CompletionEstimator, by the id of its RanchGateways.
         self.estimators: WeakValueDictionary[int, Any] = WeakValueDictionary()
         self._settings = settings
         self.is_leased = is_shared and settings.must_enforce_duty_cycle

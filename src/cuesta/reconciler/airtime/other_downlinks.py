@@ -89,7 +89,7 @@ class OtherDownlinks:
         if (uplink.session_id, uplink.frame_counter) == (device.session_id, device.frame_counter):
             return
         if uplink.session_id != device.session_id or not 0 <= device.frame_counter < uplink.frame_counter:
-            device.unread_uplinks = ()  # They stay charged.
+            device.unread_uplinks = ()  # The unread uplinks stay charged.
             device.counters = None if uplink.frame_counter else DownlinkCounters(0, 0)
             device.first_unread_counter = uplink.frame_counter - min(missed_count, _UPLINKS_PER_HOUR)
             if uplink.frame_counter:

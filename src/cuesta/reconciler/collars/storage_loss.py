@@ -7,7 +7,7 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.storage_probe import build_challenge_transfer, build_probe_transfer
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# It limits the versions that a collar consumes if no reissue helps it.
+# This interval limits the versions that a collar consumes if no reissue helps it.
 MIN_REISSUE_INTERVAL_S = 6 * 3600.0
 
 

@@ -98,7 +98,8 @@ class Downlink(Struct, gc=False):
     timeout_at: float  # Any sent event should have come by then.
     payload_bytes: int
     reservation: Reservation | None = None  # This is None if no route was predicted.
-    request: QueueUpdate | MulticastFrame | None = None  # It is dropped once it cannot be written again.
+    # The request is dropped once it cannot be written again.
+    request: QueueUpdate | MulticastFrame | None = None
     fragment: FragmentKey | None = None
     # This is the probability that the collar hears the downlink on the predicted route.
     success_probability: float = 0.0
@@ -111,7 +112,7 @@ class Downlink(Struct, gc=False):
     may_retry_write: bool = True  # A write may be retried after the removal of an item that prevented it.
     accepted_at: float = inf
     sent_timestamp: float | None = None
-    gateway_id: str | None = None  # As predicted, unless its sent event names one.
+    gateway_id: str | None = None  # This is the predicted gateway, unless the sent event names one.
     error: str | None = None
 
     def apply_signal(self, signal: Signal, transmissions: Sequence[Transmission] = ()) -> bool:

@@ -36,7 +36,7 @@ class DownlinkQueue(Struct, gc=False):
     address: str = ""  # The address is empty for a group, whose frames do not wait for each other.
     downlinks: tuple[Downlink, ...] = ()  # These are the latest downlinks, the oldest first.
     may_hold_unknown_item: bool = False  # Another node may have written one.
-    needs_removal: bool = False  # Its item is superseded, and the server can delete it.
+    needs_removal: bool = False  # The queue's item is superseded, and the server can delete it.
     # This is an earlier downlink that probably answers the latest uplink.
     carried_over: Downlink | None = None
     # This counts the consecutive uplinks that should have taken the same fragment, and did not.
@@ -78,7 +78,7 @@ class Write(NamedTuple):
     queue_key: str
     downlink_id: int  # The id is 0 for a removal for which no downlink waits.
     request: QueueUpdate | MulticastFrame
-    unpaid_reservation: Reservation | None = None  # It must be paid first.
+    unpaid_reservation: Reservation | None = None  # This reservation must be paid before the write.
 
 
 class DownlinkTracker:

@@ -26,7 +26,7 @@ class Service(NamedTuple):
     fragment_rate: float  # One of the herd's gateways delivers this many fragments per second.
     # The key is the gateway id. The shares sum to 1, unless the herd has not been heard.
     shares: dict[str, float]
-    busy_s: float  # `get_busy_s` of `shares`, when this version was the last.
+    busy_s: float  # This was the result of `get_busy_s` for `shares` when this version was the last.
 
 
 class GatewayQueues:

@@ -15,7 +15,7 @@ from cuesta.reconciler.groups.member_transfer import MemberTransfer
 from cuesta.reconciler.groups.roster import CYCLE_S, GroupState, Member
 from cuesta.reconciler.transfers.delivery import Delivery
 
-# The probability that a member which was not heard in a burst listens and lacks a fragment.
+# This is the probability that a member which was not heard in a burst listens and lacks a fragment.
 UNHEARD_WEIGHT = 0.7
 MAX_UNHEARD_ROUND_COUNT = 3  # After this many, a member is assumed to be idle again.
 _MAX_SILENCE_S = 12 * CYCLE_S

@@ -17,7 +17,7 @@ REPEATED_LOSS = 0.4
 
 class FragmentChoice(NamedTuple):
     fragment_index: int
-    needs: list[Need]  # They share one body.
+    needs: list[Need]  # These needs share one body.
 
 
 def choose_fragment(needs: Sequence[Need]) -> FragmentChoice | None:

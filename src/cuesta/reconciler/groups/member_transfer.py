@@ -15,7 +15,8 @@ class MemberTransfer(Struct, gc=False):
     progress: TransferSection | None = None
     sent_bitmap: int = 0  # These fragments have named the member since its latest report.
     last_named_round: int = 0
-    tried_gateway_ids: frozenset[str] = frozenset()  # They have sent a frame since the last progress.
+    # These gateways have sent a frame since the last progress.
+    tried_gateway_ids: frozenset[str] = frozenset()
     miss_count: int = 0  # This counts the consecutive reports that showed no progress, whatever was sent.
 
     @property

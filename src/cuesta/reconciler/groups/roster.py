@@ -22,7 +22,8 @@ class Member(Struct, gc=False):
     membership: Membership
     predecessor: "Member | None" = None  # An older group serves the collar until it has joined this one.
     transfer: MemberTransfer | None = None
-    is_tested: bool = False  # It had heard no frame by its latest report, and one has followed that report.
+    # The member had heard no frame by its latest report, and one has followed that report.
+    is_tested: bool = False
     failed_test_count: int = 0
     suspended_until: float = 0.0
 

@@ -32,7 +32,7 @@ class LinkHistory(Struct, gc=False):
     frame_gap: RecentMean = field(default_factory=RecentMean)
     # This is the age of the latest uplink on its arrival, or 0 if its timestamp was plausible.
     timestamp_age_s: float = 0.0
-    is_webhook_late: bool = False  # It arrived after the receive windows had closed.
+    is_webhook_late: bool = False  # The latest webhook arrived after the receive windows had closed.
     uplink_records: bytes = b""  # The delivery trace reads these records.
 
 

@@ -28,7 +28,7 @@ class Window(Struct, frozen=True, gc=False):
     threshold_dbm: float
     # After a frame, the sub-band is blocked for a multiple of its airtime.
     off_time_factor: float  # The next window is tried instead.
-    gateway_off_time_factor: float  # The frame is dropped.
+    gateway_off_time_factor: float  # A frame that violates the gateway's off time is dropped.
     # The function takes the payload's length. An enqueue calls it 20 times.
     compute_airtime_s: Callable[[int], float]
 
