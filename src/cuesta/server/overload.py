@@ -35,8 +35,8 @@ QUEUE_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
 SHEDDING_QUEUE_TIMEOUT_S = 0.02 * WEBHOOK_BUDGET_S
 TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webhook timeouts.
 
-# The following limits apply to webhooks.
-# The limit applies to each queue. A further webhook displaces one of a lower priority, or is refused.
+# The limit applies to each queue of webhooks. A further webhook displaces one of a lower priority, or is
+# refused.
 MAX_QUEUE_LENGTH = 8192
 # These bound the webhooks that one connection may have waiting in a node. The node varies it between these
 # limits, so that its queue holds at most a tick's work and the excess waits in the ingress.
@@ -53,7 +53,7 @@ CONTACT_BACKLOG_PAUSE_RATIO = 2  # After an overload, contacts are written for a
 DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
 
 # The following limits apply to the public API.
-INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one at a time.
+INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 # Without spare CPU time, receipts and urgent requests go ahead of the other workers.
 INTERACTIVE_WORKER_NICENESS = 5
 BULK_WORKER_NICENESS = 10
@@ -66,7 +66,7 @@ MAX_RELAYED_CHUNK_BYTES = 128 * 1024
 MAX_INTERACTIVE_BODY_BYTES = 256 * 1024
 # This applies between two parts of a body, so that a stalled upload releases its slot.
 API_BODY_TIMEOUT_S = 30.0
-MAX_CONCURRENT_UPLOADS = 2  # Each may start a parser process that uses a core and 1 GiB.
+MAX_CONCURRENT_UPLOADS = 2  # Each upload may start a parser process that uses a core and 1 GiB.
 MAX_ADMITTED_UPLOAD_BYTES = 3 * MAX_UPLOAD_BYTES  # This limits the total size of running and waiting uploads.
 UPLOAD_QUEUE_TIMEOUT_S = 15.0  # This is below the load balancer's read timeout.
 # Each proof must be of a different ranch. Half of the bulk worker's connections stay free.

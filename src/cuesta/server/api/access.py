@@ -128,7 +128,7 @@ async def _get_staff_caller(request: Request) -> Access:
 
 # This is the token's access to the ranch of the request's path.
 Caller = Annotated[Access, Depends(_get_caller)]
-# The token's access to the cooperative if it has one, whichever ranch the path names.
+# This is the token's access to the cooperative if it has one, whichever ranch the path names.
 StaffCaller = Annotated[Access, Depends(_get_staff_caller)]
 # This lists every access of the token. The access to the cooperative comes first.
 Accesses = Annotated[list[Access], Depends(_get_accesses)]

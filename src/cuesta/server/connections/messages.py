@@ -55,7 +55,7 @@ class Refusal(Struct, frozen=True, array_like=True):
 class Request(Struct, omit_defaults=True):
     """A message to a node. An empty one is a heartbeat."""
 
-    webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each starts with its ranch id.
+    webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each element starts with its ranch id.
     calls: list[Call] = []
     is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
     # These are the outcomes of the webhooks that an ingress has answered itself.

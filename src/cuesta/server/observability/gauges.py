@@ -15,7 +15,7 @@ from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.storage.connection.database import Database
 
-# Each maps a metric name to a field of GatewayLoad and a description.
+# Each entry maps a metric name to a field of GatewayLoad and a description.
 _GATEWAY_GAUGES = {
     "pending_fragments": ("pending_fragment_count", "Fragments to deliver through this gateway."),
     "backlog_seconds": ("backlog_s", "Time that the fragments of all ranches take on this gateway."),

@@ -32,7 +32,7 @@ class RanchQuery(Struct, frozen=True):
     ranch_id: str
     min_version: int  # The owner loads this version before it answers.
     versions: list[int]  # The owner estimates these versions.
-    proposal: Proposal | None = None  # Its estimate is that of version 0.
+    proposal: Proposal | None = None  # The proposal's estimate is returned as that of version 0.
     traced_dev_eui: str | None = None
 
 

@@ -31,7 +31,7 @@ _NEW_DEPARTURES = f"""
 
 class Checkpoint(Struct, frozen=True, array_like=True):
     ranch_id: str
-    counter_floor: int  # It changes with each restore.
+    counter_floor: int  # This value changes with each restore.
     horizon: Annotated[int, Meta(ge=0)]
     time: float
 

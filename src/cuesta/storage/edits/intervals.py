@@ -20,7 +20,8 @@ MAX_ENTRY_COUNT = 50_000  # This limits a proof's assignments, and separately it
 _MAX_RECEIPTS_PER_ENTRY = 4
 _MAX_VERSIONS_PER_ENTRY = 200  # Most versions of a plan that is often reissued are ruled out quickly.
 
-# Each collar's receipts from its confirmed version at $4 until its end, and its next confirmation.
+# This selects each collar's receipts from its confirmed version at $4 until its end, and its next
+# confirmation.
 _SELECT_RECEIPT_TIMES = """
     SELECT dev_eui, r.version, kind = 'confirmed', received_at
     FROM unnest($2::text[], $3::float8[]) AS c (dev_eui, ended_at), LATERAL (

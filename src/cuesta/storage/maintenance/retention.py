@@ -19,7 +19,8 @@ from cuesta.storage.ranches.transactions import LockedRanch, write_ranch
 VERSION_BATCH_SIZE = 200
 EVENT_BATCH_SIZE = 50_000
 
-# The lowest version of each cohort that was due, or that a collar may have enforced, at the cutoff.
+# This selects the lowest version of each cohort that was due, or that a collar may have enforced, at the
+# cutoff.
 _SELECT_THRESHOLDS = """
     SELECT cohort_id, least(
         min(greatest(first_version, confirmed)) FILTER (WHERE confirmed <= last_version AND NOT has_left),

@@ -15,7 +15,7 @@ from cuesta.server.api.route_class import create_router
 from cuesta.storage.people import devices, invitations, tokens
 
 router = create_router("people", prefix="/identity")
-# Its caller need not have a token yet, and its request has no body.
+# A caller of this router need not have a token yet, and its request has no body.
 invitation_router = APIRouter(prefix="/v1", tags=["people"])
 
 _CurrentToken = Annotated[
