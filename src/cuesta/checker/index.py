@@ -53,7 +53,8 @@ class CollarHistory:
     # The key is the confirmed version.
     ingestions: dict[int, events.WebhookResponse] = field(default_factory=dict)
     reads: list[events.StatusRead] = field(default_factory=list)
-    # Each with the enforcement that was in force; None before the first one and after a storage loss.
+    # Each state is paired with the enforcement that was in force, which is None before the first enforcement
+    # and after a storage loss.
     animal_states: list[tuple[events.Enforcement | None, events.AnimalState]] = field(default_factory=list)
     reports: ReportLog = field(default_factory=ReportLog)
 

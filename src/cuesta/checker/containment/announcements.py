@@ -24,7 +24,7 @@ class Transition:
     allows_handover: bool = True
     # This is true if the operation that saved the move knew the collar's firmware.
     is_firmware_known: bool = False
-    # The fences from which an operation could foresee that the collar comes.
+    # These are the fences from which an operation could foresee that the collar comes.
     planned_origins: set[Fence] = field(default_factory=set)
     held_origins: list[Geometry] = field(default_factory=list)
     codes: set[str] = field(default_factory=set)

@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple, Self
 
-Fence = tuple[str, ...]  # Shape names: none for no fence, and several for a transit fence that joins them.
+# A fence is a tuple of shape names: none for no fence, and several for a transit fence that joins them.
+Fence = tuple[str, ...]
 
 
 class RefusalError(Exception):

@@ -25,7 +25,7 @@ from cuesta.simulator.scenario import Scenario
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 
 PROBE_INTERVAL_S = 0.25
-_PENDING_COLLAR_COUNT = 1200  # They take turns, so each reports at the usual idle interval of 300 s.
+_PENDING_COLLAR_COUNT = 1200  # The collars take turns, so each reports at the usual idle interval of 300 s.
 _MAX_CANDIDATE_COUNT = 1000  # Hashing covers 16 nodes with about 60 ranch ids.
 _RECOVERY_TIMEOUT_S = 150  # Several times the duration of a database failover.
 _FENCE = {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01], [0, 0]]]}

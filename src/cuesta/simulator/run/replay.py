@@ -20,7 +20,7 @@ from cuesta.simulator.world.randomness import create_stream
 _CONNECTIONS_PER_NODE = 4
 _SNAPSHOT_INTERVAL_S = 2.0  # This is four times the interval between batches of contacts.
 _MAX_SNAPSHOT_COUNT = 10
-# It depends on the time since the last contact, and so can change without any webhook.
+# Such a field depends on the time since the last contact, and so can change without any webhook.
 _TIME_DEPENDENT_FIELDS = {"probable_cause"}
 
 _Snapshot = dict[tuple[str, ...], dict[str, Any]]

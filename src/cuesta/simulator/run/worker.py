@@ -43,7 +43,7 @@ class WorkerPlan(Struct, frozen=True):
     segment_path: Path
     queue_api_key: str
     concurrent_cell_count: int  # This many accelerated cells may have requests outstanding at once.
-    status_interval_s: float  # The mean time between this worker's reads from one node.
+    status_interval_s: float  # This is the mean time between this worker's reads from one node.
     replays_webhooks: bool
     real_server: RealServer | None
     node_clock: SharedClock | None  # This is None in real time, when the nodes read the system clock.

@@ -27,7 +27,7 @@ class _Command(IntEnum):
     DL_CHANNEL = 0x0A
 
 
-# The size of each request's arguments, and the arguments of its positive answer.
+# This gives the size of each request's arguments, and the arguments of its positive answer.
 _COMMAND_FORMATS: dict[int, tuple[int, bytes]] = {
     _Command.LINK_ADR: (4, b"\x07"),
     _Command.DUTY_CYCLE: (1, b""),

@@ -22,7 +22,7 @@ from cuesta.simulator.world.network_server.frames import DataFrame
 from cuesta.simulator.world.network_server.session import Session
 from cuesta.simulator.world.randomness import draw_event, draw_uuid
 
-# The event type and Protobuf message of each value of the `event` query parameter.
+# This gives the event type and Protobuf message of each value of the `event` query parameter.
 _EVENTS: dict[str, tuple[EventType, Any]] = {
     "up": ("uplink", integration.UplinkEvent),
     "join": ("join", integration.JoinEvent),
