@@ -5,18 +5,19 @@ from enum import StrEnum, auto
 
 class DownlinkState(StrEnum):
     NEW = auto()
-    RESERVED = auto()  # It waits for the time of its write, or for its payload.
-    READY = auto()  # It waits for its queue's writer.
+    RESERVED = auto()  # The downlink waits for the time of its write, or for its payload.
+    READY = auto()  # The downlink waits for its queue's writer.
     WRITING = auto()
     QUEUED = auto()
-    OVERDUE = auto()  # Its windows have passed without an event, so the next uplink probably takes it.
-    UNCERTAIN = auto()  # It may have been sent, and it may be queued.
-    UNREPORTED = auto()  # It may have been sent, and it is no longer queued.
+    # The downlink's windows have passed without an event, so the next uplink probably takes it.
+    OVERDUE = auto()
+    UNCERTAIN = auto()  # The downlink may have been sent, and it may be queued.
+    UNREPORTED = auto()  # The downlink may have been sent, and it is no longer queued.
     SENT = auto()
-    FAILED = auto()  # The gateway did not transmit it.
+    FAILED = auto()  # The gateway did not transmit the downlink.
     REFUSED = auto()  # The server was unavailable, or limited the rate of requests.
     REJECTED = auto()  # The server does not accept this item, this device or this API key.
-    CANCELLED = auto()  # It was never written.
+    CANCELLED = auto()  # The downlink was never written.
 
 
 class WaitingReason(StrEnum):

@@ -21,7 +21,7 @@ CONNECT_TIMEOUT_S = 1.0
 FAILED_URL_RETRY_S = 3.0
 NO_RESPONSE = 0
 
-# The encoded request, its scheduled time, and a function that receives the status and that time.
+# This holds the encoded request, its scheduled time, and a function that receives the status and that time.
 _Request = tuple[bytes, float, Callable[[int, float], None]]
 
 

@@ -11,7 +11,7 @@ from random import Random
 from cuesta.integrations.dialect import Dialect
 from cuesta.simulator.world.layout import apportion_count
 
-# The proportions of 60,000 collars, 140 ranches and 420 gateways, rounded as in the design target.
+# These are the proportions of 60,000 collars, 140 ranches and 420 gateways, rounded as in the design target.
 COLLARS_PER_RANCH = 1_000_000 / 2400
 COLLARS_PER_GATEWAY = 1_000_000 / 7000
 RANCH_SIZE_SIGMA = 0.7
@@ -77,7 +77,7 @@ class Target:
 
 @dataclass(frozen=True)
 class LoadPlan:
-    rates: list[float]  # Uplink webhooks per second, in consecutive phases. 0 is a pause.
+    rates: list[float]  # These are the uplink webhooks per second, in consecutive phases. 0 is a pause.
     phase_duration_s: int
 
 

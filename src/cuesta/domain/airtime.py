@@ -35,7 +35,7 @@ class AirtimeReport(Struct, frozen=True):
 
 
 class AirtimeGrant(Struct, frozen=True):
-    lease_s: float  # It includes `held_lease_s`.
+    lease_s: float  # The lease includes `held_lease_s`.
     other_charges: list[Charge]  # These are the charges of all other nodes, including their leases.
     needs_measurement: bool = False  # A restore has lost charges, so the whole limit counts as spent.
 

@@ -3,7 +3,8 @@
 from contextlib import AbstractAsyncContextManager
 from typing import Protocol
 
-Timer = AbstractAsyncContextManager[None]  # Entering it waits for its expiry. The block is the timed work.
+# Entering a timer waits for its expiry. The block is the timed work.
+Timer = AbstractAsyncContextManager[None]
 
 
 class Clock(Protocol):

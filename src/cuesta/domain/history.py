@@ -53,7 +53,7 @@ class Interval(NamedTuple):
     due_from: float = math.inf
     due_until: float = math.inf
     withdrawn_at: float = math.inf
-    is_reissued: bool = False  # It was withdrawn, but a higher version has the same edit.
+    is_reissued: bool = False  # The version was withdrawn, but a higher version has the same edit.
     assigned_at: float = 0.0  # The version was assigned to this collar at this time.
 
     def was_due(self, start: float, end: float) -> bool:

@@ -36,7 +36,8 @@ class Predecessor(NamedTuple):
 
     version: int
     move_key: int
-    # The pending version that the new one reissues, whose handover still holds if it followed the same move.
+    # This is the pending version that the new one reissues, whose handover still holds if it followed the
+    # same move.
     reissued_version: int | None
 
 

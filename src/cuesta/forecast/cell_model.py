@@ -32,7 +32,7 @@ MAX_LATENCY_S = 12 * 3600.0
 
 _WARM_UP_S = 330.0  # The reconciler first hears every collar.
 _FORMATION_S = 700.0  # The reconciler has formed its groups by then.
-_GROUP_WARM_UP_S = 2000.0  # Their members have also reported that they hear group frames.
+_GROUP_WARM_UP_S = 2000.0  # By this time, the members have reported that they hear group frames.
 _CALIBRATION_S = 1000.0
 _OUT_OF_RANGE_DB = 200.0
 _KEY = bytes(16)

@@ -13,7 +13,7 @@ from cuesta.simulator.report.percentiles import compute_quantiles
 _Latencies = Mapping[tuple[str, str], list[float]]  # The key is the ranch id and the herd id.
 
 # A small cell's p99 depends on the luck of a few collars, so it is run more often.
-_CELL_BUDGET = 1300  # In runs of one idle collar.
+_CELL_BUDGET = 1300  # The unit is one run of one idle collar.
 _MOVING_COLLAR_COST = 3  # A moving collar adds this to the cost that every collar has.
 _MAX_RUN_COUNT = 4
 _SIMULATED_SITE_COUNT = 2

@@ -21,7 +21,7 @@ SINGLE_RECIPIENT = {"all": ""}
 _TARGET_ATTRIBUTES = ("targets", "topics", "channels", "rooms", "users", "groups", "devices")
 _EMAIL_PROTOCOL = "mailto"
 
-# Its log entries can quote parts of a URL.
+# Apprise's log entries can quote parts of a URL.
 logging.getLogger("apprise").propagate = False
 
 

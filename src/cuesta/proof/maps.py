@@ -17,7 +17,7 @@ _ZOOM_OUT_FACTOR = 1.6  # This is the view's size, relative to what it must show
 _MIN_WIDTH_M = 100.0
 _MAX_LABEL_COUNT = 16
 _MAX_MARKED_ESCAPE_COUNT = 200
-# The size of a label's character, as fractions of the view's width.
+# This is the size of a label's character, as fractions of the view's width.
 _CHARACTER_WIDTH, _CHARACTER_HEIGHT = 0.014, 0.035
 
 

@@ -33,7 +33,7 @@ class Exposure(NamedTuple):
     previous_move: Move
     herd: Herd
     dev_euis: frozenset[str]
-    is_whole_herd: bool  # It is on the herd's own timeline, so it also exists without collars.
+    is_whole_herd: bool  # The exposure is on the herd's own timeline, so it also exists without collars.
 
     @property
     def identity(self) -> tuple[str, float, int, str]:
@@ -105,7 +105,7 @@ def _unite_sets(sets: Sequence[frozenset[str]]) -> frozenset[str]:
 def _list_herd_exposures(
     plans: PlanState, herd: Herd, cohorts: Sequence[Cohort], contents: Contents, until: float
 ) -> Iterator[Exposure]:
-    # The collars that follow the herd's timeline from each time on.
+    # These are the collars that follow the herd's timeline from each time on.
     followers: defaultdict[float, list[frozenset[str]]] = defaultdict(list)
     for cohort in cohorts:
         steps = plans.list_steps(cohort)

@@ -95,7 +95,7 @@ def simulate_scenario(
 @contextlib.contextmanager
 def translate_simulator_errors() -> Iterator[None]:
     """Turn the simulator's errors into exit statuses, and let SIGTERM clean up as SIGINT does."""
-    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell ignores it in a background job.
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell ignores SIGINT in a background job.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     try:
         yield

@@ -26,7 +26,8 @@ from cuesta.deploy.process import Command, run_command
 TARGET_FILE = "recovery-target.json"  # This file is stored beside the data directory.
 POLL_INTERVAL_S = 0.5
 
-FinishRestore = Callable[[str], Awaitable[None]]  # Its argument is the URL of the recovered database.
+# The function's argument is the URL of the recovered database.
+FinishRestore = Callable[[str], Awaitable[None]]
 
 
 class RecoveryTarget(msgspec.Struct, frozen=True):

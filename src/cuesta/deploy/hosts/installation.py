@@ -56,7 +56,8 @@ def install_host(directory: Path, *, force: bool, report: Callable[[str], None])
         asyncio.run(_wait_for_other_hosts(directory, manifest))
     replace_link(BIN_DIRECTORY / "cuesta", Path(sys.executable).with_name("cuesta"))
     _copy_files(directory)
-    # As late as possible: on the network server's host, the ingress takes the port of an earlier nginx.
+    # The units are removed as late as possible. On the network server's host, the ingress takes the port of
+    # an earlier nginx.
     _remove_units(UNIT_PROGRAMS.keys() - manifest.unit_accounts.keys(), report)
     restarted_units = [
         f"cuesta-{name}"
@@ -91,7 +92,7 @@ def _remove_units(names: Iterable[str], report: Callable[[str], None]) -> None:
 
 
 def remove_other_releases(release_root: Path, current_environment: Path) -> None:
-    """Each takes about 600 MB of the disk that the database also uses."""
+    """Remove the other releases, because each takes about 600 MB of the database's disk."""
     for environment in (path.parent for path in release_root.glob("*/pyvenv.cfg")):
         if not environment.samefile(current_environment):
             (environment / "installed").unlink(missing_ok=True)  # install.sh then repairs a partial removal.

@@ -86,7 +86,7 @@ class Deployment:
         directory = CONFIG_ROOT / "ingress"
         node_variables = {**self.secrets.to_environment(), **self.settings}
         variables = {
-            # They name the added hosts, so adding one restarts no ingress.
+            # These nodes name the added hosts, so adding one restarts no ingress.
             "CUESTA_NODES": ",".join(self._list_addresses("backend")),
             "CUESTA_INGRESS_PORT": str(PORTS["ingress"]),
             "CUESTA_NODE_AUTHORITY": str(directory / NODE_AUTHORITY_PATH.name),

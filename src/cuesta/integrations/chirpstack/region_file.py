@@ -8,7 +8,7 @@ import msgspec
 from cuesta.integrations.findings import RECOMMENDED_RX2_INDEX, Finding, check_rx2_data_rate
 
 _RX1_ADVICE = "Set rx1_delay = 1. Only a device profile's excess over it gives the backend time to enqueue."
-# The backend predicts each downlink's gateway and window from the defaults of these.
+# The backend predicts each downlink's gateway and window from the defaults of these settings.
 _FIXED_SETTINGS = ("rx2_prefer_on_rx1_dr_lt", "rx2_prefer_on_link_budget", "gateway_prefer_min_margin")
 
 

@@ -47,7 +47,7 @@ class _GatewayIds(_Message, frozen=True):
 class _PacketBroker(_Message, frozen=True):
     forwarder_net_id: str = ""
     forwarder_tenant_id: str = ""
-    forwarder_gateway_id: str | None = None  # The forwarder may send a Base64 hash of it, or nothing.
+    forwarder_gateway_id: str | None = None  # The forwarder may send a Base64 hash of the id, or nothing.
     forwarder_gateway_eui: str | None = None
 
 

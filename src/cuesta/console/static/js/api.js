@@ -87,7 +87,7 @@ export class ApiClient {
 
   async #request(method, path, { query = {}, body, headers, signal, timeoutMs }, readBody) {
     const segments = [...this.#prefix, ...path];
-    // Even when escaped, these would address another resource.
+    // Even when escaped, these segments would address another resource.
     if (segments.some((segment) => /^\.{0,2}$|\//.test(segment)))
       throw new ApiError({ status: 422, code: "invalid_id" });
     const url = new URL(`../v1/${segments.map(encodeURIComponent).join("/")}`, location);

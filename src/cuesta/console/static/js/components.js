@@ -86,7 +86,7 @@ export function createErrorNotice(error) {
   );
 }
 
-/** Stands in for the data of a poller that has not loaded any. */
+/** Stand in for the data of a poller that has not loaded any. */
 export function createPlaceholder({ error }) {
   return error ? createErrorNotice(error) : createElement("p.empty-state.loading", {}, translate("Loading…"));
 }
@@ -127,7 +127,7 @@ export function createTile({ href, tone, label, value, detail }) {
   );
 }
 
-/** A stacked bar. It repeats figures that the text beside it gives, so screen readers skip it. */
+/** Create a stacked bar. It repeats figures that the text beside it gives, so screen readers skip it. */
 export function createBar(amountsByTone) {
   let offset = 0;
   const segments = Object.entries(amountsByTone).map(([tone, width]) => {

@@ -26,7 +26,7 @@ export function setChildren(parent, ...children) {
   parent.replaceChildren(...children.flat(Infinity).filter(isPresent));
 }
 
-/** Like setChildren, but reuses existing nodes, so that a refresh keeps focus, selection and scrolling. */
+/** Act like setChildren, but reuse existing nodes, so that a refresh keeps focus, selection and scrolling. */
 export function patchChildren(parent, ...children) {
   const fragment = new DocumentFragment();
   setChildren(fragment, children);

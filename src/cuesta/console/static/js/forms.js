@@ -58,7 +58,7 @@ export function createChoice(attributes, label, hint) {
   return createElement("label.choice", {}, createElement("input", attributes), caption);
 }
 
-/** A checkbox without which its form cannot be sent. */
+/** Create a checkbox without which its form cannot be sent. */
 export function createConsent(label) {
   const onchange = (event) => updateSubmitButton(event.target.form);
   return createChoice({ type: "checkbox", name: "consent", required: true, onchange }, label);

@@ -11,7 +11,7 @@ const PREFERRED_LOCALE = navigator.languages.find((tag) => LANGUAGES.includes(ge
 // A farmer who must move a herd is better served in English than by a blank page.
 const CATALOG = await fetchCatalog(getLanguage(PREFERRED_LOCALE)).catch(() => null);
 
-/** The browser's first locale with a supported language. Its region selects number and date formats. */
+/** This is the browser's first locale with a supported language. Its region selects number and date formats. */
 export const LOCALE = CATALOG ? PREFERRED_LOCALE : "en-GB";
 export const LANGUAGE = getLanguage(PREFERRED_LOCALE);
 

@@ -7,7 +7,7 @@ import { createElement, patchChildren } from "./dom.js";
 import { translate } from "./i18n.js";
 import { describeError } from "./problems.js";
 
-const SAVE_TIMEOUT_MS = 45_000; // Longer than a database failover.
+const SAVE_TIMEOUT_MS = 45_000; // This is longer than a database failover.
 const RETRY_INTERVAL_MS = 1_000;
 const DISPLAY_DELAY_MS = 700;
 const OVERLOAD_CODES = ["too_many_imports", "too_many_requests"]; // They say nothing about an earlier attempt.
@@ -85,7 +85,7 @@ function createEntryNotice({ label, outcome }) {
 
 async function sendWithRetries(api, { method = "POST", path, body, query, ...request }, signal) {
   const headers = { ...request.headers, "Idempotency-Key": request.idempotencyKey };
-  // The wall clock, so that a phone that wakes up hours later does not send an old request.
+  // This uses the wall clock, so that a phone that wakes up hours later does not send an old request.
   const deadline = Date.now() + SAVE_TIMEOUT_MS;
   let mayHaveArrived = false;
   while (Date.now() < deadline && !signal.aborted) {

@@ -96,7 +96,7 @@ const PROBLEMS = {
   too_many_corners: () => translate("There are more corners than a collar can hold. Delete some."),
 };
 
-// By the last part of the invalid field's location.
+// The entries are selected by the last part of the invalid field's location.
 const FIELD_PROBLEMS = [
   [/^(name|animal_id)$/, translate("Enter a name of 1 to 200 characters.")],
   [/^ranch_id$/, translate("An identifier has only digits, letters without accents, dots and hyphens.")],

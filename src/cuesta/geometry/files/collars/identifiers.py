@@ -8,7 +8,8 @@ from cuesta.protocol.tags import KEY_BYTES
 
 DEV_EUI_DIGIT_COUNT = 16
 
-# A hex prefix, byte separators, and the two ways of forcing text in a spreadsheet: 'value and ="value".
+# This matches a hex prefix, byte separators, and the two ways of forcing text in a spreadsheet: 'value and
+# ="value".
 _HEX_DECORATION = re.compile(r"""^(?:0X|'|=")|"$|[\s:-]""")
 _HEX_DIGITS = re.compile(r"[0-9A-F]+")
 _SCIENTIFIC_NOTATION = re.compile(r"\d([.,]\d+E\+?|E\+)\d+")

@@ -52,7 +52,8 @@ class Feature:
     error: InputError | None = None  # This says why the geometry cannot be read.
     is_boundary_line: bool = False  # This marks a line that means a boundary even if its ends are far apart.
     properties: Mapping[str, object] = field(default_factory=dict)
-    layer: tuple[str, ...] = ()  # The names of its archive member and its layer, if it has them.
+    # These are the names of the feature's archive member and layer, if it has them.
+    layer: tuple[str, ...] = ()
 
     @property
     def source(self) -> str:

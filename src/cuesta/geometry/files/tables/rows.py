@@ -23,7 +23,8 @@ _LONG_HEX_VALUE = re.compile(r"(?:[0-9A-F][\s:-]?){16}", re.IGNORECASE)
 
 @dataclass(frozen=True, slots=True)
 class TableLayout:
-    aliases_by_field: Mapping[str, Sequence[str]]  # Normalised column names, in order of preference.
+    # These are normalised column names, in order of preference.
+    aliases_by_field: Mapping[str, Sequence[str]]
     required_field_sets: Sequence[Set[str]]  # A header has all the fields of one of these.
 
 

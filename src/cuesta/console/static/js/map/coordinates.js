@@ -7,7 +7,7 @@ const ANGLE = String.raw`(-?)(${NUMBER})(?:\s*[°º](?:\s*(${NUMBER})\s*['′’
 // "O" is west in Spanish.
 const COORDINATES_PATTERN = new RegExp(`^${ANGLE}([NS]?)[\\s,;]+${ANGLE}([EWO]?)$`);
 
-/** Keeps longitudes continuous around the first one that it sees, so a ranch can span the antimeridian. */
+/** This class keeps longitudes continuous around the first one that it sees, so a ranch can span the antimeridian. */
 export class CoordinateFrame {
   #referenceLongitude = null;
 

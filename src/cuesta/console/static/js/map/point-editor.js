@@ -5,7 +5,7 @@ import { createPoint, toPosition } from "./coordinates.js";
 import { promptForCoordinates } from "./locator.js";
 import { formatPosition } from "./position.js";
 
-/** Sets one point. It has the same interface as ShapeEditor. */
+/** This class sets one point. It has the same interface as ShapeEditor. */
 export class PointEditor {
   element = createElement("div.editor");
   isModified = false;

@@ -23,7 +23,7 @@ export class ShapeEditor {
   #rings = [];
   #isLine = false;
   #isDrawing = false; // Whether the last ring is still open.
-  #selection = null; // { ringIndex, cornerIndex }
+  #selection = null; // A selection is { ringIndex, cornerIndex }.
   #undoStack = [];
 
   constructor(map, maxCornerCount, signal) {
@@ -72,7 +72,7 @@ export class ShapeEditor {
     this.#render();
   }
 
-  /** Close any open ring and return the GeoJSON geometry. Throws if a ring has too few corners. */
+  /** Close any open ring and return the GeoJSON geometry. Throw if a ring has too few corners. */
   finish() {
     if (this.#rings.length > 1 && !this.#rings.at(-1).length) this.#rings.pop();
     if (this.#rings.at(-1).length < this.#minCornerCount) {

@@ -10,7 +10,7 @@ import { createLocateButton, createLocationPrompt } from "./locator.js";
 const MAX_ZOOM = 20;
 const MAX_TILE_ZOOM = 18;
 const FIT_PADDING_PX = 36;
-const CONTROL_COLUMN_WIDTH_PX = 68; // The zoom and location buttons, and a corner's handle beside them.
+const CONTROL_COLUMN_WIDTH_PX = 68; // This covers the zoom and location buttons, and a corner's handle beside them.
 const HANDLE_RADIUS_PX = 10;
 const FIT_OPTIONS = { padding: [CONTROL_COLUMN_WIDTH_PX, FIT_PADDING_PX], maxZoom: 17, animate: false };
 const MAP_OPTIONS = {

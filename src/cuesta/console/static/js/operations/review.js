@@ -24,7 +24,7 @@ import { createRiskReview, showUnreviewedRisks } from "./warnings.js";
 
 const CONFLICT_CODES = ["plan_changed", "stale_version"];
 
-/** Show the review in `container`. Throws if the dry run is refused. */
+/** Show the review in `container`. Throw if the dry run is refused. */
 export async function showReview(context, container, operation, onBack, isRepeated = false) {
   const { api, store, map, refreshData } = context;
   const request = { method: "POST", ...(await operation.buildRequest()) };

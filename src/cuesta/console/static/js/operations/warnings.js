@@ -24,12 +24,12 @@ export function createWarnings(store, warnings, createRemedy) {
     .map((warning) => createWarningNotice(warning, describeSubject(store, warning), createRemedy?.(warning)));
 }
 
-/** The warnings of a move or a herd whose name stands beside them. */
+/** Show the warnings of a move or a herd whose name stands beside them. */
 export function createMarks(warnings) {
   return warnings.map((warning) => createWarningNotice(warning));
 }
 
-/** The first fields of a form that saves an operation. It cannot be sent until its risks are accepted. */
+/** Create the first fields of a form that saves an operation. It cannot be sent until its risks are accepted. */
 export function createRiskReview({ store, map }, warnings, createRemedy) {
   map.markProblems(warnings.flatMap((warning) => warning.locations));
   const count = warnings.filter(isRisk).length;

@@ -41,7 +41,7 @@ class CooperativeStore {
     this.poller = new Poller({ load: () => loadState(api), intervalMs: POLL_INTERVAL_MS, signal, onChange });
   }
 
-  /** { time, ranches, gateways, nodes }, or null before the first load. */
+  /** Return { time, ranches, gateways, nodes }, or null before the first load. */
   get state() {
     return this.poller.data;
   }

@@ -4,7 +4,7 @@ import { formatPercent, joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
 import { IMPORT_PROBLEMS } from "./import-problems.js";
 
-// In the order of a preview's list.
+// The labels are in the order of a preview's list.
 export const STATUS_LABELS = {
   unusable: translate("Unusable"),
   changed: translate("Changed"),

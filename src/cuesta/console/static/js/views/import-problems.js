@@ -3,7 +3,7 @@
 import { joinDetails } from "../format.js";
 import { translate } from "../i18n.js";
 
-// By the `reason` parameter of a malformed file.
+// The texts are selected by the `reason` parameter of a malformed file.
 const FILE_DEFECTS = {
   extra_values: () => translate("There are more values than columns. Put text in quotation marks."),
   quotation_marks: () => translate("A quotation mark is missing or misplaced."),

@@ -8,7 +8,7 @@ import { describeIdentity, hasRole } from "../roles.js";
 import { createIcon } from "../symbols.js";
 
 const PEOPLE_DETAIL = translate("Invite someone, or end their access");
-// The title and the detail of each route's link.
+// These are the title and the detail of each route's link.
 const LINKS = {
   notifications: [translate("Notifications"), translate("Who is told when something is wrong")],
   people: [translate("People"), PEOPLE_DETAIL],

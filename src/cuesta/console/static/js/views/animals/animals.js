@@ -48,7 +48,7 @@ export function createAnimalsView(context, filterName, herdId) {
   );
   const content = createStack();
   let activeFilter = FILTERS.get(filterName) ?? FILTERS.get("all");
-  let selectedDevEuis = null; // A Set while the user selects.
+  let selectedDevEuis = null; // This is a Set while the user selects.
   const selection = { has: (collar) => selectedDevEuis.has(collar.dev_eui), toggle: toggleAnimal };
 
   async function loadRetiredAnimals() {
