@@ -203,7 +203,7 @@ async def test_a_ranch_token_reads_and_changes_nothing_of_another_ranch(
             reply = await server.send_request(method, path, body, token=token)
             assert reply.status == SHARED_PATH_STATUSES.get(template, 403), (method, path)
 
-            # The other ranch's ids under the token's own ranch, and in the body for its own collar.
+            # This puts the other ranch's ids under the token's own ranch, and in the body for its own collar.
             own_path = path.replace(f"/{other_ranch.id}", f"/{ranch.id}")
             for variant in {own_path, own_path.replace(f"/{other_ids['dev_eui']}", f"/{ranch.dev_euis[0]}")}:
                 reply = await server.send_request(method, variant, body, token=token)

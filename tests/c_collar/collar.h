@@ -109,7 +109,7 @@ typedef struct {
 } Run;
 
 typedef struct {
-    const Point *position; /* NULL without a valid fix. */
+    const Point *position; /* This is NULL without a valid fix. */
     Containment containment;
     int battery_percent;
 } Telemetry;
@@ -143,7 +143,7 @@ typedef struct {
 
 typedef struct {
     Move active, stored[MAX_PLAN_SIZE + 1]; /* The extra element is for plan_size_off_by_one. */
-    Fence library[MAX_LIBRARY_SIZE];        /* Most recent first. */
+    Fence library[MAX_LIBRARY_SIZE];        /* The most recent fence is first. */
     OpenFence open[MAX_OPEN_FENCES];
     int stored_count, library_count, open_count;
     unsigned armed_zones;
@@ -156,7 +156,7 @@ typedef struct {
     bool has_valid_time;
 
     Transfer transfer;
-    unsigned fragment_bitmap; /* Nonzero exactly during a partial transfer. */
+    unsigned fragment_bitmap; /* This is nonzero exactly during a partial transfer. */
     uint8_t fragments[MAX_FRAGMENTS][MAX_DOWNLINK_BYTES];
     int fragment_sizes[MAX_FRAGMENTS], failure_state;
     int64_t last_fragment_at;

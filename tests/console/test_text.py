@@ -23,7 +23,7 @@ ENGLISH_WORDS, SPANISH_WORDS = (
     set(re.findall(r"[^\W\d]+", re.sub(r"\{\w+\}", "", " ".join(texts)).lower()))
     for texts in zip(*TRANSLATIONS, strict=True)
 )
-# The names in the tests' ranches.
+# This matches the names in the tests' ranches.
 UNTRANSLATED_TEXT = re.compile(r"ranch-\d+(-gateway)?|gateway-\d+|\b(Home|Hill|River|cows|bulls)\b")
 
 

@@ -54,7 +54,7 @@ class SaveHazard(_Step):
 
 
 class InstallFirmware(_Step):
-    """It applies only to collars that have not yet reported."""
+    """The step applies only to collars that have not yet reported."""
 
     dev_euis: tuple[str, ...]
     firmware: str

@@ -5,7 +5,7 @@ from math import ceil, inf
 
 
 class Timers:
-    """It has the methods of a cell's clock that `serve_timers` calls."""
+    """This class has the methods of a cell's clock that `serve_timers` calls."""
 
     def __init__(self):
         self._tasks = set()

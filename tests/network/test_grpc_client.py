@@ -13,7 +13,8 @@ from cuesta.deploy.programs import find_program
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
 METHOD_PATH = "/test.Echo/Echo"
-# It closes a connection after 150 requests, runs 20 at a time, and splits long headers over several frames.
+# This nginx closes a connection after 150 requests, runs 20 at a time, and splits long headers over several
+# frames.
 NGINX_CONFIG = """
 user root; daemon off; master_process off; pid nginx.pid; events {}
 http {

@@ -57,7 +57,7 @@ class HistoryBuilder:
         self.add(events.StatusRead, dev_eui, len(self.events) - duration, "node", desired, confirmed, status)
 
     def finish(self):
-        """Adds the final read-back and returns the events."""
+        """Add the final read-back, and return the events."""
         self.add(events.EditListing, self.listed_edits)
         for dev_eui, desired in self._desired_versions.items():
             self.read_status(dev_eui, desired, self._confirmed_versions[dev_eui])
