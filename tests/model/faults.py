@@ -172,7 +172,7 @@ class Faults:
             await world.reset_reports(ranch, model.collars)
         for device in world.devices.values():
             device.is_off_plan = True
-        world.radio.groups.revoke_groups(world.devices)
+        world.radio.groups.record_restore()
         world.restored_s = world.now_s - world.backend_lag_s
         world.advance_time(1)
         world.backup_versions, world.warned_names = dict(self._backup_versions), set()

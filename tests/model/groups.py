@@ -9,28 +9,27 @@ _REVOCATION_DELAY_S = 30  # A frame that the node has already decided can still 
 
 class GroupLog:
     def __init__(self):
-        self._member_names = {}  # By group and member index.
+        self._member_names = {}  # By address and member index.
+        self._ranches = {}  # By address.
+        self._restored_addresses = set()
         self._revocation_times_s = {}  # By address.
         self._nonces = set()
 
-    def record_membership(self, name, membership):
+    def record_membership(self, ranch, name, membership):
         if membership:
-            first_name = self._member_names.setdefault((membership.group, membership.member_index), name)
-            require_equal(
-                "holder of a member index", f"group {membership.group.address:08X}", name, first_name
-            )
+            group = membership.group
+            self._ranches.setdefault(group.address, ranch)
+            first_name = self._member_names.setdefault((group.address, membership.member_index), name)
+            require_equal("holder of a member index", f"group {group.address:08X}", name, first_name)
 
-    def revoke_groups(self, names):
-        """Record that the keys which any of `names` has held may now be in other hands."""
-        for (group, _), name in self._member_names.items():
-            if name in names:
-                self._revocation_times_s.setdefault(group.address, inf)
+    def record_restore(self):
+        self._restored_addresses.update(self._ranches)
 
-    def start_revocations(self, now_s):
-        """Call once the node's timers have run, because it retires a group on a timer."""
-        self._revocation_times_s = {
-            address: min(time_s, now_s) for address, time_s in self._revocation_times_s.items()
-        }
+    def revoke_groups(self, now_s):
+        """Record the keys that may be in other hands. Call this after the node's timers have run."""
+        for (address, _), name in self._member_names.items():
+            if address in self._restored_addresses or name not in self._ranches[address].model.collars:
+                self._revocation_times_s.setdefault(address, now_s)
 
     def check_frame(self, nonce, now_s):
         if nonce in self._nonces:

@@ -49,7 +49,7 @@ class Radio:
         ]
         await self._advance_time(max([end_s, *window_times_s]), loss_probability)
         self._open_bursts.clear()
-        self.groups.start_revocations(world.now_s)
+        self.groups.revoke_groups(world.now_s)
 
     def build_uplink(self, name):
         world = self._world
@@ -80,7 +80,7 @@ class Radio:
         firmware, now = world.devices[name].firmware, world.epoch + world.now_s
         if group is None:
             firmware.receive_downlink(payload, now)
-            self.groups.record_membership(name, firmware.flash.membership)
+            self.groups.record_membership(world.find_ranch(name), name, firmware.flash.membership)
         elif not (
             firmware.flash.membership
             and firmware.flash.membership.group == group

@@ -120,7 +120,6 @@ class Sequence:
             await self._dispatch_step(step)
             world.counts[type(step).__name__] += 1
         for ranch, model in zip(world.ranches, models, strict=True):
-            world.radio.groups.revoke_groups(model.collars.keys() - ranch.model.collars.keys())
             await world.reset_reports(ranch, _list_refitted_collars(model, ranch.model))
             if ranch.model is not model and not isinstance(step, steps.Converge):
                 await check_ranch(world, ranch)

@@ -1,0 +1,21 @@
+"""Group delivery keeps all promises while nodes fail, and members lose their storage or leave coverage."""
+
+from tests.support.simulation import assert_success, run_scenario
+
+OVERRIDES = [
+    "fleet={ranch_count=2, collar_count=48, gateway_count=4, herd_size=12, area_per_gateway_km2=3}",
+    "backend={node_count=2}",
+    "warmup_s=3000",
+    "collar.group_fraction=0.9",
+    "collar.coverage_gaps_per_day=12",
+    "collar.coverage_gap_s=600",
+    # A paused owner resumes beside its successor, so a ranch briefly has two.
+    'faults=[{at_s=400, duration_s=4, action="pause", target="backend"},'
+    '{at_s=700, duration_s=1, action="kill", target="backend", count=2}]',
+]
+
+
+async def test_promises_hold_with_groups_under_faults(tmp_path):
+    report = await run_scenario("short_chaos", tmp_path, OVERRIDES)
+    assert_success(report)
+    assert report.downlinks_per_confirmation < 1.5  # Unicast needs two for each of these fences.
