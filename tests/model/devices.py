@@ -51,7 +51,6 @@ class Device:
         self.delivered_uplinks = []
         self.transmitted_payloads = []  # To this collar, lost or not. Each has its group, or else None.
         self.latest_uplink = None
-        self.max_timestamp_s = -inf  # Of the true and the stated times of its webhooks.
         self.is_in_coverage = True
         self.is_off_plan = False
         self.has_sent_partial_report = False

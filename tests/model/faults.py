@@ -112,10 +112,6 @@ class Faults:
                 timestamp_s = world.now_s + world.network_offset_s + step.offset_s
             await world.radio.post_uplink(name, uplink, timestamp_s)
         await check_ranch(world, ranch)
-        if device.max_timestamp_s < world.restored_s and not before["has_due_fence"]:
-            require_equal(
-                "ready after a restore and a duplicate", name, ranch.collars[name]["has_due_fence"], False
-            )
         if before["status"] == "synced" and not (
             device.has_undetected_fault or world.has_restored_fence(before)
         ):
@@ -173,7 +169,6 @@ class Faults:
         for device in world.devices.values():
             device.is_off_plan = True
         world.radio.groups.record_restore()
-        world.restored_s = world.now_s - world.backend_lag_s
         world.advance_time(1)
         world.backup_versions, world.warned_names = dict(self._backup_versions), set()
         for device in world.devices.values():

@@ -64,9 +64,6 @@ class Radio:
         ranch = world.find_ranch(name)
         url = f"{world.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch.id}"
         body = world.devices[name].encode_uplink(ranch.id, uplink.frame, world.epoch + timestamp_s)
-        world.devices[name].max_timestamp_s = max(
-            world.devices[name].max_timestamp_s, timestamp_s, uplink.sent_s
-        )
         response = await world.harness.post(url, body)
         world.counts["uplinks"] += 1
         world.traces.add_line(name, world.now_s, "uplink", str(tuple(uplink.report)))

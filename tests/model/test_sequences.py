@@ -1,6 +1,6 @@
 """The backend follows the model through seeded random sequences. `python -m tests.model` runs more."""
 
-from cuesta.checker.model.operations import CancelEdit, ReleaseRanch, SaveEdit, UndoRelease
+from cuesta.checker.model.operations import CancelEdit, ReleaseRanch, ReplacePlan, SaveEdit, UndoRelease
 from tests.model import steps
 from tests.model.batches import run_seeds
 from tests.model.runner import start_backend
@@ -18,9 +18,17 @@ RARE_SEQUENCES = {
         *(steps.WalkAnimals(("c1",), "A"), FIRST_EDIT, MOVE, steps.ExchangeFrames(("c1",), 2)),
         *(steps.AdvanceTime(200_000), Converge()),
     ],
-    "duplicate of an old uplink after a restore": [
-        *(FIRST_EDIT, Converge(), steps.WriteBackup(), steps.AdvanceTime(600), steps.RestoreBackup()),
-        *(steps.ReplayUplink("c0", -1, None), steps.SetCoverage(("c0",)), Converge()),
+    "handover from a stored move that small reports have not shown": [
+        *(Operate(SaveEdit("small", "cows", shape="A-redrawn")), Converge()),
+        *(Operate(SaveEdit("large", "cows", shape="A", activate_at_s=900)), Converge()),
+        Operate(SaveEdit("move", "cows", shape="B", scheduled_moves="cancel")),
+        *(steps.LimitReports("c1", 11), steps.AdvanceTime(1800), Converge()),
+    ],
+    "storage loss while the collar awaits a due move": [
+        FIRST_EDIT,
+        Operate(ReplacePlan("plan", "heifers", ((900, "B"), (9000, "E"), (10_800, "F")))),
+        *(Converge(), steps.ExchangeFrames(("c3", "c4"), 6), Converge(), steps.AdvanceTime(1800)),
+        *(steps.EraseStorage("c4"), steps.ExchangeFrames(("c4",), 1), Converge()),
     ],
     "plan for a protocol 1 collar that was never heard": [
         *(FIRST_EDIT, MOVE, Converge(), steps.AdvanceTime(200_000)),

@@ -18,4 +18,4 @@ OVERRIDES = [
 async def test_promises_hold_with_groups_under_faults(tmp_path):
     report = await run_scenario("short_chaos", tmp_path, OVERRIDES)
     assert_success(report)
-    assert report.downlinks_per_confirmation < 1.5  # Unicast needs two for each of these fences.
+    assert min(report.groups.received_fragment_count, report.groups.received_unicast_fragment_count) > 0

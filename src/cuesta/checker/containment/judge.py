@@ -177,12 +177,7 @@ def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geo
     if observation.containment != "contained" or not permitting_fences:
         return []
     # A redraw takes back a fence that the animal has not entered, so that fence's warning no longer counts.
-    entered_fence = observation.held_geometries[-1]
-    return [
-        observation.geometry,
-        *(
-            geometry
-            for geometry in permitting_fences
-            if geometry is entered_fence or not land.is_redraw(geometry, observation.geometry)
-        ),
-    ]
+    active, *open_fences = observation.held_geometries
+    if len(open_fences) > 1 and land.is_redraw(open_fences[0], active):
+        return [active, *(geometry for geometry in permitting_fences if geometry is not open_fences[0])]
+    return [active, *permitting_fences]
