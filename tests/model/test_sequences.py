@@ -19,6 +19,10 @@ RARE_SEQUENCES = {
         *(steps.AdvanceTime(200_000), Converge()),
     ],
     "handover from a stored move that small reports have not shown": [
+        *(
+            steps.WriteBackup(),
+            steps.RestoreBackup(),
+        ),  # Versions are then so long that a report has only one.
         *(Operate(SaveEdit("small", "cows", shape="A-redrawn")), Converge()),
         *(Operate(SaveEdit("large", "cows", shape="A", activate_at_s=900)), Converge()),
         Operate(SaveEdit("move", "cows", shape="B", scheduled_moves="cancel")),

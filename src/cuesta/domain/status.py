@@ -50,6 +50,7 @@ class CollarFacts(NamedTuple):
     reports_older_version: bool = False
     awaits_report: bool = False  # It has not reported its active version since a restore.
     is_contradicted: bool = False  # A report that is newer than its receipt names another active version.
+    has_lost_stored_move: bool = False  # A report that is newer than the receipt lacks `stored_version`.
 
     @property
     def is_unreachable(self) -> bool:
@@ -68,7 +69,7 @@ class CollarFacts(NamedTuple):
     @property
     def has_stored_move(self) -> bool:
         is_replaced = self.is_ahead_of_backup and self.stored_version <= self.version_floor
-        return self.stored_version > self.confirmed_version and not is_replaced
+        return self.stored_version > self.confirmed_version and not (is_replaced or self.has_lost_stored_move)
 
     @property
     def is_synced(self) -> bool:

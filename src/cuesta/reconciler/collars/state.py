@@ -58,6 +58,7 @@ class CollarState(Struct, gc=False):
     reported_transfer: Transfer | None = None
     stored: Receipt | None = None
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
+    is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     announced_capabilities: Capabilities | None = None
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # It is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
@@ -171,12 +172,14 @@ class CollarState(Struct, gc=False):
 
     def _apply_report(self, report: Report) -> None:
         if status := report.status:
-            self.status = status
+            self.status, self.is_status_outdated = status, False
             self.announced_capabilities = status.capabilities or self.announced_capabilities
         elif report.is_whole_protocol_1 or (
             report.progress and report.progress.state is TransferState.CHECKSUM_FAILED
         ):
             self.status = self.announced_capabilities = None  # The firmware can have been rolled back.
+        elif report.active and report.active.receipt.version != self.active_version:
+            self.is_status_outdated = True
         if report.active and not (self.active and _is_repeated(report.active.receipt, self.active.receipt)):
             self.active = report.active
         elif report.active and self.active:

@@ -3,6 +3,7 @@
 Every form follows from the saved version, so any node can verify the receipt of a form that another one sent.
 """
 
+from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.reconciler.collars.state import CollarState
@@ -58,6 +59,20 @@ def _list_unconfirmed(collar: CollarState) -> list[Assignment]:
     return sorted((*collar.record.superseded, *collar.record.assignments), key=lambda each: each.version)
 
 
+def _predict_active_version(collar: CollarState) -> int:
+    """A small report can omit the active version, which a stored move has then changed unseen."""
+    if not (collar.reports_without_active and collar.has_reliable_clock):
+        return collar.active_version
+    due_versions = (
+        each.version
+        for each in _list_unconfirmed(collar)
+        if each.activate_at
+        and each.version <= collar.newest_version
+        and is_due(each.activate_at, collar.plan_time)
+    )
+    return max([collar.active_version, *due_versions])
+
+
 def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     """Return the fingerprint that gives a collar without the `corrections` capability its handover.
 
@@ -65,12 +80,13 @@ def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     implies it without naming it. If an earlier fragment has changed it meanwhile, the checksum fails, and the
     collar keeps its fences until the transfer is repeated.
     """
-    record, active_version = collar.record, collar.active_version
+    record, active_version = collar.record, _predict_active_version(collar)
     active_fence = collar.find_fence(active_version)
     if active_fence and active_fence.fingerprint in move.predecessors:
         return active_fence.fingerprint
     unconfirmed = _list_unconfirmed(collar)
-    if is_open := bool(collar.status and collar.status.handover):
+    is_outdated = collar.is_status_outdated or active_version != collar.active_version
+    if is_open := bool(collar.status and (collar.status.handover or is_outdated)):
         passed = (each.fence for each in unconfirmed if each.version < active_version)
         fences = [each for each in (*record.held_fences, *passed) if each.fingerprint in move.predecessors]
         if fences:

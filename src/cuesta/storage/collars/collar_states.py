@@ -35,7 +35,13 @@ FACT_COLUMNS = f"""
         AND (reported_version IS NULL OR reported_at < (SELECT counter_floor / 1e6 FROM installation)) IS TRUE
         AS awaits_report,
     (reported_version > confirmed_version
-        OR (reported_version < confirmed_version AND reported_at > confirmed_at)) IS TRUE AS is_contradicted
+        OR (reported_version < confirmed_version AND reported_at > confirmed_at)) IS TRUE AS is_contradicted,
+    CASE WHEN greatest(reported_stored_version, reported_version, confirmed_version) < stored_version
+        AND reported_stored_version IS NOT NULL THEN reported_at > (
+            SELECT received_at FROM receipts r
+            WHERE r.dev_eui = c.dev_eui AND r.version = c.stored_version AND kind = 'stored'
+        )
+    END IS TRUE AS has_lost_stored_move
 """
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
