@@ -51,6 +51,13 @@ One further sequence put an animal on a road within the tolerance of a handover,
 | A road recorded in a fence that a collar still held, but that was no longer due, had no warning | Random sequences, and `operations` |
 | A transfer to another ranch unfenced an animal without a warning | Random sequences |
 | Recording a road answered 500 if such a collar's herd had never had a fence | 3 of about 450 sequences |
+| An animal last seen inside its new fence got no warning of the road on its way | Random sequences |
+| A road on the way to a dropped move had no warning | Random sequences |
+| A collar that adopted its new herd's pending moves, or stored one after a restore, lost its handover | Random sequences |
+| Of two drawings of one paddock, the backend took the wrong one to be open, and did not mark the herd | Random sequences |
+| After 11-byte reports, a handover named a fence that a stored move had replaced | Random sequences |
+| A collar that lost its storage while it awaited a due move still counted for `stored_until` | Random sequences |
+| With groups, one forged report made the backend issue a new version | `chaos` with groups and forged reports |
 | A scheduled move to a larger fence without a handover unfenced an animal that was still in the paddock before | A written sequence |
 | A protocol 1 collar that was never heard had no warning for its pending moves | A written sequence |
 
@@ -71,3 +78,5 @@ a version that was not its own. Keeping a group after a transfer sent a frame un
 | Only genuine reports change the shown containment | Containment has no tag, so a forged report can |
 | A group frame's counter is never pushed twice | A node whose clock is two hours behind pushes frames for the past, which no gateway sends |
 | One run of escaped reports has one event | A new ear tag is a new animal, and a prune deletes the digest by which a replay is recognized |
+| A duplicate with its old timestamp cannot make a collar ready after a restore | True, but a restore records the wall clock, and simulated timestamps are later. The check failed now and then, and was removed |
+| A handover keeps all or none of the earlier fences open | A correction leaves one. With group firmware, `operations` had 4 false violations of P2 |

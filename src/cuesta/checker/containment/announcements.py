@@ -46,7 +46,9 @@ class Announcements:
     def record_plan(self, old_plan: list[Move], plan: list[Move], latest: Observation | None) -> None:
         """Record that an operation has replaced `old_plan` while the collar was in the state `latest`."""
         origin = old_plan[0].fence if old_plan else ()
-        if latest and (not old_plan or plan[0].fence != origin):
+        if latest and (
+            not old_plan or plan[0].fence != origin or plan[0].allows_handover < old_plan[0].allows_handover
+        ):
             self._get_transition(plan[0]).held_origins.append(latest.geometry)
         for move in plan:
             transition = self._get_transition(move)
@@ -95,7 +97,7 @@ class Announcements:
 
     def is_foreseeable(self, origin: Geometry, destination: Geometry) -> bool:
         """Return whether an operation could know that the collar would go from `origin` to `destination`."""
-        return any(self._may_start_from(each, origin) for each in self.list_transitions(destination))
+        return any(self.may_start_from(each, origin) for each in self.list_transitions(destination))
 
     def has_missed_announced_walk(self, origin: Geometry, destination: Geometry) -> bool:
         """Return whether the plan led from `origin` to `destination` through an announced unfenced walk."""
@@ -103,7 +105,7 @@ class Announcements:
         for later in route:  # The loop also visits the elements that it appends.
             if later.codes & {*UNFENCED_CODES, "fence_removed"}:
                 return True
-            if not self._may_start_from(later, origin):
+            if not self.may_start_from(later, origin):
                 route.extend(
                     each
                     for each in self._transitions.values()
@@ -113,7 +115,7 @@ class Announcements:
                 )
         return False
 
-    def _may_start_from(self, transition: Transition, origin: Geometry) -> bool:
+    def may_start_from(self, transition: Transition, origin: Geometry) -> bool:
         return origin in transition.held_origins or any(
             is_fence(origin, fence, self._shapes) for fence in transition.planned_origins
         )

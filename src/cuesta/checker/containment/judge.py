@@ -116,11 +116,15 @@ class ContainmentJudge:
         )
         if animal.gap.is_announced or len(previous.open_geometries) >= _MAX_OPEN_FENCE_COUNT:
             return []
-        if all(transition.allows_handover for transition in transitions) and any(
+        joins = any(
             land.has_wide_opening(geometry, destination)
             for geometry in previous.held_geometries
             if not land.compute_distance_m(observation.position, geometry)
-        ):
+        )
+        causes = transitions
+        if joins and observation.supports_handover:
+            causes = [transition for transition in transitions if not transition.allows_handover]
+        if joins and all(transition.allows_handover for transition in transitions):
             if observation.supports_handover:
                 return [Finding("missing handover", "is unfenced, although its fence joined the new one")]
             if not any(transition.is_firmware_known for transition in transitions):
@@ -128,7 +132,7 @@ class ContainmentJudge:
         # This warning says that the collar may make a dropped move, from which it then has to return.
         if "may_still_switch" in codes:
             animal.gap.is_announced = True
-        elif animal.announcements.is_foreseeable(origin, destination):
+        elif any(animal.announcements.may_start_from(transition, origin) for transition in causes):
             return [Finding("unannounced unfenced walk", "is unfenced, and no operation warned of that")]
         else:
             animal.gap.is_announced = animal.announcements.has_missed_announced_walk(origin, destination)
