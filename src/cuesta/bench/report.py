@@ -48,7 +48,6 @@ class BenchReport:
     group_fragment_count: int  # This counts one for each member that took a fragment from a group frame.
     max_generator_cpu_cores: float  # A value near 1 means that the generator limited the run.
     violations: list[str]
-    slow_path_count: int = 0  # All webhooks take the same path. Released reports have this field.
 
 
 def build_report(
