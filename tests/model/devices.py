@@ -38,18 +38,19 @@ class Uplink(NamedTuple):
     frame: DataFrame
     report: ReportedState
     sent_s: int
-    clock_error_s: int  # Of the network server's timestamp.
+    clock_error_s: int  # This is the error of the network server's timestamp.
 
 
 class Device:
     def __init__(self, index, dev_eui, key):
         self.dev_eui, self.key = dev_eui, key
         self.install_firmware(_DEFAULT_FIRMWARES[index % len(_DEFAULT_FIRMWARES)])
-        self.position = GRAZING_POINTS["A"]  # The animal's true position, which every fix equals.
-        self.geometries = {0: None}  # Of all versions that it has enforced.
-        self.enforcements = [(0, 0)]  # The time of each activation, and its version.
+        self.position = GRAZING_POINTS["A"]  # This is the animal's true position, which every fix equals.
+        self.geometries = {0: None}  # These are the geometries of all versions that the collar has enforced.
+        self.enforcements = [(0, 0)]  # Each pair is the time of an activation and its version.
         self.delivered_uplinks = []
-        self.transmitted_payloads = []  # To this collar, lost or not. Each has its group, or else None.
+        # These payloads were sent to this collar, lost or not. Each has its group, or else None.
+        self.transmitted_payloads = []
         self.latest_uplink = None
         self.is_in_coverage = True
         self.is_off_plan = False
@@ -59,7 +60,7 @@ class Device:
         self._fix_error_m = (MIN_FIX_ERROR_M, MAX_FIX_ERROR_M)[index % 2]
         self._report_reader = ReportReader()
         self.max_report_bytes = 51
-        self.faults = set()  # The flags that its faults so far can cause.
+        self.faults = set()  # These are the flags that the collar's faults so far can cause.
         self.has_undetected_fault = False  # The backend cannot know yet what this collar enforces.
         self._queue = []
         self._session_number = self._frame_counter = 0
@@ -78,7 +79,7 @@ class Device:
     def reset_reports(self, event_sequence):
         """Start anew, because the backend may have lost what it knew. Earlier events no longer count."""
         self.reports, self.event_sequence = ReportLog(), event_sequence
-        self.is_reported_escaped = None  # Unknown until the collar reports an escape or a return.
+        self.is_reported_escaped = None  # This is unknown until the collar reports an escape or a return.
         self.may_continue_escape = True
 
     def advance_time(self, epoch, time_s):

@@ -12,7 +12,7 @@ class GroupLog:
         self._member_names = {}  # By address and member index.
         self._ranches = {}  # By address.
         self._restored_addresses = set()
-        self._revocation_times_s = {}  # By address.
+        self._revocation_times_s = {}  # The key is the group address.
         self._nonces = set()
 
     def record_membership(self, ranch, name, membership):

@@ -18,7 +18,8 @@ class Radio:
         self.groups = GroupLog()
         self._world = world
         self._multicast_requests = []
-        self._open_bursts = {}  # By collar: the burst after which it may still take a group fragment.
+        # This maps each collar to the burst after which it may still take a group fragment.
+        self._open_bursts = {}
 
     def push_multicast(self, request):
         if request.transmit_at < self._world.epoch + self._world.now_s:

@@ -33,7 +33,7 @@ ROADS = build_roads(CENTER)
 @dataclass
 class Reply:
     refusal: str | None
-    json: dict  # With collar names in place of DevEUIs.
+    json: dict  # This has collar names in place of DevEUIs.
     text: str
 
 
@@ -42,16 +42,18 @@ class Ranch:
     id: str
     translator: Translator
     model: RanchModel = field(default_factory=RanchModel)
-    snapshots: tuple = ()  # The model at earlier times, none of which is the time of a change.
+    # These are copies of the model at earlier times, none of which is the time of a change.
+    snapshots: tuple = ()
     restored_change_count: float = inf  # A move of this `sequence` or above is from after the latest restore.
-    tokens: dict = field(default_factory=dict)  # By author.
-    collars: dict = field(default_factory=dict)  # As the API last listed them.
-    herds: dict = field(default_factory=dict)  # As the API last listed them.
-    checked_change_count: int = 0  # The number of changes at that time.
+    tokens: dict = field(default_factory=dict)  # The key is the author.
+    collars: dict = field(default_factory=dict)  # These are the collars as the API last listed them.
+    herds: dict = field(default_factory=dict)  # These are the herds as the API last listed them.
+    checked_change_count: int = 0  # This was the number of changes at the time of the last listing.
     judge: ContainmentJudge = field(default_factory=lambda: ContainmentJudge(SHAPES))
-    escapes: list = field(default_factory=list)  # The collar and the time of each that was reported.
-    events: list = field(default_factory=list)  # Those that have been read.
-    checked_plans: dict = field(default_factory=dict)  # By collar: the inputs of its last compared plan.
+    escapes: list = field(default_factory=list)  # This holds the collar and the time of each reported escape.
+    events: list = field(default_factory=list)  # These events have been read.
+    # This maps each collar to the inputs of its last compared plan.
+    checked_plans: dict = field(default_factory=dict)
 
 
 class World:
@@ -67,10 +69,10 @@ class World:
         self.counts = Counter()
         self.traces = Traces(SHAPES)
         self.radio, self.timers = Radio(self), Timers()
-        self.backup_versions = {}  # Each collar's `desired_version` in the restored backup.
-        self.warned_names = set()  # Those that a warning `restores_fences` has named since.
-        self.announced_names = set()  # Those that `changes.fences` has listed in the present step.
-        self.version_floor = -1  # Versions from after the latest restore are above it.
+        self.backup_versions = {}  # This holds each collar's `desired_version` in the restored backup.
+        self.warned_names = set()  # A `restores_fences` warning has listed these names since the restore.
+        self.announced_names = set()  # `changes.fences` has listed these names in the present step.
+        self.version_floor = -1  # Versions from after the latest restore are above this value.
         fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):

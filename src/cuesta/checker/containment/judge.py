@@ -11,7 +11,7 @@ from cuesta.checker.model.answers import Geometry, RiskWarning
 from cuesta.checker.model.comparison import Shapes
 from cuesta.checker.model.state import RanchModel
 
-_MAX_OPEN_FENCE_COUNT = 8  # The protocol's limit.
+_MAX_OPEN_FENCE_COUNT = 8  # The protocol sets this limit.
 
 
 @dataclass
@@ -20,7 +20,7 @@ class _Gap:
 
     origin: Geometry
     destination: Geometry
-    hazards: list[Geometry]  # Those that were recorded while the animal was still contained.
+    hazards: list[Geometry]  # These hazards were recorded while the animal was still contained.
     is_announced: bool
 
 
@@ -35,7 +35,7 @@ class ContainmentJudge:
     """Follows one ranch. Call its methods in the order of simulated time."""
 
     def __init__(self, shapes: Shapes) -> None:
-        self.hazards: dict[str, Geometry] = {}  # By name.
+        self.hazards: dict[str, Geometry] = {}  # The key is the hazard's name.
         self._animals: defaultdict[str, _Animal] = defaultdict(lambda: _Animal(Announcements(shapes)))
         self._unannounced_s = 0.0
 

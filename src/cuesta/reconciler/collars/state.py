@@ -34,7 +34,7 @@ _get_preference = attrgetter("rank", "signal_dbm")
 
 class CollarState(Struct, gc=False):
     record: CollarRecord
-    last_seen_at: float = 0.0  # It never falls.
+    last_seen_at: float = 0.0  # This time never decreases.
     plan_time: float = 0.0  # This is the highest reading of the backend's clock, which decides what is due.
     order: UplinkOrder = field(default_factory=UplinkOrder)
     uplink_at: float = 0.0  # This is the time of the latest uplink that this node accepted.
@@ -60,7 +60,7 @@ class CollarState(Struct, gc=False):
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     announced_capabilities: Capabilities | None = None
-    max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # It is lower if the fragments must fit group frames too.
+    max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
     late_since: float = 0.0  # This is the time of the first report that showed a due move as not active.
@@ -71,7 +71,7 @@ class CollarState(Struct, gc=False):
     settled_receipts: tuple[Receipt, ...] = ()
     settled_loss_version: int = 0
     reissued_at: float = 0.0  # This is the time of the latest reissue for versions that the collar ignored.
-    invalid_receipt: Receipt | None = None  # Its tag does not match the registered key.
+    invalid_receipt: Receipt | None = None  # The tag of this receipt does not match the registered key.
 
     @property
     def capabilities(self) -> Capabilities:

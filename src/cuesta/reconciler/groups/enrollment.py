@@ -6,9 +6,8 @@ from cuesta.protocol.group import Membership, build_setup_payload
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.roster import CYCLE_S
 
-_PROMPT_ATTEMPT_COUNT = (
-    12  # Loss comes in bursts. After this many failures, the collar is probably deaf or has another key.
-)
+# Loss comes in bursts. After this many failures, the collar is probably deaf or has another key.
+_PROMPT_ATTEMPT_COUNT = 12
 _MAX_RETRY_INTERVAL_S = 86_400.0
 
 

@@ -9,9 +9,8 @@ from starlette.types import ASGIApp
 
 from cuesta.server.overload import LISTEN_QUEUE_LENGTH
 
-KEEP_ALIVE_TIMEOUT_S = (
-    100  # This exceeds the timeouts of nginx and of both network servers, so that the client closes first.
-)
+# This exceeds the timeouts of nginx and of both network servers, so that the client closes first.
+KEEP_ALIVE_TIMEOUT_S = 100
 LAME_DUCK_S = 1  # Requests are still served, and each response closes its connection.
 # This is above the database timeout. It ends event streams, which clients resume.
 GRACEFUL_SHUTDOWN_TIMEOUT_S = 6
