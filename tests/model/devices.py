@@ -43,7 +43,8 @@ class Uplink(NamedTuple):
 
 class Device:
     def __init__(self, index, dev_eui, key):
-        self.dev_eui, self.key = dev_eui, key
+        self.dev_eui = dev_eui
+        self.key = key
         self.install_firmware(_DEFAULT_FIRMWARES[index % len(_DEFAULT_FIRMWARES)])
         self.position = GRAZING_POINTS["A"]  # This is the animal's true position, which every fix equals.
         self.geometries = {0: None}  # These are the geometries of all versions that the collar has enforced.
@@ -78,7 +79,8 @@ class Device:
 
     def reset_reports(self, event_sequence):
         """Start anew, because the backend may have lost what it knew. Earlier events no longer count."""
-        self.reports, self.event_sequence = ReportLog(), event_sequence
+        self.reports = ReportLog()
+        self.event_sequence = event_sequence
         self.is_reported_escaped = None  # This is unknown until the collar reports an escape or a return.
         self.may_continue_escape = True
 
@@ -90,7 +92,8 @@ class Device:
             self.enforcements.append((time_s, version))
 
     def get_next_activation_s(self, epoch):
-        moves, offset_s = self.firmware.flash.stored_moves, self.firmware.clock_offset_s
+        moves = self.firmware.flash.stored_moves
+        offset_s = self.firmware.clock_offset_s
         return moves[0].activate_at - offset_s - epoch if moves and offset_s is not None else inf
 
     def get_enforced_version(self, time_s):
@@ -115,7 +118,8 @@ class Device:
 
     def reboot(self):
         self.firmware.reboot()
-        self._session_number, self._frame_counter = self._session_number + 1, 0
+        self._session_number = self._session_number + 1
+        self._frame_counter = 0
 
     def build_uplink(self, time_s, clock_error_s):
         self._frame_counter += 1

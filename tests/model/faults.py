@@ -36,7 +36,8 @@ class Faults:
         clock_s = world.now_s - step.lag_s
         for ranch in world.ranches:
             review = await world.require_success(ranch, "POST", "/release", dry_run="true")
-            time_s, model = ranch.translator.parse_time(review["changes"]["created_at"]), ranch.model
+            time_s = ranch.translator.parse_time(review["changes"]["created_at"])
+            model = ranch.model
             due_times_s = [model.get_current_move(key).time_s for key in model.timelines]
             min_s, max_s = max(clock_s, *due_times_s), max(clock_s, model.now_s)
             if not min_s <= time_s <= max_s:
@@ -75,7 +76,8 @@ class Faults:
         self.world.devices[step.dev_eui].has_sent_partial_report = True
 
     async def set_collar_clock(self, step):
-        ranch, device = self.world.get_active_ranch(step.dev_eui), self.world.devices[step.dev_eui]
+        ranch = self.world.get_active_ranch(step.dev_eui)
+        device = self.world.devices[step.dev_eui]
         if step.offset_s is None and not device.firmware.is_protocol_2:
             raise UnspecifiedError("a protocol 1 collar always has a time")
         device.firmware.clock_offset_s = step.offset_s
@@ -88,8 +90,10 @@ class Faults:
             device.is_off_plan |= step.offset_s is not None
 
     async def mistype_key(self, step):
-        world, path = self.world, f"/collars/{step.dev_eui}"
-        ranch, device = self.world.get_active_ranch(step.dev_eui), world.devices[step.dev_eui]
+        world = self.world
+        path = f"/collars/{step.dev_eui}"
+        ranch = self.world.get_active_ranch(step.dev_eui)
+        device = world.devices[step.dev_eui]
         device.faults.add("key_mismatch")
         await world.require_success(
             ranch, "PATCH", path, {"key": device.key[::-1].hex(), "confirm_key_change": True}
@@ -101,8 +105,10 @@ class Faults:
         )
 
     async def replay_uplink(self, step):
-        world, name = self.world, step.dev_eui
-        ranch, device = self.world.get_active_ranch(name), world.devices[name]
+        world = self.world
+        name = step.dev_eui
+        ranch = self.world.get_active_ranch(name)
+        device = world.devices[name]
         if not (uplinks := device.delivered_uplinks):
             raise UnspecifiedError(f"collar {name} has sent no uplink")
         before = ranch.collars[name]
@@ -125,7 +131,8 @@ class Faults:
             await world.radio.exchange_frames(names, 30 if has_members else 300)
 
     async def repeat_downlinks(self, step):
-        radio, name = self.world.radio, step.dev_eui
+        radio = self.world.radio
+        name = step.dev_eui
         self.world.get_active_ranch(name)
         for payload, group in self.world.devices[name].transmitted_payloads[-step.age :][: step.count]:
             radio.deliver_payload(name, payload, group)
@@ -162,14 +169,19 @@ class Faults:
         await asyncio.sleep(_RELOAD_DELAY_S)
         for ranch, (model, snapshots, judge, escapes) in zip(world.ranches, self._backup, strict=True):
             world.set_model(ranch, model.advance_time(world.now_s))
-            ranch.snapshots, ranch.collars, ranch.checked_plans = snapshots, {}, {}
+            ranch.snapshots = snapshots
+            ranch.collars = {}
+            ranch.checked_plans = {}
             ranch.restored_change_count = len(model.changes)
-            ranch.judge, ranch.escapes, ranch.events = deepcopy(judge), list(escapes), []
+            ranch.judge = deepcopy(judge)
+            ranch.escapes = list(escapes)
+            ranch.events = []
             await world.reset_reports(ranch, model.collars)
         for device in world.devices.values():
             device.is_off_plan = True
         world.radio.groups.record_restore()
         world.advance_time(1)
-        world.backup_versions, world.warned_names = dict(self._backup_versions), set()
+        world.backup_versions = dict(self._backup_versions)
+        world.warned_names = set()
         for device in world.devices.values():
             device.add_fault("unknown_version")

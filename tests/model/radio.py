@@ -75,7 +75,8 @@ class Radio:
     def deliver_payload(self, name, payload, group=None):
         """Return whether the collar took `payload`. `group` is set for that of a group frame."""
         world = self._world
-        firmware, now = world.devices[name].firmware, world.epoch + world.now_s
+        firmware = world.devices[name].firmware
+        now = world.epoch + world.now_s
         if group is None:
             firmware.receive_downlink(payload, now)
             self.groups.record_membership(world.find_ranch(name), name, firmware.flash.membership)
@@ -104,7 +105,8 @@ class Radio:
         return int(self._to_true_time(name, burst.uplink_at_ms)) if burst else None
 
     async def _exchange_unicast(self, name, burst, loss_probability):
-        device, uplink = self._world.devices[name], self.build_uplink(name)
+        device = self._world.devices[name]
+        uplink = self.build_uplink(name)
         losses = Random(f"{name} {uplink.frame.frame_counter}")
         if not device.is_in_coverage:
             return

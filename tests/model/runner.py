@@ -61,7 +61,8 @@ def _list_refitted_collars(before, after):
 class Sequence:
     def __init__(self, world):
         self.world = world
-        farmers, faults = Farmers(world), Faults(world)
+        farmers = Farmers(world)
+        faults = Faults(world)
         self._handlers = {
             steps.Operate: farmers.operate,
             steps.OperateConcurrently: farmers.operate_concurrently,
@@ -155,7 +156,8 @@ class Backend:
             return await self._run_in_world(sequence_steps)
 
     async def _run_in_world(self, sequence_steps):
-        sequence, result = Sequence(self.world), Result([], None, self.world.counts)
+        sequence = Sequence(self.world)
+        result = Result([], None, self.world.counts)
         await sequence.create_ranches()
         result.counts.clear()
         try:
@@ -170,9 +172,11 @@ class Backend:
 
     async def minimize_failure(self, result, timeout_s):
         """Remove ever shorter runs of steps, as long as the same kind of mismatch remains."""
-        deadline, size = time.monotonic() + timeout_s, len(result.steps)
+        deadline = time.monotonic() + timeout_s
+        size = len(result.steps)
         while size > 1:
-            size, start = (size + 1) // 2, 0
+            size = (size + 1) // 2
+            start = 0
             while start < len(result.steps) - 1 and time.monotonic() < deadline:
                 *earlier, last = result.steps
                 candidate = await self.run_steps([*earlier[:start], *earlier[start + size :], last])

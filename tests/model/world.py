@@ -58,9 +58,11 @@ class Ranch:
 
 class World:
     def __init__(self, harness, clock):
-        self.harness, self._clock = harness, clock
+        self.harness = harness
+        self._clock = clock
         self._prefix = f"CE{secrets.token_hex(6).upper()}A"
-        self.epoch, self.now_s = int(time.time()), 0
+        self.epoch = int(time.time())
+        self.now_s = 0
         self.backend_lag_s = self.network_offset_s = 0
         self.prune_cutoff_s = -inf
         ranch_ids = [f"{self._prefix.lower()}-{index}" for index in range(2)]
@@ -68,7 +70,8 @@ class World:
         self.assignments = AssignmentLog()
         self.counts = Counter()
         self.traces = Traces(SHAPES)
-        self.radio, self.timers = Radio(self), Timers()
+        self.radio = Radio(self)
+        self.timers = Timers()
         self.backup_versions = {}  # This holds each collar's `desired_version` in the restored backup.
         self.warned_names = set()  # A `restores_fences` warning has listed these names since the restore.
         self.announced_names = set()  # `changes.fences` has listed these names in the present step.
@@ -143,7 +146,8 @@ class World:
         self.assignments.record_plans(model)
 
     def advance_time(self, duration_s):
-        start_s, self.now_s = self.now_s, self.now_s + duration_s
+        start_s = self.now_s
+        self.now_s = self.now_s + duration_s
         self.set_backend_lag(0)
         for animal in self.animals.values():
             animal.advance_time(self.epoch, start_s, self.now_s)

@@ -76,7 +76,8 @@ class ContainmentJudge:
     def check_observation(self, model: RanchModel, dev_eui: str, observation: Observation) -> list[Finding]:
         """`model` is the ranch after its latest operation."""
         animal = self._animals[dev_eui]
-        previous, animal.latest = animal.latest, observation
+        previous = animal.latest
+        animal.latest = observation
         findings = []
         if previous and animal.gap and not animal.gap.is_announced:
             self._unannounced_s += observation.time_s - previous.time_s

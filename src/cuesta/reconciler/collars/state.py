@@ -172,7 +172,8 @@ class CollarState(Struct, gc=False):
 
     def _apply_report(self, report: Report) -> None:
         if status := report.status:
-            self.status, self.is_status_outdated = status, False
+            self.status = status
+            self.is_status_outdated = False
             self.announced_capabilities = status.capabilities or self.announced_capabilities
         elif report.is_whole_protocol_1 or (
             report.progress and report.progress.state is TransferState.CHECKSUM_FAILED
