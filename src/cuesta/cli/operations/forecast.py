@@ -26,7 +26,7 @@ async def forecast_dawn(
     spread_minutes: Annotated[float, typer.Option(help="Farmers save their moves over this period.")] = 30,
     deadline_minutes: Annotated[float, typer.Option(help="A ranch is late if its p99 exceeds this.")] = 60,
 ) -> None:
-    """Predict which ranches are late if the given herds move, and what helps. Requires the administrator."""
+    """Predict which ranches are late if the given herds move, and what helps. Requires an operator."""
     parsed_moves = [await _parse_move(session, move) for move in moves or filter(None, [session.ranch_id])]
     request = ForecastRequest(
         moves=parsed_moves or None, spread_s=60 * spread_minutes, deadline_s=60 * deadline_minutes

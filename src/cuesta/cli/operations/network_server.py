@@ -147,7 +147,7 @@ async def import_devices(
 async def name_gateways(
     session: Session, dialect: DialectOption, server_url: ServerUrlOption, server_key: ServerKeyOption
 ) -> None:
-    """Give each unnamed gateway the name that it has on the server. Requires the administrator."""
+    """Give each unnamed gateway the name that it has on the server. Requires an operator."""
     gateway_ids = {load.gateway_id async for load in session.client.list_gateways() if load.name is None}
     with translate_server_errors():
         results = await fetch_gateway_names(

@@ -172,7 +172,7 @@ async def transfer_collar(
     dry_run: DryRunOption = False,
     yes: YesOption = False,
 ) -> None:
-    """Move a collar to another ranch. Requires the administrator.
+    """Move a collar to another ranch. Requires an operator.
 
     If another animal there has its ear tag, the former ranch's id is appended to the tag.
     """

@@ -38,7 +38,7 @@ async def update_ranch(
     session: Session,
     name: RanchNameOption = None,
     time_zone: TimeZoneOption = None,
-    queue_limit: Annotated[int | None, typer.Option(help="Requires the administrator.")] = None,
+    queue_limit: Annotated[int | None, typer.Option(help="Requires a manager.")] = None,
 ) -> None:
     """Change the ranch's settings."""
     ranch = await session.select_ranch()
