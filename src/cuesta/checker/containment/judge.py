@@ -183,6 +183,7 @@ def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geo
         return []
     # A redraw takes back a fence that the animal has not entered, so that fence's warning no longer counts.
     active, *open_fences = observation.held_geometries
-    if len(open_fences) > 1 and land.is_redraw(open_fences[0], active):
+    applied_at_once = any(each.held_origins for each in animal.announcements.list_transitions(active))
+    if applied_at_once and len(open_fences) > 1 and land.is_redraw(open_fences[0], active):
         return [active, *(geometry for geometry in permitting_fences if geometry is not open_fences[0])]
     return [active, *permitting_fences]

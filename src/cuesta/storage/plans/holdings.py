@@ -194,7 +194,8 @@ def _list_alternatives(
     candidates = dict.fromkeys(
         (*(fence for fence in reversed(route) if fence in predecessors), *predecessors)
     )
-    return [holding._replace(open_fences=(fence,)) for fence in candidates] or [holding]
+    # A move to the active fence leaves a handover open, even if that move has no predecessors.
+    return [holding._replace(open_fences=(fence,)) for fence in candidates or reversed(route)] or [holding]
 
 
 def _select_alternative(alternatives: Sequence[Holding], position: Point | None) -> Holding:
