@@ -55,3 +55,10 @@ async def test_adding_a_node_and_a_rolling_restart_fail_no_request(tmp_path):
             await senders
         assert len({node.pid for node in cluster.nodes} - old_pids) == 3
     assert statuses.keys() == {200, 201, 204}, statuses
+
+
+async def test_a_wiped_node_gets_its_certificates_again(tmp_path):
+    config = ClusterConfig(tmp_path, node_count=1, database_node_count=1, is_encrypted=True)
+    async with LocalCluster(config) as cluster:
+        await cluster.recover_fault(await cluster.inject_fault("wipe", "backend"))
+        assert await cluster.nodes[0].is_ready()

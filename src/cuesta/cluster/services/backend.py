@@ -22,12 +22,14 @@ class BackendNode(Service):
         """Reaches the node during a partition, like a client on the node's side of it."""
         host, port = self.endpoint.listen_address.split(":")
         variables = {"CUESTA_HOST": host, "CUESTA_PORT": port, "CUESTA_NODE_ADDRESS": self.endpoint.address}
+        self._tls_files = context.identity.to_files() if context.is_encrypted else {}
         if context.is_encrypted:
-            write_service_files(self.directory, context.identity.to_files())
             variables["CUESTA_TLS_DIRECTORY"] = str(self.directory)
         self._command = Command(arguments, {**environment, **variables})
 
     async def prepare_command(self) -> Command:
+        if self._tls_files:
+            write_service_files(self.directory, self._tls_files)
         return self._command
 
     async def is_ready(self) -> bool:
