@@ -8,6 +8,7 @@ import pytest
 from msgspec import structs
 
 from cuesta.lorawan.events import Reception, Uplink
+from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import (
     NO_RECEIPT,
@@ -19,6 +20,7 @@ from cuesta.protocol.report import (
     Report,
     StatusSection,
     TelemetrySection,
+    decode_report,
     encode_report,
 )
 from cuesta.reconciler.ranch import RanchReconciler
@@ -40,6 +42,7 @@ class CollarDriver:
     def __init__(self, ranch):
         self.ranch = ranch
         self.session_id, self.frame_counter, self.version, self.clock_error_s = "first", 0, 0, 0
+        self.progress = NO_TRANSFER
 
     async def start_node(self):
         self.reconciler = RanchReconciler(DeliverySettings(max_downlinks_per_minute=6))
@@ -62,7 +65,7 @@ class CollarDriver:
             ActiveSection(
                 Receipt(self.version if version is None else version, b""), Containment[name.upper()]
             ),
-            NO_TRANSFER,
+            self.progress,
             NO_RECEIPT,
             TelemetrySection(position, None),
             StatusSection(True, HandoverState.NONE),
@@ -91,6 +94,12 @@ class CollarDriver:
 
     async def send_reports(self, name="contained", count=1, **options):
         return [await self.deliver_uplink(self.build_uplink(name, **options)) for _ in range(count)]
+
+    def receive_challenge(self):
+        payload = self.reconciler.downlinks.get_queue(COW_1).downlinks[-1].request.payload
+        firmware = Collar(COW_1, bytes(16))
+        firmware.receive_downlink(payload, self.ranch.now)
+        self.progress = decode_report(firmware.build_report(CENTER, 90)).progress
 
     async def replay_uplinks(self, uplinks, interval_s=1):
         for uplink in uplinks:
@@ -167,6 +176,46 @@ async def test_each_escape_is_one_event_however_late_its_reports_arrive(collar, 
         assert await collar.get_escape_state() == ("contained", event_count), late_indexes
 
 
+@pytest.mark.parametrize("restarts_node", [False, True])
+@pytest.mark.parametrize("last_name", ["contained", "escaped"])
+async def test_a_late_return_separates_two_escapes(collar, last_name, restarts_node):
+    start = collar.ranch.now
+    await collar.send_reports("escaped", count=2)
+    late_uplink = collar.build_uplink()
+    await collar.send_reports("escaped", count=2)
+    await collar.send_reports(last_name)
+    if restarts_node:
+        await collar.start_node()
+    for _ in range(2):
+        await collar.deliver_uplink(late_uplink)
+        assert await collar.get_escape_state() == (last_name, 2)
+    periods = [(each.started_at - start, each.ended_at - start) for each in await collar.list_incidents()]
+    assert periods == [(30, 90), (120, 180 if last_name == "contained" else math.inf)]
+
+
+async def test_two_escapes_are_two_events_in_every_order_of_their_reports(collar):
+    for run_index, order in enumerate(itertools.permutations(range(4))):
+        uplinks = [collar.build_uplink(name) for name in ["escaped", "contained"] * 2]
+        for index in order:
+            await collar.deliver_uplink(uplinks[index])
+        assert await collar.get_escape_state() == ("contained", 2 * run_index + 2), order
+
+
+async def test_a_return_at_a_counter_reset_counts_once_the_collar_answers_a_challenge(collar):
+    collar.frame_counter = 1000
+    await collar.send_reports("escaped")
+    collar.frame_counter = 10
+    await collar.send_reports(count=3)
+    assert await collar.get_escape_state() == ("escaped", 1)
+    collar.receive_challenge()
+    answers = await collar.send_reports(count=4)
+    assert await collar.get_escape_state() == ("contained", 1)
+    await collar.send_reports("escaped", count=17)
+    await collar.start_node()
+    await collar.replay_uplinks(answers, interval_s=300)
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
 async def test_a_late_escape_from_the_previous_fence_lasts(collar):
     late_uplink = collar.build_uplink("escaped")
     await collar.confirm_fence()
@@ -229,13 +278,15 @@ async def test_a_newer_report_of_another_version_contradicts_the_receipt(collar,
     assert not (await collar.get_status()).has_due_fence
 
 
-@pytest.mark.parametrize("is_replaced", [True, False])
+@pytest.mark.parametrize(
+    ("is_replaced", "receives_downlinks"), [(True, False), (False, False), (False, True)]
+)
 async def test_a_duplicate_from_before_a_restore_confirms_nothing(
-    collar, is_replaced, open_database, create_database, tmp_path
+    collar, is_replaced, receives_downlinks, open_database, create_database, tmp_path
 ):
     await write_backup(collar.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
     collar.ranch.now = time.time() - 600
-    [old_uplink] = await collar.send_reports()
+    old_uplinks = await collar.send_reports(count=3)
     if not is_replaced:
         collar.ranch = RanchDriver(open_database(create_database()), collar.ranch.id)
     await restore_backup(
@@ -243,9 +294,11 @@ async def test_a_duplicate_from_before_a_restore_confirms_nothing(
     )
     collar.ranch.now = time.time()
     await collar.start_node()
-    await (collar.replay_uplinks([old_uplink]) if is_replaced else collar.deliver_uplink(old_uplink))
+    await collar.replay_uplinks(old_uplinks)
     assert not (await collar.get_status()).has_due_fence
-    await collar.send_reports()
+    if receives_downlinks:
+        collar.receive_challenge()
+    await collar.send_reports(count=1 if is_replaced or receives_downlinks else 2, after_s=300)
     assert (await collar.get_status()).has_due_fence
     assert "unrecorded" in [incident.kind for incident in await collar.list_incidents()]
 

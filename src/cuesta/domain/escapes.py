@@ -27,6 +27,8 @@ def is_followed_by(report: ContainmentReport, other: ContainmentReport) -> bool:
     """Return whether the collar certainly sent `other` after `report`. A time alone does not show that."""
     if other.reported_at < report.reported_at:
         return False
+    if other.answers_challenge:
+        return True
     is_same_session = other.session == report.session
     frame_gap = other.frame_counter - report.frame_counter
     if not other.may_be_replay:
@@ -39,16 +41,19 @@ def is_followed_by(report: ContainmentReport, other: ContainmentReport) -> bool:
 def update_escapes(
     escapes: list[Escape],
     escaped_reports: Iterable[ContainmentReport],
-    inside_reports: Collection[ContainmentReport],
+    stored_reports: Collection[ContainmentReport],
 ) -> None:
-    """End those of `escapes` that one of `inside_reports` follows, and add the new `escaped_reports`."""
+    """Split and end `escapes` at the inside ones of `stored_reports`, and add the new `escaped_reports`."""
+    inside_reports = [each for each in stored_reports if _is_return(each, stored_reports)]
 
     def find_end(report: ContainmentReport) -> ContainmentReport | None:
         later_reports = (each for each in inside_reports if is_followed_by(report, each))
         return min(later_reports, key=_get_order, default=None)
 
-    for each in escapes:
-        each.end = each.end or find_end(each.last)
+    for each in escapes:  # The loop also visits the parts that it appends.
+        if (end := find_end(each.first)) and is_followed_by(end, each.last):
+            escapes.append(_split_escape(each, end, stored_reports))
+        each.end = min(filter(None, [each.end, find_end(each.last)]), key=_get_order, default=None)
     for report in sorted(escaped_reports, key=_get_order):
         end = find_end(report)
         if escape := next((each for each in escapes if _is_same_escape(each, report, end)), None):
@@ -58,6 +63,29 @@ def update_escapes(
                 escape.position = report.position or escape.position
         else:
             escapes.append(Escape(report, report, report.position, end))
+
+
+def _is_return(report: ContainmentReport, reports: Collection[ContainmentReport]) -> bool:
+    """Return whether `report` can end an escape. A late one never decides where the animal is now."""
+    if report.is_escaped:
+        return False
+    return not report.is_late or any(
+        is_followed_by(report, other) for other in reports if other.is_escaped or not other.is_late
+    )
+
+
+def _split_escape(escape: Escape, end: ContainmentReport, reports: Collection[ContainmentReport]) -> Escape:
+    """Cut `escape` at `end`, and return its later part."""
+    members = [escape.first, escape.last, *(each for each in reports if each.is_escaped)]
+    first = min(
+        (each for each in members if _get_order(each) >= _get_order(end)), key=_get_order, default=escape.last
+    )
+    later_part = Escape(first, escape.last, first.position or escape.last.position, escape.end)
+    escape.last = max(
+        (each for each in members if _get_order(each) < _get_order(end)), key=_get_order, default=escape.first
+    )
+    escape.end = end
+    return later_part
 
 
 def _is_same_escape(escape: Escape, report: ContainmentReport, end: ContainmentReport | None) -> bool:

@@ -39,6 +39,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     superseded: tuple[Assignment, ...] = ()
     herd_id: str = ""  # It is empty for a retired collar.
     plan_time: float = 0.0  # Its ranch's, when the record was read. Moves up to this time are due.
+    # The time of a restore that lost the order of uplinks; 0 if a report is known to be from after it.
+    order_lost_at: float = 0.0
 
     @property
     def last_version(self) -> int:
@@ -102,6 +104,8 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     position: Point | None
     # For an escaped report that arrived late: the counter of the first inside report after it, if known.
     return_counter: int | None = None
+    is_late: bool = False  # It was not the collar's latest uplink when it arrived.
+    answers_challenge: bool = False  # The collar certainly sent it after its latest known escaped report.
 
     @property
     def is_escaped(self) -> bool:

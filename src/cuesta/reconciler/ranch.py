@@ -20,6 +20,7 @@ from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptC
 from cuesta.protocol.report import Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
+from cuesta.reconciler.collars.liveness import build_liveness_challenge
 from cuesta.reconciler.collars.observing import (
     observe_earlier_report,
     observe_latest_report,
@@ -259,7 +260,9 @@ class RanchReconciler:
         has_groups = collar.capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)
-        if setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
+        if challenge := build_liveness_challenge(collar, now):
+            self._dispatcher.offer_idle_payload(collar, uplink, challenge)
+        elif setup and self._dispatcher.offer_idle_payload(collar, uplink, setup):
             self.groups.record_setup(uplink.dev_eui, now)
         if delivery is None:
             return

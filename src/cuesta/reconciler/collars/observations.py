@@ -21,6 +21,7 @@ class Observation(Struct, gc=False):
     version: int | None = None  # The active version, to which `containment` belongs.
     version_reported_at: float | None = None
     containment: Containment | None = None
+    first_arrived_at: float | None = None  # When this node accepted its first report of the collar.
     reported_at: float = 0.0  # When the collar sent its latest report. It never falls.
     clock_offset_s: float = 0.0  # `reported_at` minus that report's timestamp.
     delay_s: float = 0.0  # From that timestamp to the webhook's arrival.
@@ -60,6 +61,15 @@ class Observation(Struct, gc=False):
         frame_gap = -self._get_frame_distance(report.session, report.frame_counter)
         earlier_bits = self.inside_bitmap << frame_gap if 0 < frame_gap < _INSIDE_BITMAP_BITS else 0
         self.last_inside, self.inside_bitmap = report, (earlier_bits | 1) % (1 << _INSIDE_BITMAP_BITS)
+
+    def record_late_inside(self, session: int, frame_counter: int) -> bool:
+        """Record an inside report that is not the latest. Return False if this node already had it."""
+        distance = self._get_frame_distance(session, frame_counter)
+        if not 0 < distance < _INSIDE_BITMAP_BITS:
+            return True
+        is_new = not self.inside_bitmap >> distance & 1
+        self.inside_bitmap |= 1 << distance
+        return is_new
 
     def find_return_counter(self, session: int, frame_counter: int) -> int | None:
         """Return the counter of the first inside report after `frame_counter` that this node has received."""

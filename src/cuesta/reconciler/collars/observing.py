@@ -11,6 +11,7 @@ from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment, Report
+from cuesta.reconciler.collars.liveness import has_answered_challenge, may_precede_restore
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
 
@@ -34,11 +35,15 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
     observation.delay_s = delay_s
     observation.reported_at = max(observation.reported_at, reported_at)
     observation.clock_offset_s = observation.reported_at - uplink.received_at
+    observation.first_arrived_at = observation.first_arrived_at or now
 
     may_be_replay = order.may_be_replay
-    if not may_be_replay or _accept_after_reset(collar, report, now):
+    answers_challenge = may_be_replay and has_answered_challenge(collar)
+    if not may_be_replay or answers_challenge or _accept_after_reset(collar, report, now):
         if may_be_replay and active and active.receipt.version < collar.record.confirmed_version:
             earliest_time = 0.0  # It can be from before the receipt, and then contradicts nothing.
+        elif may_precede_restore(collar, now):
+            earliest_time = 0.0
         observation.apply_report(report, is_plausible, earliest_time)
         if position:
             observation.count_fix(position, is_plausible)
@@ -60,23 +65,32 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
             version=active.receipt.version,
             containment=active.containment,
             position=position,
+            answers_challenge=answers_challenge,
         )
         is_escaped = latest.is_escaped
         if is_escaped or collar.record.is_escaped or observation.unsaved_reports:
             observation.add_unsaved_report(latest)
-        if not is_escaped:
+        if is_escaped:
+            order.escape_timestamp = uplink.received_at
+        else:
             observation.set_last_inside(latest)
 
 
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
-    """Keep the escape in an uplink that `collar.order` has not accepted."""
-    active = report.active
-    if not (active and active.containment is Containment.ESCAPED and active.receipt.version):
+    """Keep a report that `collar.order` has not accepted, if it shows an escape or can separate two."""
+    active, order = report.active, collar.order
+    if not (active and active.containment is not Containment.NOT_ENTERED and active.receipt.version):
         return
     observation, position = collar.observation, _resolve_position(collar, report)
     if position and not _is_plausible(collar, position):
         return
     session = crc32(uplink.session_id.encode())
+    if active.containment is Containment.ESCAPED:
+        order.escape_timestamp = max(order.escape_timestamp, uplink.received_at)
+    else:
+        is_new = observation.record_late_inside(session, uplink.frame_counter)
+        if not is_new or uplink.received_at > order.escape_timestamp + MAX_WEBHOOK_DELAY_S:
+            return
     reported_at = uplink.received_at + observation.clock_offset_s
     observation.add_unsaved_report(
         ContainmentReport(
@@ -86,9 +100,10 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
             may_be_replay=True,
             reported_at=min(reported_at, now),
             version=active.receipt.version,
-            containment=Containment.ESCAPED,
+            containment=active.containment,
             position=position,
             return_counter=observation.find_return_counter(session, uplink.frame_counter),
+            is_late=True,
         )
     )
 

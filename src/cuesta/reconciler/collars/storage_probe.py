@@ -32,12 +32,16 @@ class StorageProbe(Assignment):
 
 def build_challenge_transfer(record: CollarRecord) -> Transfer:
     """Its version is a nonce that changes with each confirmation and each reissue."""
-    nonce = crc32(f"{record.confirmed_version} {record.last_version}".encode()) % _CHALLENGE_VERSION_COUNT
+    return build_nonce_transfer(f"{record.confirmed_version} {record.last_version}")
+
+
+def build_nonce_transfer(seed: str) -> Transfer:
+    nonce = crc32(seed.encode()) % _CHALLENGE_VERSION_COUNT
     return Transfer(MAX_VERSION - nonce, is_raw=True, fragment_count=1)
 
 
-def plan_challenge(record: CollarRecord) -> TransferPlan:
-    return _plan_fragments(build_challenge_transfer(record), _CHALLENGE_BODY)
+def plan_challenge(transfer: Transfer) -> TransferPlan:
+    return _plan_fragments(transfer, _CHALLENGE_BODY)
 
 
 def _plan_fragments(transfer: Transfer, data: bytes) -> TransferPlan:

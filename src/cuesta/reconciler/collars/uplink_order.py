@@ -17,7 +17,7 @@ from cuesta.protocol.records import ContainmentReport
 MAX_WEBHOOK_LATENCY_S = 5.0  # It includes the skew of synchronised clocks.
 RESTART_UPLINK_COUNT = 3
 # Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
-_MIN_RESTART_DURATION_S = 540.0  # Two idle report intervals, less their jitter.
+MIN_RESTART_DURATION_S = 540.0  # Two idle report intervals, less their jitter.
 MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
 _ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
@@ -50,6 +50,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     queue_address: str = ""  # Set while a fragment may be queued, so that the next owner can remove it.
     # The highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be missing.
     ended_frame_counters: tuple[int, ...] = ()
+    escape_timestamp: float = 0.0  # The network server's timestamp of the latest escaped report.
 
     @property
     def may_be_replay(self) -> bool:
@@ -114,10 +115,10 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         self.candidate = _Candidate(
             session, uplink.frame_counter, timestamp, now, first_arrived_at, uplink_count
         )
-        is_live = is_recent or now - first_arrived_at >= _MIN_RESTART_DURATION_S
+        is_live = is_recent or now - first_arrived_at >= MIN_RESTART_DURATION_S
         if not is_live or uplink_count < RESTART_UPLINK_COUNT:
             return False
-        self.provisional_until = int(first_arrived_at + _MIN_RESTART_DURATION_S - MAX_WEBHOOK_LATENCY_S)
+        self.provisional_until = int(first_arrived_at + MIN_RESTART_DURATION_S - MAX_WEBHOOK_LATENCY_S)
         return True
 
 

@@ -66,7 +66,7 @@ class Delivery(Struct, gc=False):
     @property
     def plan(self) -> TransferPlan:
         if self._sends_challenge:
-            return plan_challenge(self.collar.record)
+            return plan_challenge(build_challenge_transfer(self.collar.record))
         if self._plan is None:
             payload_limit = min(self._payload_limit, self.collar.max_fragment_bytes)
             self._plan = plan_delivery(self.collar, self.assignment, self.encoding, payload_limit)

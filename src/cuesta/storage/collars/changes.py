@@ -20,7 +20,7 @@ from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import CollarPlan, fetch_collar_plans
+from cuesta.storage.collars.collar_states import AWAITS_REPORT, CollarPlan, fetch_collar_plans
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection, Database
@@ -44,6 +44,9 @@ _SELECT_COLLARS = f"""
             SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(collars.dev_eui)
                 AND version = desired_version AND withdrawn_at = 'Infinity'
         ) END AS release_version,
+        CASE WHEN {AWAITS_REPORT} THEN (
+            SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
+        ) END AS order_lost_at,
         herd_id, has_wrong_clock, containment, reported_version, uplink_order, gateway_id
     FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
@@ -191,6 +194,7 @@ async def _build_records(
             reported_version=row["reported_version"] or 0,
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",
+            order_lost_at=row["order_lost_at"] or 0.0,
             gateway_id=row["gateway_id"] and intern(row["gateway_id"]),
         )
         async for batch in iterate_batches(selected)

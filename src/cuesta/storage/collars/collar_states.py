@@ -15,8 +15,12 @@ from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.loading import decode_timeline
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-# The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
 # `counter_floor` is the time of the latest restore, in microseconds.
+AWAITS_REPORT = """(
+    confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)
+    AND (reported_version IS NULL OR reported_at < (SELECT counter_floor / 1e6 FROM installation)) IS TRUE
+)"""
+# The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
 FACT_COLUMNS = f"""
     desired_version, confirmed_version, stored_version, CASE
         WHEN coalesce(reported_version, 0) > confirmed_version
@@ -31,9 +35,7 @@ FACT_COLUMNS = f"""
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,
     has_valid_time IS FALSE AS lacks_valid_time,
     (reported_version < confirmed_version AND seen_at > confirmed_at) IS TRUE AS reports_older_version,
-    confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)
-        AND (reported_version IS NULL OR reported_at < (SELECT counter_floor / 1e6 FROM installation)) IS TRUE
-        AS awaits_report,
+    {AWAITS_REPORT} AS awaits_report,
     (reported_version > confirmed_version
         OR (reported_version < confirmed_version AND reported_at > confirmed_at)) IS TRUE AS is_contradicted,
     CASE WHEN greatest(reported_stored_version, reported_version, confirmed_version) < stored_version

@@ -119,7 +119,9 @@ async def write_contacts(
     if not latest:
         return set()
     # An idle contact has one inside report, which matters only if the stored contact has an escape.
-    reporting_dev_euis = [key for key, each in reports.items() if each and (each[1:] or each[0].is_escaped)]
+    reporting_dev_euis = [
+        key for key, each in reports.items() if each and (each[1:] or each[0].is_escaped or each[0].is_late)
+    ]
     async with database.write(lock_timeout_s=lock_timeout_s) as connection:
         # A separate statement, so that the snapshot of the upsert includes a transfer that held the lock.
         await connection.execute(

@@ -18,14 +18,17 @@ _INSERT_REPORTS = """
     ON CONFLICT DO NOTHING RETURNING dev_eui, digest
 """
 
+# The history starts one stored report before the new ones, which is the one that a late return can follow.
 _SELECT_HISTORY = """
     SELECT dev_eui, ARRAY(
         SELECT escape::jsonb || jsonb_build_object('incident_id', incident_id) FROM incidents
         WHERE dev_eui = c.dev_eui AND ended_at >= since AND kind = 'escaped' AND escape IS NOT NULL
     ), ARRAY(
-        SELECT inside_report FROM containment_reports
-        WHERE dev_eui = c.dev_eui AND reported_at >= since AND inside_report IS NOT NULL
-    ) FROM unnest($1::text[], $2::float8[]) AS c (dev_eui, since)
+        SELECT report FROM containment_reports WHERE dev_eui = c.dev_eui AND reported_at >= since
+    ) FROM unnest($1::text[], $2::float8[]) AS c (dev_eui, start_time), LATERAL (
+        SELECT coalesce(max(reported_at), start_time) AS since FROM containment_reports
+        WHERE dev_eui = c.dev_eui AND reported_at < start_time
+    ) AS history
 """
 
 _UPSERT_ESCAPES = """
@@ -68,7 +71,7 @@ async def record_escapes(
     start_times = [min(each.reported_at for each in collar_reports) for collar_reports in reports.values()]
     escapes: dict[str, list[Escape]] = {}
     states = []
-    for dev_eui, stored_escapes, inside_reports in await connection.fetch(
+    for dev_eui, stored_escapes, stored_reports in await connection.fetch(
         _SELECT_HISTORY, list(reports), start_times
     ):
         escapes[dev_eui] = msgspec.convert(stored_escapes, list[Escape])
@@ -76,7 +79,7 @@ async def record_escapes(
         update_escapes(
             escapes[dev_eui],
             escaped_reports[dev_eui],
-            msgspec.convert(inside_reports, list[ContainmentReport]),
+            msgspec.convert(stored_reports, list[ContainmentReport]),
         )
         if current := _find_open_escape(escapes[dev_eui]):
             states.append(_describe_state(dev_eui, current.last))
@@ -116,7 +119,7 @@ async def _insert_reports(
             "dev_eui": dev_eui,
             "digest": report.digest,
             "reported_at": report.reported_at,
-            "inside_report": None if report.is_escaped else report,
+            "report": report,
         }
         for dev_eui in reports
         for report in reports[dev_eui]

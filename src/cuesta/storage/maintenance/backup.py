@@ -182,7 +182,7 @@ async def _advance_counters(connection: Connection, taken_at: datetime, issued_v
     """
     [(version_floor, now)] = await connection.fetch(
         f"""
-        UPDATE installation SET version_floor = {VERSION_CEILING},
+        UPDATE installation SET version_floor = {VERSION_CEILING}, has_uplink_orders = false,
             counter_floor = date_part('epoch', clock_timestamp()) * 1e6
         RETURNING version_floor, clock_timestamp()
         """

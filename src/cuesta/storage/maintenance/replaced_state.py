@@ -47,6 +47,12 @@ class ReplacedState:
             WHERE r.dev_eui = c.dev_eui AND r.uplink_order <> ''
             """
         )
+        await connection.execute(
+            """UPDATE installation SET has_uplink_orders = replaced.has_uplink_orders IS NOT FALSE
+                AND EXISTS (SELECT FROM replaced_uplink_orders)
+            FROM json_populate_recordset(NULL::installation, $1::text::json) replaced""",
+            self.installation,
+        )
         await suspend_unknown_tokens(connection, self.tokens)
         await suspend_unknown_destinations(connection, self.destinations)
         await keep_replaced_airtime(

@@ -18,10 +18,10 @@ CREATE TABLE containment_reports (
     dev_eui text COLLATE "C",
     digest bigint,
     reported_at float8 NOT NULL,
-    inside_report json,  -- protocol.records.ContainmentReport; NULL for an escaped report.
+    report json NOT NULL,  -- protocol.records.ContainmentReport
     PRIMARY KEY (dev_eui, digest)
 );
-CREATE INDEX inside_reports_by_time ON containment_reports (dev_eui, reported_at) WHERE inside_report IS NOT NULL;
+CREATE INDEX containment_reports_by_time ON containment_reports (dev_eui, reported_at);
 
 ALTER TABLE ranches ADD incidents_since float8;  -- Incidents that ended before this time were not recorded.
 UPDATE ranches r SET incidents_since = greatest(
