@@ -6,12 +6,15 @@ from msgspec import structs
 from cuesta.geometry.geojson import parse_fence
 from cuesta.proof.verification import verify_receipts
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
-from cuesta.protocol.tags import derive_collar_key
+from cuesta.protocol.records import ReceiptClaim
+from cuesta.protocol.report import decode_report
+from cuesta.protocol.tags import ReceiptKind, derive_collar_key
 from cuesta.schema.proof import Statement
+from cuesta.storage.collars.claims import record_claims
 from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.ranches.transactions import read_ranch
 from tests.support.api import FLEET_KEY, HERD_ID
-from tests.support.live_herd import FENCES, create_live_herd
+from tests.support.live_herd import CENTERS, FENCES, create_live_herd
 
 
 @pytest.fixture(params=[False, True], ids=["released", "corrections"])
@@ -113,6 +116,46 @@ async def test_collar_gets_the_missed_step_that_leads_to_a_scheduled_move(herd, 
     await herd.deliver()
     assert herd.list_enforced() == ["C+B+A"] * 3
     assert (await herd.farmer.get_herd())["readiness"] == "ready"
+
+
+@pytest.mark.parametrize("cancellation_day", [0, 2])
+async def test_collar_gets_the_missed_step_after_a_later_move_was_cancelled(herd, cancellation_day):
+    await herd.farmer.move("B", day=1)
+    await herd.farmer.move("C", day=2)
+    cancelled = await herd.farmer.move("Far", day=3)
+    herd.farmer.set_day(cancellation_day + 0.1)
+    await herd.farmer.cancel(cancelled)
+    herd.farmer.set_day(2.2)
+    await herd.ranch.check_rollouts()
+    await herd.deliver()
+    assert herd.list_enforced() == ["C+B+A"] * 3
+
+
+async def test_a_dropped_stored_move_does_not_stand_in_for_the_missed_step(herd):
+    dropped = await herd.farmer.move("Redrawn", day=3)
+    await herd.deliver()
+    await herd.farmer.cancel(dropped)
+    await herd.farmer.move("B", day=1)
+    await herd.farmer.move("C", day=2)
+    herd.farmer.set_day(2)
+    await herd.ranch.check_rollouts()
+    await herd.deliver()
+    assert herd.list_enforced() == ["C+B+A"] * 3
+
+
+async def test_a_receipt_without_its_contact_hides_no_open_fence(herd):
+    collar, ranch = herd.collars[0], herd.ranch
+    await herd.farmer.move("B")
+    await herd.deliver()
+    await herd.farmer.move("C")
+    while collar.flash.active.fence != FENCES["C"]:
+        await herd.deliver([collar], round_count=1)
+    receipt = decode_report(collar.build_report(CENTERS["A"], 90)).active.receipt
+    claim = ReceiptClaim(collar.dev_eui, ReceiptKind.CONFIRMED, receipt.version, receipt.tag, ranch.now, ())
+    await record_claims(ranch.database, [claim], FLEET_KEY)
+    async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:
+        [(holding, _)] = (await fetch_holdings(snapshot, [collar.dev_eui])).values()
+    assert holding.enforced == (FENCES["C"], FENCES["B"], FENCES["A"])
 
 
 async def test_cancelled_move_is_never_delivered_as_a_missed_step(herd):

@@ -34,9 +34,17 @@ def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
     A scheduled move can become due before the steps that lead to it have arrived. Delivering those gives the
     animal the open route that any straggler has. An edit that applies at once warns of such collars instead.
     """
+    due = _find_restated_move(collar, due)
     if not (due.activate_at and due.predecessors and collar.capabilities.handover):
         return None
-    fence, position = collar.find_fence(collar.newest_version), collar.observation.position
+    # `due` replaces the stored moves with a later time, so their fences are no origin.
+    preceding_versions = [
+        each.version
+        for each in _list_unconfirmed(collar)
+        if each.version <= collar.newest_version and (each.activate_at or 0) < due.activate_at
+    ]
+    fence = collar.find_fence(max([collar.active_version, *preceding_versions]))
+    position = collar.observation.position
     if not fence or fence == due.fence or fence.fingerprint in due.predecessors:
         return None
     if position and due.fence.contains(position):
@@ -44,15 +52,31 @@ def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
     missed = [
         each for each in _list_unconfirmed(collar) if collar.newest_version < each.version < due.version
     ]
-    following = due
-    for step in reversed(missed[1 - MAX_OPEN_FENCE_COUNT :]):
-        was_due = (step.activate_at or 0) < (following.activate_at or 0)  # Otherwise `following` replaced it.
-        if not was_due or step.fence.fingerprint not in following.predecessors:
+    route = [due]
+    for step in reversed(missed):
+        following = route[-1]
+        if (step.activate_at or 0) >= (following.activate_at or 0):
+            continue  # `following` has replaced this version.
+        is_joined = step.fence == following.fence or step.fence.fingerprint in following.predecessors
+        if not is_joined or len(route) == MAX_OPEN_FENCE_COUNT:
             return None
         if fence.fingerprint in step.predecessors:
             return step
-        following = step
+        route.append(step)
     return None
+
+
+def _find_restated_move(collar: CollarState, due: Assignment) -> Assignment:
+    """Return the scheduled move that `due` assigns again, as after a cancellation, or else `due` itself."""
+    if due.activate_at or not (due.predecessors and collar.record.superseded):
+        return due
+    for each in reversed(_list_unconfirmed(collar)):
+        if each.version < due.version and is_due(each.activate_at, due.assigned_at):
+            if each.fence != due.fence:
+                break
+            if each.activate_at:
+                return each
+    return due
 
 
 def _list_unconfirmed(collar: CollarState) -> list[Assignment]:

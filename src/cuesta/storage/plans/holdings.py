@@ -20,7 +20,7 @@ _VERSION_LIMIT = 32
 
 _SELECT_REPORTS = f"""
     SELECT dev_eui, longitude, latitude, c.cohort_id, desired_version, stored_version, active_version,
-        CASE WHEN open_count > 0 THEN least(settled_version, active_version) ELSE active_version END
+        CASE WHEN open_count = 0 THEN active_version ELSE least(settled_version, active_version) END
             AS oldest_version,
         open_count, CASE
             -- Only a body without a handover is certain to replace a stored move that a restore has lost.
@@ -37,8 +37,8 @@ _SELECT_REPORTS = f"""
             AND EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version))
             THEN reported_version ELSE confirmed_version END AS active_version OFFSET 0
     ) AS active, LATERAL (
-        -- A receipt is written before its contact. Until then, the handover counts as open.
-        SELECT CASE WHEN reported_version < active_version THEN (capabilities IS NOT NULL)::integer
+        -- A receipt is written before its contact. Until then, any number of fences can be open.
+        SELECT CASE WHEN reported_version < active_version AND capabilities IS NOT NULL THEN NULL
             ELSE coalesce(handover, 0) END AS open_count
     ) AS open
     WHERE c.ranch_id = $1 AND dev_eui = ANY (string_to_array($2, ','))
@@ -102,7 +102,7 @@ class PossibleVersion(NamedTuple):
 class _Report(NamedTuple):
     active_version: int
     oldest_version: int  # The lowest whose fence can be open or active.
-    open_count: int  # A `HandoverState` value.
+    open_count: int | None  # A `HandoverState` value, or None if it is unknown.
     capabilities: int | None  # 0 for protocol 1; None if the collar was never heard.
     has_entered: bool
 
@@ -181,13 +181,13 @@ def _list_alternatives(
         capabilities=_decode_capabilities(report.capabilities),
         has_entered=report.has_entered,
     )
-    if not (active and report.open_count):
+    if not active or report.open_count == 0:
         return [holding]
     passed_versions = [each.version for each in newest_first[len(later) :]] + [report.oldest_version]
     passed = dict.fromkeys(fences[version].fence for version in passed_versions if version in fences)
     route = [fence for fence in passed if fence.rings and fence != active.fence]
     predecessors = active.handover.predecessors
-    if report.open_count == HandoverState.STRAGGLING:
+    if report.open_count == HandoverState.STRAGGLING or (report.open_count is None and len(route) > 1):
         open_fences = route if len(route) > 1 else list(dict.fromkeys((*predecessors, *route)))
         return [holding._replace(open_fences=tuple(open_fences[-MAX_OPEN_FENCE_COUNT:]))]
     # A single open fence is a predecessor, and most probably the oldest one that the collar has had.
