@@ -89,6 +89,18 @@ async def test_cancelled_move_that_activated_offline_hands_over_back(herd):
     assert herd.list_enforced() == ["A+B", "A", "A"]
 
 
+async def test_dropped_move_that_activated_hands_over_from_its_open_fence(herd):
+    await herd.farmer.move("B")
+    herd.move_animals("Redrawn")
+    await herd.farmer.move("C", day=1)
+    await herd.farmer.move("Redrawn", day=2)
+    await herd.deliver(round_count=6)
+    await herd.farmer.move("A", scheduled_moves="cancel")
+    herd.farmer.set_day(1)
+    await herd.deliver()
+    assert set(herd.list_enforced()) <= {"A+B", "A+C+B"}
+
+
 async def test_move_to_the_other_side_hands_over_from_the_open_fence(herd, has_corrections):
     await herd.farmer.move("B")
     await herd.deliver(herd.collars[1:])

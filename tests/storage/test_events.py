@@ -4,7 +4,6 @@ from msgspec import structs
 
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import list_positions
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from tests.support.storage import (
@@ -27,7 +26,7 @@ async def test_contacts_are_monotonic_and_keep_unreported_values(database, ranch
 
     collar = await ranch.get_collar(COW_1)
     assert (collar.last_contact_at.timestamp(), collar.battery_percent) == (START + 3, 80)
-    assert await ranch.read(list_positions, herd_id="cows") == {COW_1: (1, 2)}
+    assert (collar.position.longitude, collar.position.latitude) == (0.00001, 0.00002)
 
 
 async def test_deaf_collar_is_unreachable_but_a_silent_synced_one_stays_synced(database, ranch):

@@ -97,6 +97,20 @@ def _predict_active_version(collar: CollarState) -> int:
     return max([collar.active_version, *due_versions])
 
 
+def _list_former_fences(collar: CollarState, active_version: int) -> list[Fence]:
+    """Return the fences that can be open on the collar, the most probable first.
+
+    A fence with a receipt can also be that of a stored move which has never been active, so those come last.
+    """
+    record, unconfirmed = collar.record, _list_unconfirmed(collar)
+    passed = [each.fence for each in reversed(unconfirmed) if each.version < active_version]
+    inactive = {each.fence for each in unconfirmed if each.version > active_version}
+    fences = [fence for fence in passed if fence in record.held_fences]
+    if record.confirmed_fence:
+        fences.append(record.confirmed_fence)
+    return fences + passed + sorted(record.held_fences, key=lambda fence: fence in inactive)
+
+
 def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     """Return the fingerprint that gives a collar without the `corrections` capability its handover.
 
@@ -104,15 +118,15 @@ def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     implies it without naming it. If an earlier fragment has changed it meanwhile, the checksum fails, and the
     collar keeps its fences until the transfer is repeated.
     """
-    record, active_version = collar.record, _predict_active_version(collar)
+    active_version = _predict_active_version(collar)
     active_fence = collar.find_fence(active_version)
     if active_fence and active_fence.fingerprint in move.predecessors:
         return active_fence.fingerprint
     unconfirmed = _list_unconfirmed(collar)
     is_outdated = collar.is_status_outdated or active_version != collar.active_version
     if is_open := bool(collar.status and (collar.status.handover or is_outdated)):
-        passed = (each.fence for each in unconfirmed if each.version < active_version)
-        fences = [each for each in (*record.held_fences, *passed) if each.fingerprint in move.predecessors]
+        former_fences = _list_former_fences(collar, active_version)
+        fences = [each for each in former_fences if each.fingerprint in move.predecessors]
         if fences:
             position = collar.observation.position
             return next(

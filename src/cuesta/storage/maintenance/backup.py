@@ -96,7 +96,7 @@ async def finish_archive_restore(database: Database) -> None:
         await suspend_unknown_tokens(connection)
         await suspend_unknown_destinations(connection)
         await mark_airtime_lost(connection)
-        await connection.execute("UPDATE installation SET backed_up_at = NULL")
+        await connection.execute("UPDATE installation SET backed_up_at = NULL, has_uplink_orders = false")
 
 
 async def _dump_tables(connection: Connection, tables: list[str], archive: ZipFile) -> Manifest:
@@ -182,7 +182,7 @@ async def _advance_counters(connection: Connection, taken_at: datetime, issued_v
     """
     [(version_floor, now)] = await connection.fetch(
         f"""
-        UPDATE installation SET version_floor = {VERSION_CEILING}, has_uplink_orders = false,
+        UPDATE installation SET version_floor = {VERSION_CEILING},
             counter_floor = date_part('epoch', clock_timestamp()) * 1e6
         RETURNING version_floor, clock_timestamp()
         """

@@ -48,9 +48,11 @@ class ReplacedState:
             """
         )
         await connection.execute(
-            """UPDATE installation SET has_uplink_orders = replaced.has_uplink_orders IS NOT FALSE
-                AND EXISTS (SELECT FROM replaced_uplink_orders)
-            FROM json_populate_recordset(NULL::installation, $1::text::json) replaced""",
+            """UPDATE installation SET has_uplink_orders = EXISTS (
+                SELECT FROM replaced_uplink_orders,
+                    json_populate_recordset(NULL::installation, $1::text::json) replaced
+                WHERE replaced.has_uplink_orders IS NOT FALSE
+            )""",
             self.installation,
         )
         await suspend_unknown_tokens(connection, self.tokens)
