@@ -3,9 +3,65 @@
 ## Problem
 
 The simulator and its checker grew with the backend, so they can share its mistakes. Models that wrote none of the product
-therefore checked P1 to P7 and the manual for release 0.2.0, in two passes, with a harness that is not part of the project.
+therefore checked P1 to P7 and the manual for release 0.2.0, and P1 to P8 for release 0.3.0, with harnesses that are not part of the project.
 
-## Method
+## Release 0.3.0
+
+The check of 0.2.0 compared only versions, and missed the defects of containment. This one judges by where each animal can go
+and by what the farmer was told. Again a model that wrote none of the product did it, with a recorder and a checker that are not
+part of the project. The checker imports nothing from the project.
+
+### Method
+
+Three nodes, three database nodes and the ingress run with TLS on one machine of 8 cores, which two runs share. Each of 12 ranches
+has two herds, 14 collars and a grid of 8 paddocks, with three redrawn shapes and a possible road in each. The ranches have
+protocol 1, protocol 2 as released, groups with corrections, or mixtures. Animals follow their fence after 1 to 50 minutes, as far
+as their collars permit, and some escape and return. Collars leave coverage for up to 83 minutes, rejoin, reset their counters or have no valid time.
+
+The farmers move, redraw, schedule, cancel, replace plans, undo, pen, rejoin, regroup, release and record roads. Of the uplinks, 6% are lost,
+6% arrive up to 15 minutes late, 4% are repeated, and 4% are repeated with a new timestamp. Of the downlinks, 8% are lost. About every 25 s,
+a node, a database node or a machine is killed, paused, partitioned or wiped. Once in each run, 2,700 connections flood the
+ingress for 10 s, and all nodes are paused for 4 s of those.
+
+Most runs give the nodes a simulated clock, so that a ranch lives through about 20 hours. Two runs use unmodified nodes in real time, with 30 ranches.
+
+| Promise | Check |
+|---|---|
+| P1 | Every saved change, its warnings and its edit are read back. |
+| P2 | Versions rise, and each enforced fence was planned for the collar and is not early. |
+| P3 | A confirmed version was acknowledged, is at least that of any successful webhook, and never falls. No flag lacks a cause. |
+| P4 | Each collar ends synced, and enforces the last fence of its plan. |
+| P5 | No answer is 500, each 429 and 503 has `Retry-After`, and no change exists that was not reported as saved. |
+| P6 | An operation has its stated effect on each collar's plan, an undo restores the plan, and the change set lists each difference. In a `ready` herd, every collar really enforces its due fence, or the herd counts a collar that may still switch. |
+| P7 | Behind ChirpStack, each sub-band stays within its allowance. |
+| P8, walks | An operation warned of each unfenced walk, or of a move that the collar missed before it. Otherwise there is an `animal_unfenced` event. A collar that can hand over does so from any joining fence that holds its animal. |
+| P8, hazards | If a collar permits a recorded road, an operation warned of it, and every read of the herd names that road and that collar. |
+| P8, escapes | Each accepted escape has one event. |
+| The manual | Positions, containments and the herds' four counts match the latest reports. Each proof has the fence that was really enforced and every escaped report, and no escape that covers a return. |
+
+The recorder shares the reference collar, the queue servers, the simulated clock and `LocalCluster` with the project. It has no radio
+model, no small reports and no restores. Its gateways stayed below two thirds of their allowance, so it is a weak test of P7.
+
+### Findings
+
+| Finding | Fix |
+|---|---|
+| A collar with released firmware activated a dropped move. The handover into its replacement then named the fence of another stored move, which had never been active, so the animal was unfenced. | Fences that were active are preferred to those that only have a receipt. |
+| A collar stored a dropped move whose fence joined the due one. It did not get the step that it had missed, and its animal was unfenced without a warning. | A stored move that the due one replaces is no origin. |
+| The same happened after any cancellation or change of the plan, because a replaced or restated version ended the search for the route. | The search skips replaced versions, and starts at the move that was restated. |
+| Between a receipt and its contact, a straggler's hazard mark vanished. After a crash, that lasts until the next report. | The whole route counts as open until the contact is saved. |
+| Two escapes were one if the return between them arrived late: 11 of 161 collars had too few events in one run. | Escaped reports are stored whole, and a late return splits the escape. |
+| An escape stayed open if the return coincided with a counter reset. | A challenge shows that the report is live. |
+| After a restore into an empty database, a duplicate with a new timestamp made a herd `ready`. | The same challenge, or 9 minutes of reports. |
+| A wiped node of an encrypted local cluster never restarted, because its certificates were gone. | They are written before each start. |
+
+For the restore, three rules were considered. Two reports in a row are not enough, because two duplicates pass. Nine minutes of reports
+alone would delay every herd. A challenge that competes with fences would cost 60,000 downlinks just when farmers need them. The challenge therefore
+uses only idle airtime, and the 9 minutes bound the wait.
+
+## Release 0.2.0
+
+### Method
 
 Three unmodified nodes run with default delivery settings on a replicated local cluster, in real time. 30 ranches have
 12 reference collars each, about half with protocol 1, and some with no valid time. A collar reports every 8 s. Collars reboot
@@ -43,7 +99,7 @@ It does not cover the open fences of a handover, a full hour of airtime, power l
 The manual was tried from a fresh clone, with users' mistakes: the README, the command line, the console in Chromium,
 forecasts, notifications, roles, imports, proofs, backup and restore, and `cuesta deploy` in systemd containers.
 
-## Runs
+### Runs
 
 | Commit | The Things Stack + ChirpStack runs | Checks | Violations |
 |---|---|---|---|
@@ -56,7 +112,7 @@ forecasts, notifications, roles, imports, proofs, backup and restore, and `cuest
 | 380869a | 2 + 2 | 6.6 M | 1 lost of 6,419 items on The Things Stack; one harness error |
 | **ca48223, the final source** | 4 + 2 | 9.6 M | **None of P1 to P7**; convergence in 63 to 272 s. 0 lost and 2 repeated of 12,537 items on The Things Stack; one harness error |
 
-## Open
+### Open
 
 - **On The Things Stack, another service's item is lost if it is pushed between a listing and its replacement, and the node
   dies before the repair.** Of six losses in nine runs before ca48223, three coincided with a kill and one is untraced. Two
@@ -67,7 +123,7 @@ forecasts, notifications, roles, imports, proofs, backup and restore, and `cuest
 - Behind a ChirpStack that enforces no duty cycle, a restore without the former database delays all delivery by up to
   82 minutes, the emergency release included. That is the price of P7.
 
-## Fixed
+### Fixed
 
 "Before" is the same targeted check on earlier code, where it was run. The last column is from 380869a unless it names a commit.
 
@@ -103,7 +159,7 @@ The first pass found and fixed these:
 - A repeated `PUT` of a plan got 404 once its herd had been renamed or merged, in 25 of 538 repetitions.
 - `cuesta forecast` needed a paddock's id, which no table prints.
 
-## Wrong guesses and harness errors
+### Wrong guesses and harness errors
 
 - The first targeted check of `storage_lost` passed on the defective code. The delayed report must be the only one that
   carries the newest stored version.
@@ -115,7 +171,7 @@ The first pass found and fixed these:
 - A log line showed `pg_basebackup` as a synchronous standby. In one targeted run, no edit was saved before a real standby streamed.
 - A cold start of 75 s was a stalled host disk.
 
-## Changed tests
+### Changed tests
 
 | Change | As strict? |
 |---|---|
