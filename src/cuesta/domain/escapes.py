@@ -18,9 +18,9 @@ _get_order = attrgetter("reported_at", "frame_counter")
 class Escape:
     first: ContainmentReport
     last: ContainmentReport
-    position: Point | None  # The first that was reported. A small report has none.
+    position: Point | None  # This is the first position that was reported. A small report has none.
     end: ContainmentReport | None = None
-    incident_id: str | None = None  # None until it is stored.
+    incident_id: str | None = None  # This is None until the escape is stored.
 
 
 def is_followed_by(report: ContainmentReport, other: ContainmentReport) -> bool:

@@ -20,31 +20,38 @@ class CollarRecord(Struct, frozen=True, gc=False):
     dev_eui: str
     key: bytes
     confirmed_version: int = 0
-    confirmed_at: float = 0.0  # `received_at` of the receipt of `confirmed_version`.
+    confirmed_at: float = 0.0  # This is the `received_at` of the receipt of `confirmed_version`.
     stored_version: int = 0
     last_seen_at: float = 0.0
-    # Above `confirmed_version` and neither superseded nor cancelled, in ascending version order.
+    # These assignments are above `confirmed_version` and neither superseded nor cancelled, in ascending
+    # version order.
     assignments: tuple[Assignment, ...] = ()
-    # The distinct fences with a receipt, the latest first. Needed only if there are assignments.
+    # These are the distinct fences with a receipt, the latest first. They are needed only if there are
+    # assignments.
     held_fences: tuple[Fence, ...] = ()
-    has_wrong_clock: bool = False  # It has activated a move at the wrong time, so it must not store one.
+    # The collar has activated a move at the wrong time, so it must not store one.
+    has_wrong_clock: bool = False
     is_escaped: bool = False
-    uplink_order: bytes = b""  # Of its latest contact.
-    gateway_id: str | None = None  # The same.
-    capabilities: Capabilities | None = None  # None for a protocol 1 collar, or one that has not been heard.
-    may_be_ahead_of_backup: bool = False  # It has acknowledged no version from after the latest restore.
-    confirmed_fence: Fence | None = None  # None if it is unknown.
-    reported_version: int = 0  # The active version in its latest contact.
-    # Above `confirmed_version` and no longer in the plan, in ascending order. The collar can hold these.
+    uplink_order: bytes = b""  # This is the uplink order of the collar's latest contact.
+    gateway_id: str | None = None  # This is the gateway of the collar's latest contact.
+    # This is None for a protocol 1 collar, or one that has not been heard.
+    capabilities: Capabilities | None = None
+    # The collar has acknowledged no version from after the latest restore.
+    may_be_ahead_of_backup: bool = False
+    confirmed_fence: Fence | None = None  # This is None if the fence is unknown.
+    reported_version: int = 0  # This is the active version in the collar's latest contact.
+    # These assignments are above `confirmed_version` and no longer in the plan, in ascending order. The
+    # collar can hold these.
     superseded: tuple[Assignment, ...] = ()
-    herd_id: str = ""  # It is empty for a retired collar.
-    plan_time: float = 0.0  # Its ranch's, when the record was read. Moves up to this time are due.
+    herd_id: str = ""  # The id is empty for a retired collar.
+    # This was the ranch's plan time when the record was read. Moves up to this time are due.
+    plan_time: float = 0.0
     # The time of a restore that lost the order of uplinks; 0 if a report is known to be from after it.
     order_lost_at: float = 0.0
 
     @property
     def last_version(self) -> int:
-        """The highest version that this record can have delivered."""
+        """Return the highest version that this record can have delivered."""
         return self.assignments[-1].version if self.assignments else self.confirmed_version
 
 
@@ -60,9 +67,10 @@ class ReceiptClaim(Struct, frozen=True, gc=False):
 
 
 class ClaimResult(Enum):
-    RECORDED = "recorded"  # Durable, by this claim or an earlier one.
+    RECORDED = "recorded"  # The receipt is durable, through this claim or an earlier one.
     INVALID_TAG = "invalid_tag"
-    UNKNOWN_VERSION = "unknown_version"  # Never assigned to this collar: forged, or lost in a restore.
+    # The version was never assigned to this collar, so it is forged or was lost in a restore.
+    UNKNOWN_VERSION = "unknown_version"
 
 
 class StorageLoss(Struct, frozen=True, gc=False):
@@ -72,7 +80,8 @@ class StorageLoss(Struct, frozen=True, gc=False):
     confirmed_version: int
     received_at: float
     spent_version: int = 0  # The collar may have activated this version, and then ignores all lower ones.
-    # False if `confirmed_version` is 0 or its loss is known, and the collar ignores its assigned versions.
+    # This is false if `confirmed_version` is 0 or its loss is known, and the collar ignores its assigned
+    # versions.
     is_new: bool = True
 
 
@@ -94,15 +103,17 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     # After a counter reset, an uplink continues another only if its counter is at most this much higher.
     MAX_FRAME_GAP: ClassVar[int] = 32
 
-    digest: int  # Equal for all copies and replays of the uplink.
+    digest: int  # The digest is equal for all copies and replays of the uplink.
     session: int
     frame_counter: int
-    may_be_replay: bool  # False if it was the collar's latest uplink, with its session's highest counter.
+    # This is false if the uplink was the collar's latest, with its session's highest counter.
+    may_be_replay: bool
     reported_at: float
     version: int
     containment: Containment
     position: Point | None
-    # For an escaped report that arrived late: the counter of the first inside report after it, if known.
+    # For an escaped report that arrived late, this is the counter of the first inside report after it, if
+    # known.
     return_counter: int | None = None
     is_late: bool = False  # It was not the collar's latest uplink when it arrived.
     answers_challenge: bool = False  # The collar certainly sent it after its latest known escaped report.
@@ -120,20 +131,22 @@ class Contact(Struct, frozen=True, gc=False):
     position: Point | None
     battery_percent: int | None
     containment: Containment | None
-    reported_version: int | None  # The unverified active version that `containment` refers to.
-    reported_stored_version: int | None  # The unverified version of its scheduled move; 0 for none.
-    gateway_id: str | None  # The gateway with the strongest signal.
+    reported_version: int | None  # This is the unverified active version that `containment` refers to.
+    # This is the unverified version of the collar's scheduled move, or 0 for none.
+    reported_stored_version: int | None
+    gateway_id: str | None  # This is the gateway with the strongest signal.
     rssi_dbm: float | None
     received_fragment_count: int
-    fragment_count: int  # 0 unless the collar awaited a fragment.
+    fragment_count: int  # This is 0 unless the collar awaited a fragment.
     condition: Condition | None
-    position_at: float | None = None  # The time of the uplink that reported `position`.
-    uplink_order: bytes = b""  # Only the reconciler interprets it.
-    capabilities: int | None = None  # The protocol's field. None replaces an earlier value.
+    position_at: float | None = None  # This is the time of the uplink that reported `position`.
+    uplink_order: bytes = b""  # Only the reconciler interprets these bytes.
+    # This is the protocol's capabilities field. None replaces an earlier value.
+    capabilities: int | None = None
     has_valid_time: bool | None = None
     handover: HandoverState | None = None
-    late_activation_s: int = 0  # The span of the reports that have shown a due move as not active.
+    late_activation_s: int = 0  # This is the span of the reports that have shown a due move as not active.
     reported_at: float | None = None  # The collar had `reported_version` active at this time or later.
-    # Only these start or end an escape. They count even if the contact is not the latest.
+    # Only these reports start or end an escape. They count even if the contact is not the latest.
     containment_reports: tuple[ContainmentReport, ...] = ()
-    ranch_id: str = ""  # The ranch that handled the uplink. The server sets it before a write.
+    ranch_id: str = ""  # This is the ranch that handled the uplink. The server sets it before a write.

@@ -57,7 +57,8 @@ class Commands(Struct, frozen=True, gc=False):
 
     claims: list[ReceiptClaim]
     storage_loss: StorageLoss | None
-    escape_contact: Contact | None = None  # It reports an escape or its end, and must not wait for a batch.
+    # This contact reports an escape or its end, and must not wait for a batch.
+    escape_contact: Contact | None = None
 
 
 class RanchReconciler:
@@ -89,7 +90,7 @@ class RanchReconciler:
 
     @property
     def pending_count(self) -> int:
-        """The number of collars with fragments to receive."""
+        """Return the number of collars with fragments to receive."""
         return len(self._dispatcher.backlog.by_collar)
 
     def has_collar(self, dev_eui: str) -> bool:

@@ -6,7 +6,7 @@ from cuesta.protocol.fence import Point
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment, HandoverState, Report
 
-_FAULT_WINDOW_FIX_COUNT = 12  # One hour of idle reports.
+_FAULT_WINDOW_FIX_COUNT = 12  # This is one hour of idle reports.
 _MAX_UNSAVED_REPORT_COUNT = 64
 _INSIDE_BITMAP_BITS = 60
 
@@ -18,19 +18,20 @@ class Observation(Struct, gc=False):
     position_at: float | None = None
     battery_percent: int | None = None
     handover: HandoverState | None = None
-    version: int | None = None  # The active version, to which `containment` belongs.
+    version: int | None = None  # This is the active version, to which `containment` belongs.
     version_reported_at: float | None = None
     containment: Containment | None = None
     first_arrived_at: float | None = None  # When this node accepted its first report of the collar.
-    reported_at: float = 0.0  # When the collar sent its latest report. It never falls.
-    clock_offset_s: float = 0.0  # `reported_at` minus that report's timestamp.
-    delay_s: float = 0.0  # From that timestamp to the webhook's arrival.
-    last_inside: ContainmentReport | None = None  # The latest report that would end an escape.
+    reported_at: float = 0.0  # The collar sent its latest report at this time. The value never decreases.
+    clock_offset_s: float = 0.0  # This is `reported_at` minus the latest report's timestamp.
+    delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
+    last_inside: ContainmentReport | None = None  # This is the latest report that would end an escape.
     inside_bitmap: int = 0  # Bit N is set if the uplink N counters before `last_inside` was one too.
     unsaved_reports: tuple[ContainmentReport, ...] = ()
-    saved_digest: int = 0  # Of the report that was saved last, so that its copies cost no query.
-    discarded_position: Point | None = None  # The latest fix, if it was discarded.
-    fault_score: int = 0  # It rises with each discarded fix, and falls with each other one.
+    # This is the digest of the report that was saved last, so that its copies cost no query.
+    saved_digest: int = 0
+    discarded_position: Point | None = None  # This is the latest fix, if it was discarded.
+    fault_score: int = 0  # The score rises with each discarded fix, and falls with each other one.
 
     @property
     def has_faulty_receiver(self) -> bool:

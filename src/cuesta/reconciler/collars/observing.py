@@ -16,7 +16,7 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
 
 # Distances are in grid units, of at most 1.1 m each.
-_MAX_FIX_DISTANCE = 450_000  # 4.5 degrees, which is beyond the range of any gateway.
+_MAX_FIX_DISTANCE = 450_000  # This is 4.5 degrees, which is beyond the range of any gateway.
 _NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where there is no land.
 
 

@@ -15,7 +15,7 @@ from cuesta.protocol.fragment import NO_HINT, Fragment, Transfer, TransferPlan, 
 from cuesta.protocol.records import CollarRecord
 
 _PROBE_FRAGMENT_COUNT = 8  # The largest raw fence has fewer.
-_CHALLENGE_BODY = b"\x80" + bytes(4)  # A truncated delta, and a checksum.
+_CHALLENGE_BODY = b"\x80" + bytes(4)  # The body is a truncated delta and a checksum.
 _CHALLENGE_VERSION_COUNT = 2**24
 
 

@@ -14,10 +14,10 @@ from msgspec import Struct
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.records import ContainmentReport
 
-MAX_WEBHOOK_LATENCY_S = 5.0  # It includes the skew of synchronised clocks.
+MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
 RESTART_UPLINK_COUNT = 3
 # Retried webhooks also keep pace with the backend's clock, but a live uplink soon interrupts them.
-MIN_RESTART_DURATION_S = 540.0  # Two idle report intervals, less their jitter.
+MIN_RESTART_DURATION_S = 540.0  # This is two idle report intervals minus their jitter.
 MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wrong clock, not a backlog.
 _ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
@@ -36,25 +36,29 @@ class _Candidate(Struct, frozen=True, gc=False, array_like=True):
 
 
 class UplinkOrder(Struct, gc=False, array_like=True):
-    """It is stored with each contact, so add fields only at the end."""
+    """An instance is stored with each contact, so add fields only at the end."""
 
-    max_timestamp: float = 0.0  # Of all accepted uplinks, on the network server's clock.
-    session: int = -1  # The CRC-32 of the session id.
+    # This is the highest timestamp of all accepted uplinks, on the network server's clock.
+    max_timestamp: float = 0.0
+    session: int = -1  # This is the CRC-32 of the session id.
     frame_counter: int = 0
-    max_frame_counter: int = 0  # Of this session. It exceeds `frame_counter` after a counter reset.
+    # This is the highest counter of this session. It exceeds `frame_counter` after a counter reset.
+    max_frame_counter: int = 0
     ended_sessions: tuple[int, ...] = ()
-    fingerprints: bytes = b""  # Of the latest accepted uplinks.
+    fingerprints: bytes = b""  # These are the fingerprints of the latest accepted uplinks.
     candidate: _Candidate | None = None
     # Until this time, the latest uplinks can be a replay that no live uplink has interrupted yet.
     provisional_until: int = 0
-    queue_address: str = ""  # Set while a fragment may be queued, so that the next owner can remove it.
-    # The highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be missing.
+    # This is set while a fragment may be queued, so that the next owner can remove it.
+    queue_address: str = ""
+    # These are the highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be
+    # missing.
     ended_frame_counters: tuple[int, ...] = ()
     escape_timestamp: float = 0.0  # The network server's timestamp of the latest escaped report.
 
     @property
     def may_be_replay(self) -> bool:
-        """Whether the latest uplink is from a counter reset or a replay, which look the same."""
+        """Return whether the latest uplink is from a counter reset or a replay, which look the same."""
         return self.frame_counter < self.max_frame_counter or self.provisional_until > 0
 
     def is_latest(self, uplink: Uplink) -> bool:

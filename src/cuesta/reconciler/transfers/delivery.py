@@ -49,19 +49,21 @@ class Delivery(Struct, gc=False):
     condition: Condition | None = None
     retry_at: float = 0.0
     waiting_reason: WaitingReason = WaitingReason.AWAITING_REPORT
-    gateway: Gateway | None = None  # The one that hears the collar best.
+    gateway: Gateway | None = None  # This gateway hears the collar best.
     missing_count: int = 0
-    expected_uplinks: tuple[ExpectedUplink, ...] = ()  # Its next uplink, at each gateway.
+    expected_uplinks: tuple[ExpectedUplink, ...] = ()  # This is the collar's next uplink at each gateway.
     _plan: TransferPlan | None = None
     _payload_limit: int = MAX_FRAGMENT_BYTES
     _progress: TransferSection = NO_TRANSFER
     _expected_arrival_count: float = 0.0
-    _first_loss_at: float = 0.0  # When the first of those downlinks was found to have had no effect.
+    # At this time, the first of the lost downlinks was found to have had no effect.
+    _first_loss_at: float = 0.0
     _checksum_failure_count: int = 0
     _condition_since: float = 0.0
     _inherited_queued_at: float = 0.0
     _sends_challenge: bool = False
-    _answer_arrival_count: float | None = None  # `_expected_arrival_count` at the answer to the challenge.
+    # This was `_expected_arrival_count` at the answer to the challenge.
+    _answer_arrival_count: float | None = None
 
     @property
     def plan(self) -> TransferPlan:
@@ -74,18 +76,18 @@ class Delivery(Struct, gc=False):
 
     @property
     def carries_moves(self) -> bool:
-        """Whether `plan` is a body of moves, and no notice or probe for this collar alone."""
+        """Return whether `plan` is a body of moves, and no notice or probe for this collar alone."""
         return type(self.assignment) is Assignment and not self._sends_challenge
 
     @property
     def is_ignored(self) -> bool:
-        """Whether the collar has answered the challenge, and then taken none of many fragments."""
+        """Return whether the collar has answered the challenge, and then taken none of many fragments."""
         start = self._answer_arrival_count
         return start is not None and self._expected_arrival_count - start >= _DEAF_ARRIVAL_COUNT
 
     @property
     def accepts_timed_hint(self) -> bool:
-        """Whether the collar honours a timed hint, and TIMED_HINT_BYTES fit beside `plan.payload_bytes`."""
+        """Return whether the collar honours a timed hint, and TIMED_HINT_BYTES fit beside the payload."""
         is_supported = self.collar.capabilities.timed_hints
         return is_supported and self.plan.payload_bytes + TIMED_HINT_BYTES <= self._payload_limit
 
@@ -97,7 +99,7 @@ class Delivery(Struct, gc=False):
 
     @property
     def queued_at(self) -> float:
-        """The time from which this delivery counts as waiting. A move due tomorrow can wait for others."""
+        """Return the time from which this delivery counts as waiting. A move due tomorrow can wait."""
         assigned_at = self._inherited_queued_at or self.assignment.assigned_at
         return max(assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
 

@@ -57,13 +57,14 @@ class _Page(NamedTuple):
     rows: list[Record]
     selected: list[tuple[Record, _Versions, _Versions]]
     assignments: dict[int, Assignment]
-    superseded: dict[str, _Versions]  # By DevEUI.
+    superseded: dict[str, _Versions]  # The key is the DevEUI.
 
 
 @dataclass(frozen=True, slots=True)
 class RanchChanges:
     revision: int
-    # True for the first load, and after a restore: `collars` then replaces all that is known of the ranch.
+    # This is true for the first load, and after a restore: `collars` then replaces all that is known of the
+    # ranch.
     is_complete: bool
     collars: list[CollarRecord]
     removed_dev_euis: list[str]

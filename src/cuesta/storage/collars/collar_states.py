@@ -56,7 +56,7 @@ IS_UNENFORCED = f"""(CASE
         THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
     ELSE containment = {Containment.NO_FENCE}
 END IS TRUE)"""
-# The fields of `AnimalFacts`, from the same tables.
+# This selects the fields of `AnimalFacts` from the same tables as the collar's facts.
 ANIMAL_FACTS = f"""ROW(
     CASE WHEN {_IS_REPORT_CURRENT} THEN reported_version END, (containment = {Containment.ESCAPED}) IS TRUE,
     (containment = {Containment.CONTAINED}) IS TRUE, (handover > 0) IS TRUE, {IS_UNENFORCED}
@@ -64,7 +64,7 @@ ANIMAL_FACTS = f"""ROW(
 
 
 class CollarPlan(NamedTuple):
-    versions: Sequence[int] = (0,)  # The due one first.
+    versions: Sequence[int] = (0,)  # The due version is first.
     is_penned: bool = False
     is_fence_due: bool = False
 
@@ -82,12 +82,12 @@ class Collar(Struct, frozen=True, gc=False):
     latitude: int | None
     position_at: float | None
     battery_percent: int | None
-    containment: int | None  # A `Containment` value, for the fence of `reported_version`.
+    containment: int | None  # This is a `Containment` value, for the fence of `reported_version`.
     reported_version: int | None
     gateway_id: str | None
     fragment_count: int | None
     capabilities: int | None
-    handover: int | None  # A `HandoverState` value.
+    handover: int | None  # This is a `HandoverState` value.
 
     @property
     def position(self) -> Point | None:

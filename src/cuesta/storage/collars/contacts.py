@@ -123,7 +123,8 @@ async def write_contacts(
         key for key, each in reports.items() if each and (each[1:] or each[0].is_escaped or each[0].is_late)
     ]
     async with database.write(lock_timeout_s=lock_timeout_s) as connection:
-        # A separate statement, so that the snapshot of the upsert includes a transfer that held the lock.
+        # This is a separate statement, so that the snapshot of the upsert includes a transfer that held the
+        # lock.
         await connection.execute(
             """SELECT pg_advisory_xact_lock_shared(hashtext('contacts'), hashtext(ranch_id))
             FROM unnest($1::text[]) AS ranch_id""",

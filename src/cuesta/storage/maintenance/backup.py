@@ -135,7 +135,8 @@ async def _create_schema(connection: Connection, manifest: Manifest) -> None:
         )
     applied_ids = await list_applied_migration_ids(connection)
     if applied_ids != backup_ids[: len(applied_ids)]:
-        await apply_migrations(connection, list_migration_ids())  # Refuses the schema of a later release.
+        # This refuses the schema of a later release.
+        await apply_migrations(connection, list_migration_ids())
         await connection.execute("DROP SCHEMA cuesta_2, cuesta CASCADE")
     await apply_migrations(connection, backup_ids)
 
