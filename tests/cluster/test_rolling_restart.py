@@ -21,7 +21,8 @@ async def test_adding_a_node_and_a_rolling_restart_fail_no_request(tmp_path):
         statuses[response.status] += 1
 
     async def send_requests(ranch_id, dev_eui):
-        admin_token, path = cluster.secrets.admin_token, f"/v1/ranches/{ranch_id}"
+        admin_token = cluster.secrets.admin_token
+        path = f"/v1/ranches/{ranch_id}"
         collars = {"collars": [{"dev_eui": dev_eui, "herd_id": "cows"}]}
         edit = {"herd_id": "cows", "geometry": SQUARE}
         device_ids = {

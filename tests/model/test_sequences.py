@@ -10,9 +10,15 @@ FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
     "road in a fence that stays open through a move without a handover": [
-        *(steps.SaveHazard("road-A"), FIRST_EDIT, Converge(), steps.WalkAnimals(("c1",), "A"), MOVE),
+        steps.SaveHazard("road-A"),
+        FIRST_EDIT,
+        Converge(),
+        steps.WalkAnimals(("c1",), "A"),
+        MOVE,
         Operate(SaveEdit("again", "cows", shape="B", activate_at_s=201_000, handover=False)),
-        *(Converge(), steps.AdvanceTime(201_000), Converge()),
+        Converge(),
+        steps.AdvanceTime(201_000),
+        Converge(),
     ],
     "road on the way to a cancelled move": [
         FIRST_EDIT,

@@ -156,7 +156,8 @@ async def test_a_dropped_stored_move_does_not_stand_in_for_the_missed_step(herd)
 
 
 async def test_a_receipt_without_its_contact_hides_no_open_fence(herd):
-    collar, ranch = herd.collars[0], herd.ranch
+    collar = herd.collars[0]
+    ranch = herd.ranch
     await herd.farmer.move("B")
     await herd.deliver()
     await herd.farmer.move("C")

@@ -41,7 +41,10 @@ DAY_S = 86400
 class CollarDriver:
     def __init__(self, ranch):
         self.ranch = ranch
-        self.session_id, self.frame_counter, self.version, self.clock_error_s = "first", 0, 0, 0
+        self.session_id = "first"
+        self.frame_counter = 0
+        self.version = 0
+        self.clock_error_s = 0
         self.progress = NO_TRANSFER
 
     async def start_node(self):
@@ -162,7 +165,8 @@ async def test_a_replayed_escape_counts_once(collar):
 
 @pytest.mark.parametrize("clock_error_s", [0, DAY_S, -DAY_S])
 async def test_each_escape_is_one_event_however_late_its_reports_arrive(collar, clock_error_s):
-    collar.clock_error_s, event_count = clock_error_s, 0
+    collar.clock_error_s = clock_error_s
+    event_count = 0
     names = ["contained", "escaped", "escaped", "contained", "escaped", "contained"]
     for late_indexes in itertools.chain(*(itertools.permutations([1, 2, 4], size) for size in range(4))):
         late_uplinks = {}

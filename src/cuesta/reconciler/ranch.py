@@ -159,7 +159,8 @@ class RanchReconciler:
 
     def drain_contacts(self) -> list[Contact]:
         """Return the latest contact of each collar heard since the previous call."""
-        contacted, self._contacted = self._contacted, {}
+        contacted = self._contacted
+        self._contacted = {}
         return list(map(self._build_contact, contacted.values()))
 
     def estimate_proposal(

@@ -56,12 +56,14 @@ class Observation(Struct, gc=False):
                 self.containment = active.containment
             elif active.receipt.version != self.version:
                 self.containment = None
-            self.version, self.version_reported_at = active.receipt.version, reported_at
+            self.version = active.receipt.version
+            self.version_reported_at = reported_at
 
     def set_last_inside(self, report: ContainmentReport) -> None:
         frame_gap = -self._get_frame_distance(report.session, report.frame_counter)
         earlier_bits = self.inside_bitmap << frame_gap if 0 < frame_gap < _INSIDE_BITMAP_BITS else 0
-        self.last_inside, self.inside_bitmap = report, (earlier_bits | 1) % (1 << _INSIDE_BITMAP_BITS)
+        self.last_inside = report
+        self.inside_bitmap = (earlier_bits | 1) % (1 << _INSIDE_BITMAP_BITS)
 
     def record_late_inside(self, session: int, frame_counter: int) -> bool:
         """Record an inside report that is not the latest. Return False if this node already had it."""

@@ -22,7 +22,9 @@ _NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where t
 
 def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
     """Apply the report of an uplink that `collar.order` has just accepted."""
-    observation, order, active = collar.observation, collar.order, report.active
+    observation = collar.observation
+    order = collar.order
+    active = report.active
     position = _resolve_position(collar, report)
     is_plausible = position is None or _is_plausible(collar, position)
     earliest_time = reported_at = uplink.received_at if uplink.received_at < now else now
@@ -48,7 +50,8 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
         if position:
             observation.count_fix(position, is_plausible)
             if is_plausible:
-                observation.position, observation.position_at = position, collar.last_seen_at
+                observation.position = position
+                observation.position_at = collar.last_seen_at
 
     if (
         active
@@ -78,10 +81,12 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
 
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
     """Keep a report that `collar.order` has not accepted, if it shows an escape or can separate two."""
-    active, order = report.active, collar.order
+    active = report.active
+    order = collar.order
     if not (active and active.containment is not Containment.NOT_ENTERED and active.receipt.version):
         return
-    observation, position = collar.observation, _resolve_position(collar, report)
+    observation = collar.observation
+    position = _resolve_position(collar, report)
     if position and not _is_plausible(collar, position):
         return
     session = crc32(uplink.session_id.encode())
@@ -129,7 +134,9 @@ def _is_plausible(collar: CollarState, position: Point) -> bool:
 
 def _accept_after_reset(collar: CollarState, report: Report, now: float) -> bool:
     """Return whether to show a report that is from a counter reset or from a replay."""
-    record, order, active = collar.record, collar.order, report.active
+    record = collar.record
+    order = collar.order
+    active = report.active
     shown_version = collar.observation.version or record.reported_version
     if active and active.receipt.version >= max(shown_version + 1, record.confirmed_version):
         order.provisional_until = min(order.provisional_until, int(now))  # No replay has a new version.

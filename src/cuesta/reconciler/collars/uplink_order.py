@@ -69,7 +69,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
 
     def accept_uplink(self, uplink: Uplink, now: float) -> int | None:
         """Return the increase of the frame counter, 0 after a restart, or None if `uplink` is old."""
-        session, counter = crc32(uplink.session_id.encode()), uplink.frame_counter
+        session = crc32(uplink.session_id.encode())
+        counter = uplink.frame_counter
         fingerprint = crc32(uplink.payload, session ^ counter).to_bytes(_FINGERPRINT_BYTES)
         frame_gap = max(counter - self.frame_counter, 0) if session == self.session else 0
         max_counter = self.max_frame_counter if session == self.session else self._get_ended_counter(session)
@@ -85,7 +86,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             self.ended_sessions = (self.session, *self.ended_sessions)[:_ENDED_SESSION_COUNT]
             ended_counters = self.max_frame_counter, *self.ended_frame_counters
             self.ended_frame_counters = ended_counters[:_ENDED_SESSION_COUNT]
-        self.session, self.frame_counter, self.max_frame_counter = session, counter, max(max_counter, counter)
+        self.session = session
+        self.frame_counter = counter
+        self.max_frame_counter = max(max_counter, counter)
         self.max_timestamp = max(self.max_timestamp, uplink.received_at)
         self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
         return frame_gap
@@ -107,7 +110,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             if is_new_session:
                 self.provisional_until = 0
             return True
-        previous, first_arrived_at, uplink_count = self.candidate, now, 1
+        previous = self.candidate
+        first_arrived_at = now
+        uplink_count = 1
         if previous and previous.session == session and previous.frame_counter <= uplink.frame_counter:
             if previous.frame_counter == uplink.frame_counter:
                 return False
@@ -115,7 +120,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             elapsed_s = now - previous.arrived_at
             drift_s = abs(timestamp - previous.timestamp - elapsed_s)
             if is_recent or drift_s <= MAX_WEBHOOK_LATENCY_S <= elapsed_s / 2:
-                first_arrived_at, uplink_count = previous.first_arrived_at, previous.uplink_count + 1
+                first_arrived_at = previous.first_arrived_at
+                uplink_count = previous.uplink_count + 1
         self.candidate = _Candidate(
             session, uplink.frame_counter, timestamp, now, first_arrived_at, uplink_count
         )

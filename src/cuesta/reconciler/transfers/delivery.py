@@ -125,7 +125,8 @@ class Delivery(Struct, gc=False):
     def set_payload_limit(self, payload_limit: int) -> None:
         """A lower limit may restart the transfer, so a higher one applies only before it has started."""
         if payload_limit < self._payload_limit or not self._progress.bitmap:
-            self._payload_limit, self._plan = payload_limit, None
+            self._payload_limit = payload_limit
+            self._plan = None
 
     def apply_progress(self, sent_success_probability: float | None, now: float) -> None:
         """Evaluate a new report. `sent_success_probability` is None if nothing was sent since the last."""
@@ -164,7 +165,8 @@ class Delivery(Struct, gc=False):
 
     def flag_not_receiving(self, now: float) -> None:
         if self.condition is None:
-            self.condition, self._condition_since = Condition.NOT_RECEIVING, now
+            self.condition = Condition.NOT_RECEIVING
+            self._condition_since = now
 
     def _seems_deaf(self, now: float) -> bool:
         """A backlog gives a collar few attempts, so fewer suffice after as long as all would have taken."""
@@ -210,7 +212,8 @@ class Delivery(Struct, gc=False):
         """Send the challenge in place of every second fragment, until the collar answers either."""
         collar = self.collar
         if not (is_stalled and collar.may_ignore_versions()):
-            self._sends_challenge, self._answer_arrival_count = False, None
+            self._sends_challenge = False
+            self._answer_arrival_count = None
         elif collar.reported_transfer != build_challenge_transfer(collar.record):
             is_needed = self._expected_arrival_count >= _CHALLENGE_ARRIVAL_COUNT
             self._sends_challenge = is_needed and self._sends_challenge != was_sent
@@ -220,7 +223,8 @@ class Delivery(Struct, gc=False):
 
     def _back_off(self, condition: Condition, now: float) -> None:
         if self.condition is not condition:
-            self.condition, self._condition_since = condition, now
+            self.condition = condition
+            self._condition_since = now
         backoff_s = _BACKOFF_FRACTION * (now - self._condition_since)
         self.retry_at = now + min(max(backoff_s, _MIN_BACKOFF_S), _MAX_BACKOFF_S)
 

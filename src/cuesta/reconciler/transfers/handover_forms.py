@@ -102,7 +102,8 @@ def _list_former_fences(collar: CollarState, active_version: int) -> list[Fence]
 
     A fence with a receipt can also be that of a stored move which has never been active, so those come last.
     """
-    record, unconfirmed = collar.record, _list_unconfirmed(collar)
+    record = collar.record
+    unconfirmed = _list_unconfirmed(collar)
     passed = [each.fence for each in reversed(unconfirmed) if each.version < active_version]
     inactive = {each.fence for each in unconfirmed if each.version > active_version}
     fences = [fence for fence in passed if fence in record.held_fences]

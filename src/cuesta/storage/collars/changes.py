@@ -99,7 +99,8 @@ async def load_ranch(
         while len(rows := pages[-1].rows) == _PAGE_SIZE:
             pages.append(await _fetch_page(connection, ranch_id, since_revision, rows[-1]["dev_eui"]))
 
-    collars, removed = [], set(ranch["departed"])
+    collars = []
+    removed = set(ranch["departed"])
     while pages:
         rows, selected, assignments, superseded = pages.pop(0)
         records = await _build_records(selected, assignments, superseded, fleet_key, ranch["plan_time"])
