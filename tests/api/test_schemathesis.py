@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from urllib.request import urlopen
 
 from tests.support.api import ADMIN_TOKEN, HERD_ID
 
@@ -22,6 +23,8 @@ async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path)
     parameters |= {"herd_id": HERD_ID, "change_id": edit.changes.id}
     lines = [f'"path.{name}" = "{value}"' for name, value in parameters.items()]
     (tmp_path / "schemathesis.toml").write_text("\n".join(["[parameters]", *lines]))
+    # The first request builds the document, which on a busy machine exceeds the timeout of Schemathesis.
+    (await asyncio.to_thread(urlopen, f"{server.url}/openapi.json")).close()
     command = [
         Path(sys.executable).with_name("schemathesis"),
         "run",

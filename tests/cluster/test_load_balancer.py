@@ -25,6 +25,13 @@ async def cluster(create_config):
         yield running_cluster
 
 
+@pytest.fixture
+async def direct_cluster(create_config):
+    """A cluster whose killed nodes refuse connections. The partition proxy would accept them."""
+    async with LocalCluster(create_config()) as running_cluster:
+        yield running_cluster
+
+
 async def find_serving_index(cluster, url):
     headers = {"authorization": f"Bearer {cluster.secrets.webhook_token}"}
     status, _, body = await send_request(url, "POST", UPLINK, headers)
@@ -74,7 +81,8 @@ async def test_edit_without_an_idempotency_key_is_not_repeated(cluster):
     assert await request == owner_index
 
 
-async def test_outage_is_a_problem_response_and_ends_with_the_first_recovered_node(cluster):
+async def test_outage_is_a_problem_response_and_ends_with_the_first_recovered_node(direct_cluster):
+    cluster = direct_cluster
     faults = [await cluster.inject_fault("kill", "backend", index) for index in range(3)]
     status, headers, problem = await send_request(cluster.url + EDITS_PATH, "POST")
     assert (status, problem["status"], headers["retry-after"]) == (503, 503, "1")
