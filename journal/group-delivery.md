@@ -69,7 +69,7 @@ under three hours, so they overstate a day's cost.
   collars got up to 109 groups instead of about 45. Tiny groups seemed to share no gateway, got the same slots, and collided in every cycle: single collars took
   two hours. Steering overlapping bursts away from nearby herds was the wrong guess, and changed nothing. Reach is now inferred from the collar's peers. Over
   eight seeds, the median p99 fell from 17.3 to 14.1, and the slowest collar from 120 to 31.
-- **One forged report could cause a reissue**, through the rule that overtakes a thief's version. That rule now needs five reports in a row.
+- **One forged report could cause a reissue**, through the rule that overtakes a thief's version. That rule now needs four reports in a row, also for a collar without any receipt.
 
 ## Estimates
 

@@ -174,10 +174,10 @@ def test_only_a_collar_that_keeps_reporting_an_unverified_version_counts_as_over
     collar = ranch.add_collar(capabilities=GROUP_CAPABILITIES)
     for payload in build_payloads(Assignment(900, NO_FENCE), dev_eui=collar.dev_eui):
         collar.receive_downlink(payload, ranch.now)
-    for _ in range(5):
-        assert ranch.reconciler.groups.list_overtaken_collars() == []
+    for _ in range(4):
+        assert ranch.reconciler.unverified_versions.list_overtaken_collars() == []
         ranch.handle_event(ranch.build_uplink(collar))
-    assert ranch.reconciler.groups.list_overtaken_collars() == [collar.dev_eui]
+    assert ranch.reconciler.unverified_versions.list_overtaken_collars() == [collar.dev_eui]
 
 
 def test_silent_collar_with_a_pending_fence_does_not_block_the_setups():

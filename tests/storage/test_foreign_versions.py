@@ -16,7 +16,9 @@ from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from tests.support.storage import COW_1, COW_2, FENCE_A, FENCE_B, FLEET_KEY, HOUR, START, build_contact
 
 
-async def report_version(ranch, version, uplink_count=2, dev_eui=COW_1, overtaken=(), **contact_fields):
+async def report_version(
+    ranch, version, uplink_count=2, dev_eui=COW_1, overtaken=(COW_1, COW_2), **contact_fields
+):
     claim = ReceiptClaim(dev_eui, ReceiptKind.CONFIRMED, version, b"tag!", START, ())
     await record_refused_receipts(ranch.database, [claim])
     contact = build_contact(

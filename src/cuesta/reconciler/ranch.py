@@ -27,6 +27,7 @@ from cuesta.reconciler.collars.observing import (
 )
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
 from cuesta.reconciler.collars.storage_loss import detect_storage_loss
+from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
 from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES
@@ -69,6 +70,7 @@ class RanchReconciler:
             gateways = RanchGateways(GatewayTable(settings))
         self._collars: dict[str, CollarState] = {}
         self.link_survey = LinkSurvey()
+        self.unverified_versions = UnverifiedVersions()
         self._uplink_log = UplinkLog()
         self.downlinks = DownlinkTracker(settings)
         self.group_frames = GroupFrames(settings, gateways, self.downlinks)
@@ -121,6 +123,7 @@ class RanchReconciler:
         self._contacted.pop(dev_eui, None)
         self.link_survey.remove_collar(dev_eui)
         self.groups.remove_collar(dev_eui)
+        self.unverified_versions.remove_collar(dev_eui)
         self._dispatcher.end_delivery(dev_eui)
 
     def handle_event(self, event: NetworkEvent, now: float, is_overloaded: bool = False) -> Commands | None:
@@ -259,6 +262,7 @@ class RanchReconciler:
         self._contacted[collar.record.dev_eui] = collar
         if report is None:
             return
+        self.unverified_versions.record_report(collar, report)
         has_groups = collar.capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)

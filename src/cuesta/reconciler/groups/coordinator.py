@@ -4,7 +4,7 @@ The caller provides the time and the I/O. At `wakeup_at` it calls `fill_windows`
 maintenance pass saves the result of `plan_regrouping`, and creates and deletes multicast sessions.
 """
 
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Mapping
 from math import inf
 from random import Random
@@ -35,7 +35,6 @@ from cuesta.reconciler.transfers.delivery import Delivery
 _FORMATION_DELAY_S = 2.1 * CYCLE_S
 _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
-_OVERTAKEN_REPORT_COUNT = 5  # Fewer in a row can be corrupt or forged reports.
 _MAX_REFUSED_FRAME_COUNT = 3  # After this many in a row, the network is assumed to accept none.
 
 
@@ -59,7 +58,6 @@ class GroupCoordinator:
         self._trials = Trials()
         self._senders: dict[GroupState, GroupSender] = {}
         self._submitted_frames: deque[tuple[GroupState, Downlink]] = deque()
-        self._unverified_report_counts: Counter[str] = Counter()
         self._changed_dev_euis: set[str] = set()
         self._maintenance_at = inf
         self._formation_at = inf
@@ -82,22 +80,12 @@ class GroupCoordinator:
 
     def remove_collar(self, dev_eui: str) -> None:
         self._enrollment.remove_collar(dev_eui)
-        del self._unverified_report_counts[dev_eui]
-
-    def list_overtaken_collars(self) -> list[str]:
-        """List the collars that keep reporting a version without a valid receipt, as after a forged frame."""
-        counts = self._unverified_report_counts
-        return [dev_eui for dev_eui, count in counts.items() if count >= _OVERTAKEN_REPORT_COUNT]
 
     def apply_report(self, collar: CollarState, queue_address: str, now: float) -> bytes | None:
         """Process a new report of a collar with the capability. Return the set-up that it needs, if any."""
         self._formation.queue_address = queue_address
         if now >= self._formation_at and self._maintenance_at == inf:
             self._request_maintenance(now)
-        if collar.newest_version > max(collar.record.confirmed_version, collar.record.stored_version):
-            self._unverified_report_counts[collar.record.dev_eui] += 1
-        elif self._unverified_report_counts:
-            del self._unverified_report_counts[collar.record.dev_eui]
         collar.max_fragment_bytes = MAX_DOWNLINK_BYTES
         if member := self.roster.find_joined_member(collar):
             self._trials.apply_report(member, collar, now)

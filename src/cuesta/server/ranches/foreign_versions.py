@@ -12,7 +12,11 @@ FOREIGN_VERSION_INTERVAL_S = 2.0
 async def check_foreign_versions(database: Database, ranches: Ranches, clock: Clock) -> None:
     owned = ranches.list_owned()
     owned_ids = [ranch.ranch_id for ranch in owned]
-    dev_euis = [dev_eui for ranch in owned for dev_eui in ranch.reconciler.groups.list_overtaken_collars()]
+    dev_euis = [
+        dev_eui
+        for ranch in owned
+        for dev_eui in ranch.reconciler.unverified_versions.list_overtaken_collars()
+    ]
     for ranch_id in await list_overtaken_ranches(database, owned_ids, dev_euis):
         await skip_foreign_versions(database, ranch_id, clock.get_time(ranch_id), dev_euis)
         logger.warning("foreign_versions_skipped", ranch_id=ranch_id)

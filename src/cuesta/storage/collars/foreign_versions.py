@@ -1,12 +1,11 @@
 """Continues a ranch's versions above those that its collars received from another database or a thief.
 
 A collar ignores any version at or below its own. Its report of a foreign version cannot be verified, so it
-counts only if the collar has no receipt here since the latest restore, or if it keeps reporting a version
-that a stolen group key can have authorized. The owner lists those collars as `overtaken_dev_euis`.
+counts only if the collar has no receipt here since the latest restore, or if a stolen group key can have
+authorized the version. Some installation must also be able to have issued it.
 
-Some installation must also be able to have issued it. A fence is reissued only if a
-farmer has chosen it since that restore, and after a later uplink has repeated the report
-(journal/versions-after-restore.md).
+A fence is reissued only if a farmer has chosen it since that restore, and if the collar keeps reporting the
+version. The owner lists those collars as `overtaken_dev_euis` (journal/versions-after-restore.md).
 """
 
 from collections.abc import Sequence
@@ -39,11 +38,10 @@ _LIST_OVERTAKEN_COLLARS = f"""
         least(greatest(reported_version, reported_stored_version, 0), refused_version) AS version,
         (SELECT version_floor, {VERSION_CEILING} AS version_ceiling FROM installation) AS bounds
     WHERE c.ranch_id = ANY ($1) AND {_MAY_BE_FOREIGN} AND version > version_floor
-        AND (NOT {_HAS_OWN_RECEIPT} OR c.dev_eui = ANY ($2))
         AND version <= greatest(version_ceiling, version_floor + {VERSION_BURST})
         AND CASE
             WHEN desired_version <= version_floor THEN version > last_version
-            ELSE seen_at > received_at
+            ELSE seen_at > received_at AND c.dev_eui = ANY ($2)
                 AND version >= (SELECT min(own) FROM unnest(versions) AS own WHERE own > version_floor)
         END
 """
