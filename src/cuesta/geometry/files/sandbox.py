@@ -1,5 +1,6 @@
 """Runs a parser in a subprocess with resource limits and none of the node's secrets."""
 
+import math
 import os
 import resource
 import subprocess
@@ -28,7 +29,6 @@ INHERITED_VARIABLES = ("PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "LD_LIBRARY
 LOGGED_STDERR_BYTES = 2_000
 RESOURCE_LIMITS = {
     resource.RLIMIT_DATA: WORKER_MEMORY_BYTES,
-    resource.RLIMIT_CPU: WORKER_TIMEOUT_S + 1,  # Ends the worker even if its parent was killed.
     resource.RLIMIT_FSIZE: MAX_EXPANDED_BYTES,
     resource.RLIMIT_CORE: 0,
 }
@@ -42,7 +42,8 @@ def call_worker(
     """Return the result of the parser that `module` passes to serve_request, or raise its InputError."""
     check_upload_size(content)
     try:
-        output = run_python(["-m", module], msgspec.msgpack.encode((content, options)), variables)
+        request = msgspec.msgpack.encode((content, options))
+        output = run_python(["-m", module, str(WORKER_TIMEOUT_S)], request, variables)
     except subprocess.TimeoutExpired:
         raise InputTooLargeError(f"reading the file took over {WORKER_TIMEOUT_S} s; divide it") from None
     except subprocess.CalledProcessError as error:
@@ -58,8 +59,9 @@ def call_worker(
 
 
 def serve_request(parse_file: Callable[[bytes, OptionsT], object], options_type: type[OptionsT]) -> None:
-    """Answer call_worker in the subprocess."""
-    for limit_id, limit in RESOURCE_LIMITS.items():
+    """Answer call_worker in the subprocess, whose one argument is its timeout in seconds."""
+    cpu_limit_s = math.ceil(float(sys.argv[1])) + 1  # Ends the worker even if its parent was killed.
+    for limit_id, limit in (RESOURCE_LIMITS | {resource.RLIMIT_CPU: cpu_limit_s}).items():
         resource.setrlimit(limit_id, (limit, limit))
     content, options = msgspec.msgpack.decode(sys.stdin.buffer.read())
     refusal, result = None, None
