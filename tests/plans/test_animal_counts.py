@@ -101,3 +101,14 @@ async def test_new_collar_is_unfenced_until_it_has_its_fence(herd):
         "/collars", {"collars": [{"dev_eui": allocate_dev_euis(1)[0], "herd_id": HERD_ID}]}
     )
     assert await get_counts(herd) == {"inside": 3, "unfenced": 1}
+
+
+async def test_collars_may_still_switch_to_the_cancelled_first_of_two_stored_moves(herd):
+    first_move = await herd.farmer.move("B", day=1)
+    await herd.farmer.move("C", day=2)
+    await herd.deliver()
+    assert [len(collar.flash.stored_moves) for collar in herd.collars] == [2] * 3
+    await herd.farmer.cancel(first_move)
+    assert (await herd.farmer.get_herd())["may_still_switch_count"] == 3
+    await herd.deliver()
+    assert (await herd.farmer.get_herd())["may_still_switch_count"] == 0

@@ -338,3 +338,24 @@ async def test_animal_that_can_still_return_to_its_fence_is_warned_of_the_road_b
     await save_road(farmer, (450, -100), (450, 300))
     await deliver_plan(farmer, (700, 100), containment=Containment.ESCAPED)
     assert list_codes(await farmer.move("C")) == ["hazard_on_route", "unfenced_walk"]
+
+
+async def test_each_read_has_the_marks_of_the_present_map_and_positions(farmer, collars):
+    await farmer.move("AB", day=1)
+    for east_m in (250, 260):
+        await save_road(farmer, (east_m, 50), (east_m, 150))
+        [move] = (await farmer.get_herd())["scheduled_edits"]
+        [(longitude, _)] = move["warnings"][0]["locations"]
+        assert longitude == pytest.approx(convert_offset(east_m, 100)[0], abs=1e-5)
+    await farmer.move("B", scheduled_moves="cancel")
+    for index, dev_eui in enumerate(collars):
+        warnings = {each["code"]: each for each in (await farmer.get_herd())["warnings"]}
+        assert warnings["animals_outside"]["dev_euis"] == collars[index:]
+        await farmer.ranch.report_contact(dev_eui, (400, 100))
+
+
+async def test_release_removes_the_fence_of_a_retired_collar_that_reports(farmer, collars):
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    await farmer.post("/release")
+    await farmer.deliver()
+    assert not farmer.devices[collars[0]].active.fence.rings
