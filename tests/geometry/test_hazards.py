@@ -4,7 +4,7 @@ import pytest
 
 from cuesta.geometry.hazards import HazardIndex
 from cuesta.geometry.landmarks import parse_landmark_geometry
-from cuesta.geometry.polygons import list_containments
+from cuesta.geometry.polygons import group_by_containment
 from cuesta.protocol.fence import snap_point
 from tests.support.shapes import ORIGIN, convert_offset, make_fence, make_polygon, make_rectangle
 
@@ -46,7 +46,7 @@ def test_hazard_area_overlaps_a_fence(origin):
 
 def test_hazard_in_an_exclusion_zone_is_out_of_reach():
     index = build_index(Bog=make_polygon(make_rectangle(170, 120, 230, 180)))
-    assert index.find_near_fence(make_fence(PADDOCK, POND)) == ([], [])
+    assert index.find_near_fence(make_fence(PADDOCK, POND)) == ((), ())
 
 
 @pytest.mark.parametrize("origin", ORIGINS)
@@ -63,8 +63,13 @@ def test_only_hazards_between_start_and_destination_are_on_the_route(origin):
 
 
 @pytest.mark.parametrize("origin", ORIGINS)
-def test_animals_in_an_exclusion_zone_are_outside_the_fence(origin):
-    points = [
-        snap_point(*convert_offset(*offset_m, origin)) for offset_m in [(350, 50), (200, 150), (450, 50)]
-    ]
-    assert list_containments(make_fence(PADDOCK, POND, origin=origin), points) == [True, False, False]
+def test_a_herd_is_grouped_by_the_rule_of_its_collars_even_on_a_boundary(origin):
+    fence = make_fence(PADDOCK, POND, origin=origin)
+    offsets_m = [(east, north) for east in range(-50, 500, 50) for north in range(-50, 400, 50)]
+    positions = {offset_m: snap_point(*convert_offset(*offset_m, origin)) for offset_m in offsets_m}
+    groups = group_by_containment([fence], positions, [*positions, "unlocated"])
+    assert groups == {
+        (is_inside,): [key for key, position in positions.items() if fence.contains(position) == is_inside]
+        for is_inside in (True, False)
+    }
+    assert [key in groups[True,] for key in [(350, 50), (200, 150), (450, 50)]] == [True, False, False]

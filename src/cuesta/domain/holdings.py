@@ -1,5 +1,6 @@
 """What a collar holds, and whether it gets a handover into another fence."""
 
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from cuesta.domain.openings import has_walkable_opening, is_redrawing
@@ -25,10 +26,6 @@ class Holding(NamedTuple):
     capabilities: Capabilities | None = None  # NO_CAPABILITIES for protocol 1; None if it was never heard.
     has_entered: bool = True  # False if `active` is not entered, lost, or replaced by an unknown version.
 
-    def __hash__(self) -> int:
-        """Holdings are grouped collar by collar, and hashing 32 scheduled fences would dominate that."""
-        return hash((self.active, self.open_fences, self.scheduled[:1]))
-
     @property
     def enforced(self) -> tuple[Fence, ...]:
         """The fences that hold the animal."""
@@ -42,6 +39,14 @@ class Holding(NamedTuple):
         """Return each fence that the collar can have active or open at some time before `until`."""
         scheduled = (fence for activate_at, fence in self.scheduled if activate_at < until)
         return [self.active, *self.open_fences, *self.unconfirmed, *scheduled]
+
+
+@dataclass(frozen=True, eq=False)
+class HoldingGroup:
+    """Collars with equal holdings. It is hashed by identity, which is far cheaper than hashing its fences."""
+
+    holding: Holding
+    dev_euis: frozenset[str]
 
 
 def is_handover_requested(handover: bool | None, urgent: bool) -> bool:

@@ -15,6 +15,7 @@ _METRES_PER_UNIT = 1.112
 _MAX_GAP_UNITS = 20  # At least MAX_GAP_M, up to 84 degrees of latitude.
 
 
+@lru_cache(4096)
 def has_walkable_opening(previous: Fence, following: Fence) -> bool:
     """Return whether a wide passage leads from `previous` far enough into `following` for it to close."""
     if not _are_bounds_near(previous, following) or previous == following:
@@ -66,7 +67,6 @@ def _find_deep_center(fence: Fence) -> Point | None:
     return add_points(origin, (round(center.x / _get_east_scale(origin)), round(center.y / _METRES_PER_UNIT)))
 
 
-@lru_cache(4096)
 def _has_passage(previous: Fence, following: Fence) -> bool:
     first, second = (_project_fence(fence, previous.rings[0][0]) for fence in (previous, following))
     if not first.dwithin(second, MAX_GAP_M):

@@ -69,7 +69,7 @@ class HazardIndex:
         overlapping = _locate_hazards(polygon.buffer(HAZARD_MARGIN_M), candidates, projection)
         shell = Polygon(polygon.exterior).buffer(0)
         nearby = _locate_hazards(shell.buffer(HANDOVER_HAZARD_MARGIN_M) - shell, candidates, projection)
-        return FenceHazards(overlapping, exclude_hazards(nearby, overlapping))
+        return FenceHazards(tuple(overlapping), tuple(exclude_hazards(nearby, overlapping)))
 
     def _find_between_fences(self, origin: Fence, destination: Fence) -> list[HazardHit]:
         """Return the hazards that a straight walk from `origin` into `destination` can meet outside both."""

@@ -5,11 +5,14 @@ coordinate by at most half a grid unit.
 """
 
 import re
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
+from itertools import chain
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 from shapely import LineString, Polygon
 from shapely.geometry.base import BaseGeometry
 
@@ -42,6 +45,7 @@ MIN_RING_THICKNESS = 0.125
 # An overlap or gap below this area is floating-point error along a shared edge.
 ROUNDING_AREA_M2 = 1e-3
 
+_MIN_ARRAY_POINT_COUNT = 16  # Fewer points are tested faster than a polygon is built.
 _GEOS_REASON = re.compile(r"(?P<reason>.+)\[(?P<x>\S+) (?P<y>\S+)\]")
 _SELF_INTERSECTION = ("self_intersection", "the boundary has a self-intersection")
 _CAUSES_BY_GEOS_REASON = {
@@ -141,14 +145,31 @@ def build_fence_polygon(fence: Fence) -> Polygon:
     return Polygon(shell, holes)
 
 
-def list_containments(fence: Fence, points: Sequence[Point]) -> list[bool]:
-    """Return whether each of `points` is in `fence`. For a herd, this is faster than `Fence.contains`."""
-    if not (fence.rings and points):
-        return [False] * len(points)
+def group_by_containment(
+    fences: Sequence[Fence], positions: Mapping[str, Point], keys: Iterable[str]
+) -> dict[tuple[bool, ...], list[str]]:
+    """Group those of `keys` that have a position by the result of `Fence.contains` for each of `fences`."""
+    located = list(filter(positions.__contains__, keys))
+    points = np.fromiter(chain.from_iterable(map(positions.__getitem__, located)), np.int64).reshape(-1, 2)
+    columns = [_list_containments(fence, points) for fence in fences]
+    groups: defaultdict[tuple[bool, ...], list[str]] = defaultdict(list)
+    for key, containments in zip(located, zip(*columns, strict=True), strict=True):
+        groups[containments].append(key)
+    return groups
+
+
+def _list_containments(fence: Fence, points: NDArray[np.int64]) -> list[bool]:
+    if not fence.rings or len(points) < _MIN_ARRAY_POINT_COUNT:
+        return [fence.contains((longitude, latitude)) for longitude, latitude in points.tolist()]
     shell, *holes = _unwrap_rings(fence.rings)
-    longitudes, latitudes = np.array(points).T
-    longitudes = (longitudes - shell[0, 0] + HALF_TURN) % (2 * HALF_TURN) - HALF_TURN + shell[0, 0]
-    return list(map(bool, np.ravel(shapely.intersects_xy(Polygon(shell, holes), longitudes, latitudes))))
+    polygon = Polygon(shell, holes)
+    longitudes = (points[:, 0] - shell[0, 0] + HALF_TURN) % (2 * HALF_TURN) - HALF_TURN + shell[0, 0]
+    is_inside = np.ravel(shapely.contains_xy(polygon, longitudes, points[:, 1]))
+    # A collar assigns each point of the boundary to one side.
+    for index in np.flatnonzero(shapely.intersects_xy(polygon, longitudes, points[:, 1]) != is_inside):
+        is_inside[index] = fence.contains(tuple(points[index].tolist()))
+    containments: list[bool] = is_inside.tolist()
+    return containments
 
 
 @lru_cache(4096)

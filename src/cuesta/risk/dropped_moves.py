@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import chain
 
 from cuesta.domain.holdings import Holding, ScheduledFence
 from cuesta.domain.openings import has_walkable_opening
@@ -23,7 +22,6 @@ def find_held_moves(
     plans: PlanState, circumstances: Circumstances, before: PlanState | None = None
 ) -> Iterator[Finding]:
     """Find the moves that collars may hold although `plans` lacks them, if given only those of `before`."""
-    paddock_names = {content.fence: content.paddock_name for content in circumstances.contents.values()}
     for cohort in plans.cohorts:
         if not (cohort.herd_key and (held_moves := _collect_held_moves(cohort, circumstances))):
             continue
@@ -37,8 +35,8 @@ def find_held_moves(
             yield Finding(
                 Risk("may_still_switch", "danger" if is_imminent else "note"),
                 plans.get_herd_of(cohort).herd_id,
-                MoveReference(0, activate_at, paddock_names.get(fence)),
-                frozenset(chain.from_iterable(groups)),
+                MoveReference(0, activate_at, circumstances.paddock_names.get(fence)),
+                frozenset[str]().union(*groups),
             )
 
 
@@ -68,7 +66,7 @@ def find_held_hazards(
                 for move in dropped_moves:
                     route_risks += _find_route_risks(hazards, holding, move)
             for risk in (*find_open_fence_risks(hazards, fences, due_fence), *dict.fromkeys(route_risks)):
-                yield Finding(risk, herd_id, reference, frozenset(dev_euis))
+                yield Finding(risk, herd_id, reference, dev_euis)
 
 
 def _find_route_risks(hazards: HazardIndex, holding: Holding, dropped_move: ScheduledFence) -> Iterator[Risk]:
@@ -87,9 +85,9 @@ def _find_route_risks(hazards: HazardIndex, holding: Holding, dropped_move: Sche
 
 def _collect_held_moves(
     cohort: Cohort, circumstances: Circumstances
-) -> dict[tuple[int | None, Fence], list[list[str]]]:
+) -> dict[tuple[int | None, Fence], list[frozenset[str]]]:
     """Return the groups of DevEUIs that can activate each time and fence. A time that has come is None."""
-    held_moves: defaultdict[tuple[int | None, Fence], list[list[str]]] = defaultdict(list)
+    held_moves: defaultdict[tuple[int | None, Fence], list[frozenset[str]]] = defaultdict(list)
     for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
         if holding.capabilities is not None:  # A collar receives only after it was heard.
             for move in holding.scheduled:

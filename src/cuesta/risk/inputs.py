@@ -3,11 +3,11 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from cuesta.domain.holdings import Holding
+from cuesta.domain.holdings import Holding, HoldingGroup
 from cuesta.domain.timelines import Move
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.hazards import HazardIndex
@@ -61,19 +61,34 @@ class Circumstances:
     """What is the same before and after an operation."""
 
     contents: Mapping[str, MoveContent]  # By edit id.
-    holdings: Mapping[str, Holding]  # By DevEUI.
+    holding_groups: Sequence[HoldingGroup]
     positions: Mapping[str, Point]  # By DevEUI, for the collars that have reported one.
     suspended_moves: Mapping[str, Sequence[Move]]  # By the key of a released herd.
     uncertain_dev_euis: frozenset[str]  # Never heard, on a ranch where other collars speak protocol 1.
-    # What the collars that the operation transfers hold from their former ranch, by DevEUI.
-    former_holdings: Mapping[str, Holding] = field(default_factory=dict)
+    # What the collars that the operation transfers hold from their former ranch.
+    former_holding_groups: Sequence[HoldingGroup] = ()
 
     def refer_to_move(self, move: Move, now: float) -> MoveReference:
         activate_at = move.starts_at if move.starts_at > now else None
         return MoveReference(move.key, activate_at, self.contents[move.edit_id].paddock_name, move.edit_id)
 
-    def group_by_holding(self, dev_euis: frozenset[str]) -> dict[Holding, list[str]]:
-        groups: defaultdict[Holding, list[str]] = defaultdict(list)
-        for dev_eui in filter(self.holdings.__contains__, dev_euis):
-            groups[self.former_holdings.get(dev_eui) or self.holdings[dev_eui]].append(dev_eui)
+    def group_by_holding(self, dev_euis: frozenset[str]) -> dict[Holding, frozenset[str]]:
+        members: defaultdict[Holding, frozenset[str]] = defaultdict(frozenset)
+        for group in filter(None, dict.fromkeys(map(self._groups_by_dev_eui.get, dev_euis))):
+            members[group.holding] |= group.dev_euis & dev_euis
+        return members
+
+    @cached_property
+    def paddock_names(self) -> dict[Fence, str | None]:
+        """Built on demand, because the first hash of a fence encodes it."""
+        return {content.fence: content.paddock_name for content in self.contents.values()}
+
+    @cached_property
+    def _groups_by_dev_eui(self) -> dict[str, HoldingGroup]:
+        former = {dev_eui: group for group in self.former_holding_groups for dev_eui in group.dev_euis}
+        groups: dict[str, HoldingGroup] = {}
+        for group in self.holding_groups:
+            remaining = HoldingGroup(group.holding, group.dev_euis.difference(former)) if former else group
+            groups |= dict.fromkeys(remaining.dev_euis, remaining)
+            groups |= {dev_eui: former[dev_eui] for dev_eui in group.dev_euis.intersection(former)}
         return groups

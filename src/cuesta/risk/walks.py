@@ -7,7 +7,7 @@ from functools import cache
 from cuesta.domain.holdings import Holding, list_open_fences_after, may_lose_handover
 from cuesta.domain.openings import has_walkable_opening
 from cuesta.geometry.hazards import HazardHit, HazardIndex, exclude_hazards
-from cuesta.geometry.polygons import is_covered, list_containments
+from cuesta.geometry.polygons import group_by_containment, is_covered
 from cuesta.protocol.fence import Fence, convert_to_degrees
 from cuesta.risk.inputs import Circumstances, MoveContent
 from cuesta.risk.warnings import Risk, Severity
@@ -44,8 +44,8 @@ class WalkAssessor:
         self._hazards = hazards
         self._circumstances = circumstances
         self._positions = circumstances.positions
-        incapable = frozenset(
-            key for key, holding in circumstances.holdings.items() if not holding.supports_handover
+        incapable = frozenset[str]().union(
+            *(group.dev_euis for group in circumstances.holding_groups if not group.holding.supports_handover)
         )
         self._select_incapable = cache((incapable | circumstances.uncertain_dev_euis).intersection)
 
@@ -110,14 +110,9 @@ class WalkAssessor:
         for holding, members in self._circumstances.group_by_holding(dev_euis).items():
             if holding.enforced == (fence,) and not holding.unconfirmed:
                 continue  # The move is complete.
-            if unlocated := [dev_eui for dev_eui in members if dev_eui not in self._positions]:
-                yield holding, False, unlocated
-            located = [dev_eui for dev_eui in members if dev_eui in self._positions]
-            points = [self._positions[dev_eui] for dev_eui in located]
-            columns = [list_containments(each, points) for each in (fence, *holding.enforced)]
-            groups: defaultdict[tuple[bool, ...], list[str]] = defaultdict(list)
-            for dev_eui, containments in zip(located, zip(*columns, strict=True), strict=True):
-                groups[containments].append(dev_eui)
+            if unlocated := members.difference(self._positions):
+                yield holding, False, list(unlocated)
+            groups = group_by_containment((fence, *holding.enforced), self._positions, members)
             yield from ((holding, containments[0], group) for containments, group in groups.items())
 
     def _find_holding_risks(

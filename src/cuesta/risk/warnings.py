@@ -5,6 +5,7 @@ docs/reference/warnings.md lists the codes.
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from itertools import chain
 from typing import Any, Literal, NamedTuple, get_args
 
@@ -94,6 +95,10 @@ class Risk(NamedTuple):
     hazards: tuple[HazardHit, ...] = ()
     locations: tuple[Position, ...] = ()
 
+    def __hash__(self) -> int:
+        """Risks are cache keys, and hashing all their hazards would cost as much as a cache saves."""
+        return hash((self.code, self.details, self.hazards[:1]))
+
 
 class MoveReference(Struct, frozen=True, gc=False):
     key: int  # 0 if it is not needed.
@@ -167,9 +172,7 @@ def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
         {each.move for each in findings if each.move}, key=lambda move: (_get_time(move), move.key)
     )
     dev_euis = sorted(frozenset().union(*{each.dev_euis for each in findings if not each.is_whole_herd}))
-    hazard_locations = dict(chain.from_iterable(each.risk.hazards for each in findings))
-    names = list(hazard_locations)
-    locations = dict.fromkeys(chain(hazard_locations.values(), *(each.risk.locations for each in findings)))
+    names, locations = _merge_locations(tuple(each.risk for each in findings))
     parameters = dict(risk.details)
     if count := len(moves if risk.code in _MOVE_COUNT_CODES else dev_euis):
         parameters["count"] = count
@@ -177,7 +180,7 @@ def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
     texts = {"names": join_items(names), **_REASON_TEXTS.get(parameters.get("reason", ""), {})}
     message = template.format(**parameters, **texts) if template else parameters.pop("message")
     if names:
-        parameters["names"] = names
+        parameters["names"] = list(names)
     return RiskWarning(
         code=risk.code,
         severity=risk.severity,
@@ -185,9 +188,17 @@ def _merge_findings(findings: Sequence[Finding]) -> RiskWarning:
         herd_id=findings[0].herd_id,
         moves=moves,
         dev_euis=dev_euis,
-        locations=list(locations)[:_MAX_LOCATION_COUNT],
+        locations=list(locations),
         parameters=parameters,
     )
+
+
+@lru_cache(1024)
+def _merge_locations(risks: tuple[Risk, ...]) -> tuple[Sequence[str], Sequence[Position]]:
+    """Return the names of the hazards of `risks`, and the locations to mark."""
+    hazard_locations = dict(chain.from_iterable(risk.hazards for risk in risks))
+    locations = dict.fromkeys(chain(hazard_locations.values(), *(risk.locations for risk in risks)))
+    return tuple(hazard_locations), tuple(locations)[:_MAX_LOCATION_COUNT]
 
 
 def _get_time(move: MoveReference) -> float:

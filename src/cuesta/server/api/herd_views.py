@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import lru_cache
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -11,13 +12,13 @@ import msgspec
 from msgspec import Raw
 
 from cuesta.domain.state import HerdNotFoundError
-from cuesta.risk.warnings import Finding, build_marks, build_warnings
+from cuesta.risk.warnings import Finding, MoveReference, Risk, build_marks, build_warnings
 from cuesta.schema.herds import Herd, Plan
 from cuesta.server.api.context import ApiContext
 from cuesta.server.api.drafts import LASTING_DRAFT_CODES
 from cuesta.server.api.edit_views import convert_edit, encode_edit, fetch_estimates
 from cuesta.server.ranches.live_view import RanchView
-from cuesta.storage.edits.edit_records import fetch_edits
+from cuesta.storage.edits.edit_records import Edit, fetch_edits
 from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
 from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
@@ -44,7 +45,7 @@ async def read_herds(
     limit: int = 1,
 ) -> list[HerdRecord]:
     """Return the herd `herd_id`, or a page of herds."""
-    async with context.read_ranch(ranch_id) as ranch:
+    async with context.read_ranch(ranch_id, reuses_plans=True) as ranch:
         statuses = await (
             fetch_herds(ranch, [herd_id]) if herd_id else list_herds(ranch, after=after, limit=limit)
         )
@@ -57,6 +58,9 @@ async def read_herds(
 async def fetch_herd_records(
     ranch: RanchSnapshot, statuses: Sequence[HerdStatus], move_limit: int | None = None
 ) -> list[HerdRecord]:
+    """`statuses` must be the result of one call of `fetch_herds` or `list_herds`."""
+    if not statuses:
+        return []
     move_lists = [
         [
             (move, status.count_progress(move))
@@ -66,7 +70,7 @@ async def fetch_herd_records(
     ]
     edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
     changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
-    risks = await assess_herds(ranch, [status.herd.herd_id for status in statuses])
+    risks = await assess_herds(ranch, statuses[0].plans)
     edit_statuses = await update_previous_fences(
         ranch,
         [
@@ -98,13 +102,29 @@ def _mark_edits(statuses: Sequence[EditStatus | None], risks: StandingRisks) -> 
             findings[finding.move.edit_id].append(finding)
 
     def mark_edit(status: EditStatus) -> EditStatus:
-        warnings = msgspec.to_builtins(build_marks(findings.get(status.edit.edit_id, ())))
-        warnings += [each for each in status.edit.warnings if each["code"] in LASTING_DRAFT_CODES]
-        if warnings == status.edit.warnings:
-            return status
-        return status._replace(edit=replace(status.edit, warnings=warnings))
+        return EditStatus(_mark_edit(status.edit, findings[status.edit.edit_id]), status.progress)
 
     return [status and mark_edit(status) for status in statuses]
+
+
+def _mark_edit(edit: Edit, findings: Sequence[Finding]) -> Edit:
+    """Findings that name collars are not cached, because they change with each report."""
+    if all(each.is_whole_herd for each in findings):
+        return _mark_herd_edit(edit, tuple((each.risk, each.herd_id, each.move) for each in findings))
+    return _replace_warnings(edit, findings)
+
+
+@lru_cache(maxsize=2048)
+def _mark_herd_edit(edit: Edit, risks: tuple[tuple[Risk, str | None, MoveReference | None], ...]) -> Edit:
+    """The key is the whole input, so no entry can be stale."""
+    findings = [Finding(risk, herd_id, move, is_whole_herd=True) for risk, herd_id, move in risks]
+    return _replace_warnings(edit, findings)
+
+
+def _replace_warnings(edit: Edit, findings: Sequence[Finding]) -> Edit:
+    warnings = msgspec.to_builtins(build_marks(findings))
+    warnings += [each for each in edit.warnings if each["code"] in LASTING_DRAFT_CODES]
+    return edit if warnings == edit.warnings else replace(edit, warnings=warnings)
 
 
 async def fetch_herd_estimates(

@@ -1,21 +1,21 @@
 """Counts animals by what holds them, and finds those that are unfenced without a warning."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from asyncpg import Record
 
 from cuesta.domain.state import PlanState
-from cuesta.domain.status import AnimalFacts, AnimalState, get_animal_state
+from cuesta.domain.status import AnimalState, get_animal_state
 from cuesta.domain.timelines import digest_fence
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
-    ANIMAL_FACTS,
     HAS_FIX_WHILE_UNFENCED,
     IS_UNENFORCED,
     fetch_collar_plans,
 )
+from cuesta.storage.collars.groups import AnimalGroup
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.announcements import list_announced_collars
 from cuesta.storage.plans.versions import fetch_version_fences
@@ -25,11 +25,6 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 _IS_UNCHECKED = "unfenced_since > coalesce(checked_unfenced_since, 0)"
 # True for a row of `contacts` that `find_unfenced_events` must see again, because its fix was invalid.
 AWAITS_UNFENCED_CHECK = f"(containment = {Containment.NOT_ENTERED} AND {_IS_UNCHECKED})"
-
-_COUNT_ANIMALS = f"""
-    SELECT cohort_id, {ANIMAL_FACTS}, count(*) FROM collars c LEFT JOIN contacts USING (dev_eui)
-    WHERE c.ranch_id = $1 AND herd_id = ANY ($2) AND retired_at IS NULL GROUP BY 1, 2
-"""
 
 # A collar without a fence counts only if it has lost one: a farmer knows of a removal, and of a new collar.
 # The move of a version that has been superseded is the one that preceded its successor.
@@ -57,11 +52,12 @@ _CLAIM_UNFENCED_PERIODS = f"""
 """
 
 
-async def count_animals(ranch: RanchSnapshot, state: PlanState) -> dict[str, Counter[AnimalState | None]]:
+async def count_animals(
+    ranch: RanchSnapshot, state: PlanState, animal_groups: Iterable[AnimalGroup]
+) -> dict[str, Counter[AnimalState | None]]:
     """Return the number of animals in each state, by the key of each herd of `state`."""
-    rows = await ranch.connection.fetch(_COUNT_ANIMALS, ranch.ranch_id, list(state.herds_by_id))
     cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
-    groups = [(cohorts[cohort_id], AnimalFacts._make(facts), count) for cohort_id, facts, count in rows]
+    groups = [(cohorts[each.cohort_id], each.animal_facts, each.collar_count) for each in animal_groups]
     # An earlier version has the due fence too if that fence was assigned again.
     other_versions = {
         facts.reported_version

@@ -15,6 +15,11 @@ from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.loading import decode_timeline
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
+# OFFSET 0 keeps each lookup an index scan, even in a plan that was made while the tables were small.
+JOIN_CONTACTS = """
+    LEFT JOIN LATERAL (SELECT * FROM contacts WHERE dev_eui = c.dev_eui OFFSET 0) AS contacts USING (dev_eui)
+"""
+
 # `counter_floor` is the time of the latest restore, in microseconds.
 AWAITS_REPORT = """(
     confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)

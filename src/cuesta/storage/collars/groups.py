@@ -3,18 +3,25 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from cuesta.domain.status import CollarFacts
-from cuesta.storage.collars.collar_states import FACT_COLUMNS, FACT_NAMES
+from cuesta.domain.status import AnimalFacts, CollarFacts
+from cuesta.storage.collars.collar_states import ANIMAL_FACTS, FACT_COLUMNS, FACT_NAMES, JOIN_CONTACTS
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.plans.queue import QUEUE_EXPIRY_S
 
+_FROM_COLLARS = f"FROM collars c {JOIN_CONTACTS} WHERE c.ranch_id = $1 AND retired_at IS NULL"
+
 _COUNT_COLLARS = f"""
     SELECT cohort_id, count(*), count(*) FILTER (WHERE queued_at > $2 - {QUEUE_EXPIRY_S}), {FACT_NAMES}
+    FROM (SELECT cohort_id, queued_at, {FACT_COLUMNS} {_FROM_COLLARS}) AS facts
+    GROUP BY cohort_id, {FACT_NAMES}
+"""
+
+_COUNT_ANIMALS = f"""
+    SELECT cohort_id, count(*), animal_facts, {FACT_NAMES}
     FROM (
-        SELECT cohort_id, queued_at, {FACT_COLUMNS}
-        FROM collars c LEFT JOIN contacts USING (dev_eui)
-        WHERE c.ranch_id = $1 AND (herd_id = ANY ($3) OR $3 IS NULL) AND retired_at IS NULL
-    ) AS facts GROUP BY cohort_id, {FACT_NAMES}
+        SELECT cohort_id, {ANIMAL_FACTS} AS animal_facts, {FACT_COLUMNS}
+        {_FROM_COLLARS} AND herd_id = ANY ($3)
+    ) AS facts GROUP BY cohort_id, animal_facts, {FACT_NAMES}
 """
 
 
@@ -25,11 +32,25 @@ class CollarGroup(NamedTuple):
     facts: CollarFacts
 
 
-async def fetch_collar_groups(
-    connection: Connection, ranch_id: str, now: float, herd_ids: Collection[str] | None = None
-) -> list[CollarGroup]:
-    rows = await connection.fetch(_COUNT_COLLARS, ranch_id, now, herd_ids)
+class AnimalGroup(NamedTuple):
+    cohort_id: str
+    collar_count: int
+    animal_facts: AnimalFacts
+    facts: CollarFacts
+
+
+async def fetch_collar_groups(connection: Connection, ranch_id: str, now: float) -> list[CollarGroup]:
+    rows = await connection.fetch(_COUNT_COLLARS, ranch_id, now)
     return [CollarGroup(row[0], row[1], row[2], CollarFacts(*row[3:])) for row in rows]
+
+
+async def fetch_animal_groups(
+    connection: Connection, ranch_id: str, now: float, herd_ids: Collection[str]
+) -> list[AnimalGroup]:
+    rows = await connection.fetch(_COUNT_ANIMALS, ranch_id, now, herd_ids)
+    return [
+        AnimalGroup(row[0], row[1], AnimalFacts._make(row[2]), CollarFacts._make(row[3:])) for row in rows
+    ]
 
 
 async def sample_herd(database: Database, ranch_id: str, herd_id: str, count: int) -> list[str]:

@@ -29,9 +29,9 @@ async def list_unsettled_herds(database: Database) -> list[UnsettledHerd]:
         async with read_ranch(database, ranch_id, now) as ranch:
             statuses = await fetch_herds(ranch, None)
         for status in statuses:
-            groups = [group for plan in status.cohort_plans for group in plan.groups]
-            ahead_count = sum(group.collar_count for group in groups if group.facts.is_ahead_of_backup)
-            unreported_count = sum(group.collar_count for group in groups if group.facts.awaits_report)
+            groups = [group for plan in status.cohort_plans for group in plan.collar_counts.items()]
+            ahead_count = sum(count for facts, count in groups if facts.is_ahead_of_backup)
+            unreported_count = sum(count for facts, count in groups if facts.awaits_report)
             if ahead_count or unreported_count:
                 herds.append(UnsettledHerd(ranch_id, status.herd.herd_id, ahead_count, unreported_count))
     return herds

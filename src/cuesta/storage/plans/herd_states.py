@@ -10,6 +10,7 @@ from typing import NamedTuple
 from cuesta.domain.state import Cohort, Herd, PlanState
 from cuesta.domain.status import (
     AnimalState,
+    CollarFacts,
     Readiness,
     get_collar_readiness,
     get_delivery_state,
@@ -17,7 +18,7 @@ from cuesta.domain.status import (
 )
 from cuesta.domain.timelines import Move, Timeline, get_due_move, list_pending_moves
 from cuesta.storage.collars.animals import count_animals
-from cuesta.storage.collars.groups import CollarGroup, fetch_collar_groups
+from cuesta.storage.collars.groups import fetch_animal_groups
 from cuesta.storage.edits.progress import Progress
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -26,18 +27,22 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 class _CohortPlan(NamedTuple):
     versions: Mapping[tuple[float, int], int]  # By the start time and the move key of each step.
     horizon_at: float  # The herd's moves after this time apply to the cohort, but have no version yet.
-    groups: Sequence[CollarGroup]
+    collar_counts: Counter[CollarFacts]
 
 
 @dataclass(frozen=True, slots=True)
 class HerdStatus:
     herd: Herd
-    now: float
+    plans: PlanState  # Of all herds that were read together, without their collars.
     cohort_plans: Sequence[_CohortPlan]
     readiness_counts: Counter[Readiness]
     synced_count: int
     penned_count: int
     animal_counts: Counter[AnimalState | None]
+
+    @property
+    def now(self) -> float:
+        return self.plans.now
 
     @property
     def due_move(self) -> Move:
@@ -61,11 +66,11 @@ class HerdStatus:
     def count_progress(self, move: Move) -> Progress:
         """Count the collars to which the herd's due or pending `move` applies."""
         progress, step = Progress(), (max(move.starts_at, self.now), move.key)
-        for versions, horizon_at, groups in self.cohort_plans:
+        for versions, horizon_at, collar_counts in self.cohort_plans:
             if (version := 0 if move.starts_at > horizon_at else versions.get(step)) is not None:
-                for group in groups:
-                    state = get_delivery_state(group.facts, version, move.starts_at <= self.now)
-                    progress.add(state, version, group.collar_count)
+                for facts, count in collar_counts.items():
+                    state = get_delivery_state(facts, version, move.starts_at <= self.now)
+                    progress.add(state, version, count)
         return progress
 
 
@@ -79,16 +84,17 @@ async def fetch_herds(ranch: RanchSnapshot, herd_ids: Collection[str] | None) ->
     """Return the herds of `herd_ids` that exist, or all herds, in the order of their ids."""
     state = await load_plans(ranch, herd_ids, with_collars=False)
     cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
-    members: defaultdict[str, dict[str, list[CollarGroup]]] = defaultdict(dict)
-    for group in await fetch_collar_groups(ranch.connection, ranch.ranch_id, ranch.now, herd_ids):
+    members: defaultdict[str, dict[str, Counter[CollarFacts]]] = defaultdict(dict)
+    groups = await fetch_animal_groups(ranch.connection, ranch.ranch_id, ranch.now, list(state.herds_by_id))
+    for group in groups:
         cohort = cohorts[group.cohort_id]
-        members[cohort.herd_key].setdefault(group.cohort_id, []).append(group)
-    animal_counts = await count_animals(ranch, state)
+        members[cohort.herd_key].setdefault(group.cohort_id, Counter())[group.facts] += group.collar_count
+    animal_counts = await count_animals(ranch, state, groups)
     return [
         _summarize_herd(
             state,
             herd,
-            [(cohorts[key], groups) for key, groups in members[herd.key].items()],
+            [(cohorts[key], counts) for key, counts in members[herd.key].items()],
             animal_counts[herd.key],
         )
         for herd in state.herds.values()
@@ -98,20 +104,19 @@ async def fetch_herds(ranch: RanchSnapshot, herd_ids: Collection[str] | None) ->
 def _summarize_herd(
     state: PlanState,
     herd: Herd,
-    members: Sequence[tuple[Cohort, Sequence[CollarGroup]]],
+    members: Sequence[tuple[Cohort, Counter[CollarFacts]]],
     animal_counts: Counter[AnimalState | None],
 ) -> HerdStatus:
     plans = []
     readiness_counts: Counter[Readiness] = Counter()
     synced_count = penned_count = 0
-    for cohort, groups in members:
+    for cohort, collar_counts in members:
         steps, versions = state.list_steps(cohort), cohort.schedule.versions
         step_keys = ((step.starts_at, step.move.key) for step in steps)
         horizon_at = cohort.schedule.start_times[-1] if len(versions) < len(steps) else inf
-        plans.append(_CohortPlan(dict(zip(step_keys, versions, strict=False)), horizon_at, groups))
-        for group in groups:
-            count, facts = group.collar_count, group.facts
+        plans.append(_CohortPlan(dict(zip(step_keys, versions, strict=False)), horizon_at, collar_counts))
+        for facts, count in collar_counts.items():
             readiness_counts[get_collar_readiness(facts, versions[0])] += count
             synced_count += count * facts.is_synced
             penned_count += count * steps[0].is_individual
-    return HerdStatus(herd, state.now, plans, readiness_counts, synced_count, penned_count, animal_counts)
+    return HerdStatus(herd, state, plans, readiness_counts, synced_count, penned_count, animal_counts)

@@ -1,16 +1,21 @@
 """Reads what collars hold, from their receipts, their latest reports and the versions assigned to them."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cache
+from itertools import chain, compress
 from typing import NamedTuple
 
+from asyncpg import Record
+
 from cuesta.domain.handovers import VersionFence
-from cuesta.domain.holdings import Holding, ScheduledFence
+from cuesta.domain.holdings import Holding, HoldingGroup, ScheduledFence
+from cuesta.geometry.polygons import group_by_containment
 from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import NO_FENCE, Point
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.protocol.report import Containment, HandoverState
+from cuesta.storage.collars.collar_states import JOIN_CONTACTS
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -32,7 +37,7 @@ _SELECT_REPORTS = f"""
             reported_version = active_version AND containment = {Containment.NOT_ENTERED}
                 AND position_at = seen_at
         )) IS NOT TRUE AS has_entered
-    FROM collars c LEFT JOIN contacts USING (dev_eui), LATERAL (
+    FROM collars c {JOIN_CONTACTS}, LATERAL (
         SELECT CASE WHEN coalesce(reported_version, 0) > confirmed_version
             AND EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version))
             THEN reported_version ELSE confirmed_version END AS active_version OFFSET 0
@@ -41,19 +46,26 @@ _SELECT_REPORTS = f"""
         SELECT CASE WHEN reported_version < active_version AND capabilities IS NOT NULL THEN NULL
             ELSE coalesce(handover, 0) END AS open_count
     ) AS open
-    WHERE c.ranch_id = $1 AND dev_eui = ANY (string_to_array($2, ','))
+    WHERE c.ranch_id = $1 AND {{condition}}
 """
 
 # Collars with equal reports, receipts and periods hold the same, so one of them stands for its group.
 _SELECT_GROUPS = f"""
-    SELECT string_agg(dev_eui, ','), array_agg(longitude), array_agg(latitude),
-        active_version, oldest_version, open_count, capabilities, has_entered
+    SELECT min(dev_eui) AS first_dev_eui, cohort_id,
+        string_agg(dev_eui, ' ') FILTER (WHERE longitude IS NULL) AS unlocated,
+        string_agg(dev_eui, ' ') FILTER (WHERE longitude IS NOT NULL) AS located,
+        array_agg(longitude) FILTER (WHERE longitude IS NOT NULL) AS longitudes,
+        array_agg(latitude) FILTER (WHERE longitude IS NOT NULL) AS latitudes,
+        (active_version, oldest_version, open_count, capabilities, has_entered) AS report
     FROM ({_SELECT_REPORTS}) AS reports
-    GROUP BY 4, 5, 6, 7, 8, cohort_id, stored_version, CASE WHEN desired_version > oldest_version THEN (
-        SELECT array_agg(concat_ws(' ', cohort_id, greatest(first_version, oldest_version), last_version))
-        FROM periods WHERE dev_eui = reports.dev_eui AND last_version >= oldest_version
-    ) END
+    GROUP BY active_version, oldest_version, open_count, capabilities, has_entered, cohort_id, stored_version,
+        CASE WHEN desired_version > oldest_version THEN array_to_string(ARRAY(
+            SELECT concat_ws(' ', cohort_id, greatest(first_version, oldest_version), last_version)
+            FROM periods WHERE dev_eui = reports.dev_eui AND last_version >= oldest_version
+        ), ' ') END
 """
+_SELECT_GROUPS_OF_COLLARS = _SELECT_GROUPS.format(condition="dev_eui = ANY (string_to_array($2, ','))")
+_SELECT_GROUPS_OF_HERDS = _SELECT_GROUPS.format(condition="herd_id = ANY ($2) AND retired_at IS NULL")
 
 # A collar that has acknowledged a stored version holds nothing that had been withdrawn by then. Collars with
 # equal bounds share one lookup of their versions.
@@ -94,6 +106,11 @@ class CollarHolding(NamedTuple):
     position: Point | None
 
 
+class GroupedHoldings(NamedTuple):
+    groups: dict[str | None, list[HoldingGroup]]  # By cohort id.
+    positions: dict[str, Point]  # By DevEUI, for the collars that have reported one.
+
+
 class PossibleVersion(NamedTuple):
     version: int
     activate_at: int  # 0 unless it is in the future.
@@ -107,18 +124,33 @@ class _Report(NamedTuple):
     has_entered: bool
 
 
-async def fetch_holdings(
-    ranch: RanchSnapshot, dev_euis: Collection[str], *, with_plan: bool = True
-) -> dict[str, CollarHolding]:
+async def fetch_holdings(ranch: RanchSnapshot, dev_euis: Collection[str]) -> dict[str, CollarHolding]:
     """Return, by DevEUI, what those of `dev_euis` that belong to the ranch hold, and where they last were.
 
     Call this before writing an operation's versions, which would otherwise count as unconfirmed.
-    Unless `with_plan`, the scheduled fences omit the versions that are still in a collar's schedule.
     """
-    rows = (
-        await ranch.connection.fetch(_SELECT_GROUPS, ranch.ranch_id, ",".join(dev_euis)) if dev_euis else []
-    )
-    reports = {row[0].partition(",")[0]: _Report._make(row[3:]) for row in rows}
+    if not dev_euis:
+        return {}
+    rows = await ranch.connection.fetch(_SELECT_GROUPS_OF_COLLARS, ranch.ranch_id, ",".join(dev_euis))
+    groups, positions = await _resolve_groups(ranch, rows, with_plan=True)
+    return {
+        dev_eui: CollarHolding(group.holding, positions.get(dev_eui))
+        for group in chain.from_iterable(groups.values())
+        for dev_eui in sorted(group.dev_euis)
+    }
+
+
+async def fetch_herd_holdings(ranch: RanchSnapshot, herd_ids: Collection[str]) -> GroupedHoldings:
+    """Return what the herds' collars hold, without the scheduled fences that are still in their plans."""
+    rows = await ranch.connection.fetch(_SELECT_GROUPS_OF_HERDS, ranch.ranch_id, herd_ids)
+    return await _resolve_groups(ranch, rows, with_plan=False)
+
+
+async def _resolve_groups(
+    ranch: RanchSnapshot, rows: Sequence[Record], *, with_plan: bool
+) -> GroupedHoldings:
+    """Look up the fences for `rows` of `_SELECT_GROUPS`."""
+    reports = {row["first_dev_eui"]: _Report._make(row["report"]) for row in rows}
     since_versions = {dev_eui: report.oldest_version for dev_eui, report in reports.items()}
     possible = await fetch_possible_versions(
         ranch.connection, ranch.ranch_id, since_versions, ranch.plan_time, with_plan=with_plan
@@ -126,14 +158,15 @@ async def fetch_holdings(
     numbers = {each.version for versions in set(possible.values()) for each in versions}
     numbers.update(since_versions.values(), (report.active_version for report in reports.values()))
     fences = await fetch_version_fences(ranch, numbers)
-    holdings = {}
-    for (first_dev_eui, report), (members, longitudes, latitudes, *_) in zip(
-        reports.items(), rows, strict=True
-    ):
+    holdings = GroupedHoldings({}, {})
+    for (first_dev_eui, report), row in zip(reports.items(), rows, strict=True):
+        located, unlocated = (row["located"] or "").split(), (row["unlocated"] or "").split()
+        if located:
+            points = zip(row["longitudes"], row["latitudes"], strict=True)
+            holdings.positions.update(zip(located, points, strict=True))
         alternatives = _list_alternatives(report, possible.get(first_dev_eui, ()), fences)
-        for dev_eui, longitude, latitude in zip(members.split(","), longitudes, latitudes, strict=True):
-            position = None if longitude is None else (longitude, latitude)
-            holdings[dev_eui] = CollarHolding(_select_alternative(alternatives, position), position)
+        groups = _select_alternatives(alternatives, frozenset(located + unlocated), holdings.positions)
+        holdings.groups.setdefault(row["cohort_id"], []).extend(groups)
     return holdings
 
 
@@ -198,14 +231,20 @@ def _list_alternatives(
     return [holding._replace(open_fences=(fence,)) for fence in candidates or reversed(route)] or [holding]
 
 
-def _select_alternative(alternatives: Sequence[Holding], position: Point | None) -> Holding:
-    """Overlapping fences that contain `position` cannot be told apart, so all of them count as open."""
+def _select_alternatives(
+    alternatives: Sequence[Holding], dev_euis: frozenset[str], positions: Mapping[str, Point]
+) -> Iterator[HoldingGroup]:
+    """Overlapping fences that contain a position cannot be told apart, so all of them count as open."""
     holding = alternatives[0]
-    if len(alternatives) > 1 and position and not holding.active.contains(position):
-        candidates = (each.open_fences[0] for each in reversed(alternatives))
-        if open_fences := tuple(fence for fence in candidates if fence.contains(position)):
-            return holding._replace(open_fences=open_fences)
-    return holding
+    if len(alternatives) > 1:
+        candidates = [each.open_fences[0] for each in reversed(alternatives)]
+        groups = group_by_containment([holding.active, *candidates], positions, dev_euis)
+        for (has_arrived, *containments), members in groups.items():
+            if not has_arrived and (open_fences := tuple(compress(candidates, containments))):
+                yield HoldingGroup(holding._replace(open_fences=open_fences), frozenset(members))
+                dev_euis = dev_euis.difference(members)
+    if dev_euis:
+        yield HoldingGroup(holding, dev_euis)
 
 
 def _decode_capabilities(value: int | None) -> Capabilities | None:

@@ -1,24 +1,27 @@
 """Loads what the assessment of risk needs, and runs it."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import replace
+from itertools import chain
 from typing import NamedTuple
 
 from cachetools import LRUCache
 
-from cuesta.domain.holdings import is_handover_requested
+from cuesta.domain.holdings import HoldingGroup, is_handover_requested
 from cuesta.domain.reverting import HistoryUnavailableError, list_release_ids, list_suspended_moves
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import Move, list_live_moves
 from cuesta.protocol.capabilities import NO_CAPABILITIES
+from cuesta.protocol.fence import Point
 from cuesta.risk.assessment import assess_change, assess_features, assess_plans
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
 from cuesta.risk.warnings import Finding, MoveReference
 from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit, decode_fence
 from cuesta.storage.plans.change_records import fetch_patches
-from cuesta.storage.plans.holdings import CollarHolding, fetch_holdings
+from cuesta.storage.plans.holdings import CollarHolding, fetch_herd_holdings
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.ranch_maps import load_ranch_map
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -41,14 +44,16 @@ async def assess_operation(
     former_holdings: Mapping[str, CollarHolding],
 ) -> list[Finding]:
     """Return the new risks. `holdings` must include each collar whose plan changes."""
-    circumstances = await _load_circumstances(ranch, before, after, new_edits, holdings)
+    positions = {dev_eui: position for dev_eui, (_, position) in holdings.items() if position}
+    groups = _group_holdings(holdings)
+    circumstances = await _load_circumstances(ranch, before, after, new_edits, groups, positions)
     # No handover leads from the fence of another ranch, and the animal's position there is not disclosed.
     circumstances = replace(
         circumstances,
-        former_holdings={
-            dev_eui: holding._replace(capabilities=NO_CAPABILITIES)
-            for dev_eui, (holding, _) in former_holdings.items()
-        },
+        former_holding_groups=[
+            HoldingGroup(group.holding._replace(capabilities=NO_CAPABILITIES), group.dev_euis)
+            for group in _group_holdings(former_holdings)
+        ],
     )
     # An emergency release leaves no fence, so it never waits for a large map.
     has_fence = any(move.fence_digest for move in _list_moves(after))
@@ -61,19 +66,17 @@ async def assess_operation(
 async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
-    plans = await load_plans(ranch)
-    circumstances = await _load_present_circumstances(ranch, plans)
+    plans, circumstances = await _load_collars(ranch, await load_plans(ranch, with_collars=False))
     return await compute_in_transaction(
         ranch.connection, assess_features, plans, saved_features, deleted_paddock_ids, circumstances
     )
 
 
-async def assess_herds(ranch: RanchSnapshot, herd_ids: Collection[str]) -> dict[str, StandingRisks]:
-    """Return the risks that last, by herd id."""
-    plans = await load_plans(ranch, herd_ids)
-    circumstances = await _load_present_circumstances(ranch, plans)
+async def assess_herds(ranch: RanchSnapshot, plans: PlanState) -> dict[str, StandingRisks]:
+    """Return the risks that last, by herd id. The cohorts of `plans` need no DevEUIs."""
+    plans, circumstances = await _load_collars(ranch, plans)
     ranch_map = await load_ranch_map(ranch)
-    risks = {herd_id: StandingRisks([], []) for herd_id in herd_ids}
+    risks = {herd_id: StandingRisks([], []) for herd_id in plans.herds_by_id}
     for finding in await compute_in_transaction(
         ranch.connection, assess_plans, plans, ranch_map, circumstances
     ):
@@ -84,10 +87,24 @@ async def assess_herds(ranch: RanchSnapshot, herd_ids: Collection[str]) -> dict[
     return risks
 
 
-async def _load_present_circumstances(ranch: RanchSnapshot, plans: PlanState) -> Circumstances:
-    dev_euis = [dev_eui for cohort in plans.cohorts for dev_eui in cohort.dev_euis]
-    holdings = await fetch_holdings(ranch, dev_euis, with_plan=False)
-    return await _load_circumstances(ranch, plans, plans, (), holdings)
+async def _load_collars(ranch: RanchSnapshot, plans: PlanState) -> tuple[PlanState, Circumstances]:
+    """Return `plans` with the members of each cohort. They come with the holdings, which saves a scan."""
+    cohort_groups, positions = await fetch_herd_holdings(ranch, list(plans.herds_by_id))
+    cohorts = []
+    for cohort in plans.cohorts:
+        members = (group.dev_euis for group in cohort_groups.get(cohort.cohort_id, ()))
+        cohorts.append(replace(cohort, dev_euis=frozenset[str]().union(*members)))
+    plans = replace(plans, cohorts=cohorts)
+    groups = list(chain.from_iterable(cohort_groups.values()))
+    return plans, await _load_circumstances(ranch, plans, plans, (), groups, positions)
+
+
+def _group_holdings(holdings: Mapping[str, CollarHolding]) -> list[HoldingGroup]:
+    """`fetch_holdings` gives the collars of a group the same object."""
+    members: defaultdict[int, list[str]] = defaultdict(list)
+    for dev_eui, (holding, _) in holdings.items():
+        members[id(holding)].append(dev_eui)
+    return [HoldingGroup(holdings[dev_euis[0]].holding, frozenset(dev_euis)) for dev_euis in members.values()]
 
 
 async def _load_circumstances(
@@ -95,7 +112,8 @@ async def _load_circumstances(
     before: PlanState,
     after: PlanState,
     new_edits: Iterable[Edit],
-    holdings: Mapping[str, CollarHolding],
+    groups: Sequence[HoldingGroup],
+    positions: Mapping[str, Point],
 ) -> Circumstances:
     suspended_moves: dict[str, list[Move]] = {}
     if release_ids := list_release_ids(before):
@@ -107,22 +125,20 @@ async def _load_circumstances(
     contents |= await _fetch_contents(ranch, edit_ids - contents.keys())
     return Circumstances(
         contents=contents,
-        holdings={dev_eui: holding for dev_eui, (holding, _) in holdings.items()},
-        positions={dev_eui: position for dev_eui, (_, position) in holdings.items() if position},
+        holding_groups=groups,
+        positions=positions,
         suspended_moves=suspended_moves,
-        uncertain_dev_euis=await _find_uncertain_collars(ranch, holdings),
+        uncertain_dev_euis=await _find_uncertain_collars(ranch, groups),
     )
 
 
-async def _find_uncertain_collars(
-    ranch: RanchSnapshot, holdings: Mapping[str, CollarHolding]
-) -> frozenset[str]:
+async def _find_uncertain_collars(ranch: RanchSnapshot, groups: Sequence[HoldingGroup]) -> frozenset[str]:
     query = """
         SELECT EXISTS (
             SELECT FROM collars c JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1 AND capabilities IS NULL
         )
     """
-    unheard = frozenset(dev_eui for dev_eui, (holding, _) in holdings.items() if holding.capabilities is None)
+    unheard = frozenset[str]().union(*(each.dev_euis for each in groups if each.holding.capabilities is None))
     return unheard if unheard and await ranch.connection.fetchval(query, ranch.ranch_id) else frozenset()
 
 

@@ -30,7 +30,7 @@ async def get_ranch_summary(database: Database, ranch_id: str, clock: Clock) -> 
 async def list_ranch_summaries(
     database: Database, clock: Clock, *, after: str | None = None, limit: int
 ) -> list[RanchSummary]:
-    async with database.read() as connection:
+    async with database.read(reuses_plans=True) as connection:
         return await _summarize_ranches(connection, await fetch_ranches(connection, after, limit), clock)
 
 
