@@ -90,6 +90,7 @@ GROUP_COMPARISONS = {
     "release": ("dawn", RELEASE),
     "no-warm-up": ("dawn", {"warmup_s": 0}),
     "poor-clocks": ("dawn", POOR_CLOCKS),
+    "split": ("dawn", {"fleet.split_herds": "true"}),
 }
 SUITES = {
     "groups": [
