@@ -54,9 +54,7 @@ DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout ch
 
 # The following limits apply to the public API.
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
-# Without spare CPU time, receipts and urgent requests go ahead of the other workers.
-INTERACTIVE_WORKER_NICENESS = 5
-BULK_WORKER_NICENESS = 10
+BULK_WORKER_NICENESS = 5
 WORKER_POOL_SIZE = 4  # This counts database connections.
 MAX_REQUESTS_PER_WORKER = 6144  # This includes event streams.
 MAX_REQUESTS_PER_RANCH = 4096

@@ -143,7 +143,6 @@ class OutboundConnection:
 
     def record_tick(self, now: float) -> None:
         self._tick_count += 1
-        self._silent_tick_count += 1
         if self._tick_count % _HEARTBEAT_TICK_COUNT == 0:
             self._has_output.set()
         if self._queue.length:
@@ -152,6 +151,10 @@ class OutboundConnection:
         for number in [number for number, webhook in self._sent.items() if webhook.arrived_at < cutoff]:
             error = build_unavailable_error(f"node {self.address} did not answer in time")
             self._outcomes.refuse_webhook(error, self._sent.pop(number))
+
+    def check_silence(self) -> None:
+        """Call once per tick."""
+        self._silent_tick_count += 1
         if self.status and self._silent_tick_count > _SILENCE_TICK_COUNT:
             self._set_unreachable(f"it has been silent for {overload.SILENCE_TIMEOUT_S:g} s")
 

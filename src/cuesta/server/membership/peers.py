@@ -88,6 +88,9 @@ class Peers:
         now = time.monotonic()
         for connection in list(self.connections.values()):
             connection.record_tick(now)
+        # Afterwards, so that a silent node's webhooks are sent to its standby before they count as late.
+        for connection in list(self.connections.values()):
+            connection.check_silence()
 
     def send_webhook(self, address: str, webhook: Webhook) -> None:
         if address in self._is_live_by_address:

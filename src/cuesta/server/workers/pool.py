@@ -138,8 +138,7 @@ class WorkerPool:
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
         self._urgent_worker = _Worker(fork_server, node, 0)
         self._interactive_workers = [
-            _Worker(fork_server, node, overload.INTERACTIVE_WORKER_NICENESS)
-            for _ in range(overload.INTERACTIVE_WORKER_COUNT)
+            _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
         ]
 
     async def warm_up(self) -> None:
