@@ -55,8 +55,9 @@ One further sequence put an animal on a road within the tolerance of a handover,
 | A road on the way to a dropped move had no warning | Random sequences |
 | A collar that adopted its new herd's pending moves, or stored one after a restore, lost its handover | Random sequences |
 | Of two drawings of one paddock, the backend took the wrong one to be open, and did not mark the herd | Random sequences |
-| After 11-byte reports, a handover named a fence that a stored move had replaced | Random sequences |
+| After 11-byte reports, a handover named a fence that a stored move had replaced. Predicting the active version fixed that case, but not a fragment in flight. The backend now waits for a report that has it | Random sequences |
 | A collar that lost its storage while it awaited a due move still counted for `stored_until` | Random sequences |
+| A herd lost the mark of a road in an open fence after a move to its active fence, or after a prune | Random sequences |
 | With groups, one forged report made the backend issue a new version | `chaos` with groups and forged reports |
 | A scheduled move to a larger fence without a handover unfenced an animal that was still in the paddock before | A written sequence |
 | A protocol 1 collar that was never heard had no warning for its pending moves | A written sequence |

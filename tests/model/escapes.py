@@ -8,11 +8,9 @@ async def check_accepted_uplink(world, ranch, name, uplink):
     report = uplink.report
     if name not in ranch.model.collars or not report.containment:
         return
-    if (
-        report.containment == "escaped"
-        and uplink.sent_s + min(0, uplink.clock_error_s) <= world.prune_cutoff_s
-    ):
-        await world.reset_reports(ranch, [name])  # The record by which to recognize this replay is pruned.
+    is_pruned = uplink.sent_s + min(0, uplink.clock_error_s) <= world.prune_cutoff_s
+    if report.containment == "escaped" and (is_pruned or uplink.sent_s <= world.restored_s):
+        await world.reset_reports(ranch, [name])  # The record by which to recognize this replay may be gone.
         return
     previous_count = device.reports.min_escape_count
     device.reports.record_acceptance(report.run_number, report.containment)

@@ -180,6 +180,7 @@ class Faults:
         for device in world.devices.values():
             device.is_off_plan = True
         world.radio.groups.record_restore()
+        world.restored_s = world.now_s
         world.advance_time(1)
         world.backup_versions = dict(self._backup_versions)
         world.warned_names = set()

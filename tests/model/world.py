@@ -64,7 +64,7 @@ class World:
         self.epoch = int(time.time())
         self.now_s = 0
         self.backend_lag_s = self.network_offset_s = 0
-        self.prune_cutoff_s = -inf
+        self.prune_cutoff_s = self.restored_s = -inf
         ranch_ids = [f"{self._prefix.lower()}-{index}" for index in range(2)]
         self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
         self.assignments = AssignmentLog()

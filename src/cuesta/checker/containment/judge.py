@@ -87,6 +87,9 @@ class ContainmentJudge:
             return []
         if previous and _has_lost_containment(previous, observation):
             findings += self._start_gap(animal, previous, observation)
+        elif previous and animal.gap and observation.version != previous.version:
+            transitions = animal.announcements.list_transitions(observation.geometry)
+            animal.gap.is_announced |= any(each.codes & UNFENCED_CODES for each in transitions)
         findings += self._check_hazards(animal, observation)
         due_move = model.get_due_move(model.collars[dev_eui], observation.time_s)
         animal.announcements.drop_passed_moves(due_move, observation)
@@ -183,7 +186,10 @@ def _list_exposing_fences(animal: _Animal, observation: Observation, hazard: Geo
         return []
     # A redraw takes back a fence that the animal has not entered, so that fence's warning no longer counts.
     active, *open_fences = observation.held_geometries
-    applied_at_once = any(each.held_origins for each in animal.announcements.list_transitions(active))
+    transitions = [
+        each for each in animal.announcements.list_transitions(active) if each.time_s <= observation.time_s
+    ]
+    applied_at_once = transitions and max(transitions, key=lambda each: each.time_s).held_origins
     if applied_at_once and len(open_fences) > 1 and land.is_redraw(open_fences[0], active):
         return [active, *(geometry for geometry in permitting_fences if geometry is not open_fences[0])]
     return [active, *permitting_fences]

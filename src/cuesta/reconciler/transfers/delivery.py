@@ -24,6 +24,7 @@ from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.storage_probe import StorageProbe, build_challenge_transfer, plan_challenge
 from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplink
 from cuesta.reconciler.settings import EncodingName
+from cuesta.reconciler.transfers.handover_forms import needs_active_version
 from cuesta.reconciler.transfers.transfer_planning import plan_delivery
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
@@ -155,6 +156,8 @@ class Delivery(Struct, gc=False):
             self.flag_not_receiving(now)
         if has_changed or sent_success_probability is not None:
             self._update_backoff(now)
+        if needs_active_version(self.collar, self.assignment):
+            self.retry_at = max(self.retry_at, now + 1)
 
     def _update_backoff(self, now: float) -> None:
         is_challenge_over = self._answer_arrival_count is None or self.is_ignored

@@ -6,6 +6,7 @@ Every form follows from the saved version, so any node can verify the receipt of
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
+from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 
 
@@ -16,6 +17,19 @@ def choose_due_form(collar: CollarState, move: Assignment) -> Assignment:
     if collar.capabilities.corrections:
         return move
     return move.name_predecessor(_choose_predecessor(collar, move))
+
+
+def needs_active_version(collar: CollarState, move: Assignment) -> bool:
+    """Return whether the form of `move` depends on the active version, which a small report has omitted."""
+    capabilities = collar.capabilities
+    return (
+        collar.reports_without_active > 0
+        and collar.progress.state is not TransferState.RECEIVING  # That fills the report until it ends.
+        and len(move.predecessors) > 1
+        and capabilities.handover
+        and not capabilities.corrections
+        and is_due(move.activate_at, collar.plan_time)
+    )
 
 
 def choose_stored_form(collar: CollarState, move: Assignment, preceding_fence: Fence | None) -> Assignment:
@@ -83,20 +97,6 @@ def _list_unconfirmed(collar: CollarState) -> list[Assignment]:
     return sorted((*collar.record.superseded, *collar.record.assignments), key=lambda each: each.version)
 
 
-def _predict_active_version(collar: CollarState) -> int:
-    """A small report can omit the active version, which a stored move has then changed unseen."""
-    if not (collar.reports_without_active and collar.has_reliable_clock):
-        return collar.active_version
-    due_versions = (
-        each.version
-        for each in _list_unconfirmed(collar)
-        if each.activate_at
-        and each.version <= collar.newest_version
-        and is_due(each.activate_at, collar.plan_time)
-    )
-    return max([collar.active_version, *due_versions])
-
-
 def _list_former_fences(collar: CollarState, active_version: int) -> list[Fence]:
     """Return the fences that can be open on the collar, the most probable first.
 
@@ -119,13 +119,12 @@ def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
     implies it without naming it. If an earlier fragment has changed it meanwhile, the checksum fails, and the
     collar keeps its fences until the transfer is repeated.
     """
-    active_version = _predict_active_version(collar)
+    active_version = collar.active_version
     active_fence = collar.find_fence(active_version)
     if active_fence and active_fence.fingerprint in move.predecessors:
         return active_fence.fingerprint
     unconfirmed = _list_unconfirmed(collar)
-    is_outdated = collar.is_status_outdated or active_version != collar.active_version
-    if is_open := bool(collar.status and (collar.status.handover or is_outdated)):
+    if is_open := bool(collar.status and (collar.status.handover or collar.is_status_outdated)):
         former_fences = _list_former_fences(collar, active_version)
         fences = [each for each in former_fences if each.fingerprint in move.predecessors]
         if fences:

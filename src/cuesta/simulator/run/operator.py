@@ -1,5 +1,6 @@
 """The farmer who performs a scenario's `[operations]` on one ranch, after all its edits and replacements."""
 
+import asyncio
 import contextlib
 import json
 import time
@@ -25,6 +26,8 @@ from cuesta.simulator.world.layout import RanchLayout
 from cuesta.simulator.world.randomness import create_stream
 
 _READ_INTERVAL_S = 180
+# Nodes save what collars report by the wall clock, which an accelerated run would otherwise outpace.
+_CONTACT_DELAY_S = 1.5
 _MAP_CHANGE_PROBABILITY = 0.15  # This applies before each operation.
 _FAULT_OFFSETS_S = (-0.05, 0.5)
 # This exceeds the difference between the cell's clock and the nodes' reading of it.
@@ -48,6 +51,7 @@ class Operator:
     async def perform_operations(self, farmer: Farmer, origin: Point, epoch: float) -> None:
         """`origin` is the centre of the first shape, and `epoch` the Unix time of simulated time 0."""
         self._epoch, self._roads = epoch, build_roads(origin)
+        await asyncio.sleep(_CONTACT_DELAY_S)
         model = await self._start_model(farmer, origin, epoch)
         # If the backend saves what the model refuses, no further result is known. The checker reports it.
         with contextlib.suppress(RefusalError, UnspecifiedError):

@@ -27,7 +27,11 @@ _SELECT_THRESHOLDS = """
         min(first_version) FILTER (WHERE started_at >= $2),
         (SELECT versions[1] FROM cohorts WHERE cohort_id = p.cohort_id)
     ) FROM periods p, LATERAL (
-        SELECT coalesce(max(version), 0) AS confirmed FROM receipts
+        -- A handover can keep the fence of each version since `settled_version` open.
+        SELECT least(
+            coalesce(max(version), 0),
+            (SELECT settled_version FROM contacts WHERE dev_eui = p.dev_eui AND handover IS NOT NULL)
+        ) AS confirmed FROM receipts
         WHERE dev_eui = p.dev_eui AND kind = 'confirmed' AND received_at < $2
     ) r, LATERAL (
         SELECT max(ended_at) < $2 AS has_left FROM periods WHERE dev_eui = p.dev_eui AND ranch_id || '' = $1
