@@ -19,16 +19,21 @@ class ScheduledFence(NamedTuple):
 class Holding(NamedTuple):
     """A collar's fences as the backend knows them. Most collars of a herd have equal holdings."""
 
-    active: Fence = NO_FENCE  # Of the highest version that it has confirmed or reported as active.
-    open_fences: tuple[Fence, ...] = ()  # Newest first. A report gives only their number.
-    unconfirmed: tuple[Fence, ...] = ()  # Of higher versions that it can have activated since, newest first.
-    scheduled: tuple[ScheduledFence, ...] = ()  # By time, including dropped moves that it may still store.
-    capabilities: Capabilities | None = None  # NO_CAPABILITIES for protocol 1; None if it was never heard.
-    has_entered: bool = True  # False if `active` is not entered, lost, or replaced by an unknown version.
+    # This is the fence of the highest version that the collar has confirmed or reported as active.
+    active: Fence = NO_FENCE
+    open_fences: tuple[Fence, ...] = ()  # The newest fence is first. A report gives only their number.
+    # These are the fences of higher versions that the collar can have activated since, the newest first.
+    unconfirmed: tuple[Fence, ...] = ()
+    # These are sorted by time, and include dropped moves that the collar may still store.
+    scheduled: tuple[ScheduledFence, ...] = ()
+    # This is NO_CAPABILITIES for protocol 1, and None if the collar was never heard.
+    capabilities: Capabilities | None = None
+    # This is false if `active` is not entered, lost, or replaced by an unknown version.
+    has_entered: bool = True
 
     @property
     def enforced(self) -> tuple[Fence, ...]:
-        """The fences that hold the animal."""
+        """Return the fences that hold the animal."""
         return (self.active, *self.open_fences) if self.has_entered and self.active.rings else ()
 
     @property

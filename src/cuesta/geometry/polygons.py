@@ -36,11 +36,12 @@ from cuesta.protocol.fence import (
     subtract_points,
 )
 
-# Larger than any cattle station, so a larger extent means a mistyped corner.
+# This is larger than any cattle station, so a larger extent means a mistyped corner.
 MAX_EXTENT_KM = 500
 # The protocol needs less than 180 degrees after snapping. Only a fence beside a pole comes close.
 MAX_LONGITUDE_SPAN_DEG = 179
-# Area over perimeter, in grid units, of a sliver triangle that is half a grid unit high.
+# This is the area divided by the perimeter, in grid units, of a sliver triangle that is half a grid unit
+# high.
 MIN_RING_THICKNESS = 0.125
 # An overlap or gap below this area is floating-point error along a shared edge.
 ROUNDING_AREA_M2 = 1e-3
@@ -93,7 +94,7 @@ def build_polygon(rings: Sequence[Coordinates], units_per_degree: int = 1) -> Po
 def _has_zero_area(grid_ring: Coordinates) -> bool:
     if len(grid_ring) < MIN_RING_CORNERS:
         return True
-    # The hull, because a symmetric bow tie has a signed area of zero but a different cause.
+    # This uses the hull, because a symmetric bow tie has a signed area of zero but a different cause.
     hull = LineString(grid_ring).convex_hull
     return hull.area <= MIN_RING_THICKNESS * hull.length
 

@@ -60,11 +60,12 @@ class MoveContent(NamedTuple):
 class Circumstances:
     """What is the same before and after an operation."""
 
-    contents: Mapping[str, MoveContent]  # By edit id.
+    contents: Mapping[str, MoveContent]  # The key is the edit id.
     holding_groups: Sequence[HoldingGroup]
-    positions: Mapping[str, Point]  # By DevEUI, for the collars that have reported one.
-    suspended_moves: Mapping[str, Sequence[Move]]  # By the key of a released herd.
-    uncertain_dev_euis: frozenset[str]  # Never heard, on a ranch where other collars speak protocol 1.
+    positions: Mapping[str, Point]  # The keys are the DevEUIs of the collars that have reported a position.
+    suspended_moves: Mapping[str, Sequence[Move]]  # The keys are those of the released herds.
+    # These collars were never heard, on a ranch where other collars speak protocol 1.
+    uncertain_dev_euis: frozenset[str]
     # What the collars that the operation transfers hold from their former ranch.
     former_holding_groups: Sequence[HoldingGroup] = ()
 

@@ -15,7 +15,7 @@ from cuesta.geometry.hazards import HazardHit
 from cuesta.geometry.projection import Position
 from cuesta.geometry.warnings import join_items
 
-Severity = Literal["danger", "caution", "note"]  # The worst first.
+Severity = Literal["danger", "caution", "note"]  # The worst severity is first.
 
 # Within a severity, warnings are in this order. A text of None is in the `message` detail of the risk.
 _MESSAGES: dict[str, str | None] = {
@@ -67,7 +67,7 @@ _MESSAGES: dict[str, str | None] = {
     "replaces_individual_fences": "This edit replaces {count} individual fences.",
     "keeps_individual_fences": "{count} collars keep their individual fence.",
 }
-# The further parts of a message, by the `reason` detail of its risk.
+# These are the further parts of a message, by the `reason` detail of its risk.
 _REASON_TEXTS = {
     "fences_do_not_join": {
         "cause": "The previous fence does not join the new one",
@@ -82,7 +82,7 @@ _DROPPED_MOVE_CODES = (*_MOVE_COUNT_CODES, "may_still_switch")
 _MAX_LOCATION_COUNT = 100
 _MAX_MARK_LOCATION_COUNT = 5
 
-# The codes that announce animals without an enforced fence.
+# These codes announce animals without an enforced fence.
 UNFENCED_CODES = frozenset({"unfenced_walk", "no_handover", "animals_outside", "fence_removed"})
 
 
@@ -101,8 +101,8 @@ class Risk(NamedTuple):
 
 
 class MoveReference(Struct, frozen=True, gc=False):
-    key: int  # 0 if it is not needed.
-    activate_at: float | None  # None for the fence that is due.
+    key: int  # The key is 0 if it is not needed.
+    activate_at: float | None  # This is None for the fence that is due.
     paddock_name: str | None
     edit_id: str = ""
 
@@ -114,7 +114,7 @@ class Finding(NamedTuple):
     herd_id: str | None
     move: MoveReference | None
     dev_euis: frozenset[str] = frozenset()
-    is_whole_herd: bool = False  # It concerns all of the herd's collars that make the move.
+    is_whole_herd: bool = False  # The finding concerns all of the herd's collars that make the move.
 
 
 class RiskWarning(Struct, frozen=True):

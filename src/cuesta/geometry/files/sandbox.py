@@ -60,7 +60,8 @@ def call_worker(
 
 def serve_request(parse_file: Callable[[bytes, OptionsT], object], options_type: type[OptionsT]) -> None:
     """Answer call_worker in the subprocess, whose one argument is its timeout in seconds."""
-    cpu_limit_s = math.ceil(float(sys.argv[1])) + 1  # Ends the worker even if its parent was killed.
+    # This limit ends the worker even if its parent was killed.
+    cpu_limit_s = math.ceil(float(sys.argv[1])) + 1
     for limit_id, limit in (RESOURCE_LIMITS | {resource.RLIMIT_CPU: cpu_limit_s}).items():
         resource.setrlimit(limit_id, (limit, limit))
     content, options = msgspec.msgpack.decode(sys.stdin.buffer.read())

@@ -23,7 +23,8 @@ from cuesta.storage.ranches.event_log import NewEvent
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _IS_UNCHECKED = "unfenced_since > coalesce(checked_unfenced_since, 0)"
-# True for a row of `contacts` that `find_unfenced_events` must see again, because its fix was invalid.
+# This is true for a row of `contacts` that `find_unfenced_events` must see again, because its fix was
+# invalid.
 AWAITS_UNFENCED_CHECK = f"(containment = {Containment.NOT_ENTERED} AND {_IS_UNCHECKED})"
 
 # A collar without a fence counts only if it has lost one: a farmer knows of a removal, and of a new collar.

@@ -25,7 +25,7 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 
 
 class _CohortPlan(NamedTuple):
-    versions: Mapping[tuple[float, int], int]  # By the start time and the move key of each step.
+    versions: Mapping[tuple[float, int], int]  # The key is the start time and the move key of a step.
     horizon_at: float  # The herd's moves after this time apply to the cohort, but have no version yet.
     collar_counts: Counter[CollarFacts]
 

@@ -20,7 +20,7 @@ from cuesta.storage.connection.database import Connection
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-# Of past and of future versions, for each cohort. A collar stores at most 31 moves.
+# This limits both the past and the future versions of each cohort. A collar stores at most 31 moves.
 _VERSION_LIMIT = 32
 
 _SELECT_REPORTS = f"""
@@ -113,14 +113,14 @@ class GroupedHoldings(NamedTuple):
 
 class PossibleVersion(NamedTuple):
     version: int
-    activate_at: int  # 0 unless it is in the future.
+    activate_at: int  # This is 0 unless the time is in the future.
 
 
 class _Report(NamedTuple):
     active_version: int
-    oldest_version: int  # The lowest whose fence can be open or active.
+    oldest_version: int  # This is the lowest version whose fence can be open or active.
     open_count: int | None  # A `HandoverState` value, or None if it is unknown.
-    capabilities: int | None  # 0 for protocol 1; None if the collar was never heard.
+    capabilities: int | None  # This is 0 for protocol 1, and None if the collar was never heard.
     has_entered: bool
 
 
