@@ -45,12 +45,11 @@ def find_held_hazards(
 ) -> Iterator[Finding]:
     """Find the hazards in the fences that collars may enforce until their plan has reached them."""
     for cohort in plans.cohorts:
-        steps, herd_id = plans.list_steps(cohort), plans.get_herd_of(cohort).herd_id
+        steps = plans.list_steps(cohort)
+        herd_id = plans.get_herd_of(cohort).herd_id
         due_move = steps[0].move
-        due_fence, reference = (
-            circumstances.contents[due_move.edit_id].fence,
-            circumstances.refer_to_move(due_move, plans.now),
-        )
+        due_fence = circumstances.contents[due_move.edit_id].fence
+        reference = circumstances.refer_to_move(due_move, plans.now)
         for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
             fences = [holding.active, *holding.open_fences]
             route_risks: list[Risk] = []
@@ -102,7 +101,8 @@ def find_lost_suspended_moves(
 ) -> Iterator[Finding]:
     """Find the moves that the undo of a release would have resumed in `before`, and will not in `after`."""
     for herd_key, moves in circumstances.suspended_moves.items():
-        herd, later_herd = before.herds[herd_key], after.herds.get(herd_key)
+        herd = before.herds[herd_key]
+        later_herd = after.herds.get(herd_key)
         if later_herd and _get_release_end(later_herd, after.now) >= _get_release_end(herd, before.now):
             continue
         timelines = [each.individual_moves for each in after.cohorts if each.herd_key == herd_key]

@@ -57,7 +57,8 @@ class WalkAssessor:
             return {_FENCE_REMOVED: dev_euis}
         risk = _find_missing_handover(origin, move)
         if risk is None:
-            risk, dev_euis = _NO_HANDOVER, self._select_incapable(dev_euis)
+            risk = _NO_HANDOVER
+            dev_euis = self._select_incapable(dev_euis)
             if not dev_euis:
                 return {}
         if is_covered(origin, move.fence):
@@ -84,7 +85,8 @@ class WalkAssessor:
         affected: defaultdict[Risk, set[str]] = defaultdict(set)
         inside: set[str] = set()
         for present_holding, is_inside, members in self._group_collars(dev_euis, fence):
-            holding, position = _exclude_move(present_holding, fence), self._positions.get(members[0])
+            holding = _exclude_move(present_holding, fence)
+            position = self._positions.get(members[0])
             open_fences = list_open_fences_after(holding, fence, position, move.requests_handover)
             for risk in self._find_holding_risks(holding, open_fences, move, is_inside):
                 affected[risk].update(members)

@@ -60,6 +60,8 @@ async def sample_herd(database: Database, ranch_id: str, herd_id: str, count: in
         SELECT dev_eui FROM collars WHERE ranch_id = $1 AND herd_id = $2 AND retired_at IS NULL
         ORDER BY hashtext(dev_eui) LIMIT $3
         """,
-        *(ranch_id, herd_id, count),
+        ranch_id,
+        herd_id,
+        count,
     )
     return [row["dev_eui"] for row in rows]

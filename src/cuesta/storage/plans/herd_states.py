@@ -65,7 +65,8 @@ class HerdStatus:
 
     def count_progress(self, move: Move) -> Progress:
         """Count the collars to which the herd's due or pending `move` applies."""
-        progress, step = Progress(), (max(move.starts_at, self.now), move.key)
+        progress = Progress()
+        step = (max(move.starts_at, self.now), move.key)
         for versions, horizon_at, collar_counts in self.cohort_plans:
             if (version := 0 if move.starts_at > horizon_at else versions.get(step)) is not None:
                 for facts, count in collar_counts.items():
@@ -111,7 +112,8 @@ def _summarize_herd(
     readiness_counts: Counter[Readiness] = Counter()
     synced_count = penned_count = 0
     for cohort, collar_counts in members:
-        steps, versions = state.list_steps(cohort), cohort.schedule.versions
+        steps = state.list_steps(cohort)
+        versions = cohort.schedule.versions
         step_keys = ((step.starts_at, step.move.key) for step in steps)
         horizon_at = cohort.schedule.start_times[-1] if len(versions) < len(steps) else inf
         plans.append(_CohortPlan(dict(zip(step_keys, versions, strict=False)), horizon_at, collar_counts))
