@@ -42,8 +42,8 @@ def build_pause_case(duration_s):
 
 
 def build_ramp(node_count):
-    rates = [rate * node_count for rate in range(2500, 7001, 500)]
-    return Case(rates, 4, collar_count=60_000 * node_count, node_count=node_count, core_count=18)
+    rates = [rate * node_count for rate in range(1250, 4001, 250)]
+    return Case(rates, 4, collar_count=60_000 * node_count, node_count=node_count, core_count=24)
 
 
 build_million_case = partial(Case, collar_count=1_000_000, node_count=10, core_count=16)

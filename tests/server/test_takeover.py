@@ -90,7 +90,8 @@ async def test_a_rolling_restart_and_a_new_node_fail_no_webhook(harness, collar)
     await asyncio.gather(change, *map(send_uplinks, collars))
     assert statuses == {204}
     assert all("node_stopped" in node.log_path.read_text() for node in harness.cluster.nodes[:3])
-    assert not any("Traceback" in node.log_path.read_text() for node in harness.cluster.nodes)
+    lines = [line for node in harness.cluster.nodes for line in node.log_path.read_text().splitlines()]
+    assert not (tracebacks := [line for line in lines if "Traceback" in line]), "\n".join(tracebacks)
 
 
 async def test_a_write_that_waited_through_a_pause_is_not_saved(harness, collar):
