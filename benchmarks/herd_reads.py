@@ -31,7 +31,7 @@ LARGE_HERD_SIZE = 5000
 SETUP_TASK_COUNT = 6
 HERD_IDS = [f"herd-{index}" for index in range(4)]
 
-# Stands in for the acknowledgements of the first paddock.
+# This stands in for the acknowledgements of the first paddock.
 CONFIRM_ALL = """
     UPDATE collars SET confirmed_version = desired_version, queued_at = NULL WHERE ranch_id = $1
     RETURNING dev_eui, confirmed_version

@@ -27,7 +27,7 @@ async def cluster(create_config):
 
 @pytest.fixture
 async def direct_cluster(create_config):
-    """A cluster whose killed nodes refuse connections. The partition proxy would accept them."""
+    """Provide a cluster whose killed nodes refuse connections. The partition proxy would accept them."""
     async with LocalCluster(create_config()) as running_cluster:
         yield running_cluster
 

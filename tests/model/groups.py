@@ -9,8 +9,8 @@ _REVOCATION_DELAY_S = 30  # A frame that the node has already decided can still 
 
 class GroupLog:
     def __init__(self):
-        self._member_names = {}  # By address and member index.
-        self._ranches = {}  # By address.
+        self._member_names = {}  # The key is the group address and the member index.
+        self._ranches = {}  # The key is the group address.
         self._restored_addresses = set()
         self._revocation_times_s = {}  # The key is the group address.
         self._nonces = set()

@@ -116,7 +116,8 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     # known.
     return_counter: int | None = None
     is_late: bool = False  # It was not the collar's latest uplink when it arrived.
-    answers_challenge: bool = False  # The collar certainly sent it after its latest known escaped report.
+    # The collar certainly sent this report after its latest known escaped report.
+    answers_challenge: bool = False
 
     @property
     def is_escaped(self) -> bool:

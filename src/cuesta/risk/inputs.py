@@ -66,7 +66,7 @@ class Circumstances:
     suspended_moves: Mapping[str, Sequence[Move]]  # The keys are those of the released herds.
     # These collars were never heard, on a ranch where other collars speak protocol 1.
     uncertain_dev_euis: frozenset[str]
-    # What the collars that the operation transfers hold from their former ranch.
+    # This is what the collars that the operation transfers hold from their former ranch.
     former_holding_groups: Sequence[HoldingGroup] = ()
 
     def refer_to_move(self, move: Move, now: float) -> MoveReference:
@@ -81,7 +81,7 @@ class Circumstances:
 
     @cached_property
     def paddock_names(self) -> dict[Fence, str | None]:
-        """Built on demand, because the first hash of a fence encodes it."""
+        """The mapping is built on demand, because the first hash of a fence encodes it."""
         return {content.fence: content.paddock_name for content in self.contents.values()}
 
     @cached_property

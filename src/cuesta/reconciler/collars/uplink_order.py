@@ -54,7 +54,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     # These are the highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be
     # missing.
     ended_frame_counters: tuple[int, ...] = ()
-    escape_timestamp: float = 0.0  # The network server's timestamp of the latest escaped report.
+    escape_timestamp: float = 0.0  # This is the network server's timestamp of the latest escaped report.
 
     @property
     def may_be_replay(self) -> bool:

@@ -24,7 +24,7 @@ def needs_active_version(collar: CollarState, move: Assignment) -> bool:
     capabilities = collar.capabilities
     return (
         collar.reports_without_active > 0
-        and collar.progress.state is not TransferState.RECEIVING  # That fills the report until it ends.
+        and collar.progress.state is not TransferState.RECEIVING  # A transfer fills the report until it ends.
         and len(move.predecessors) > 1
         and capabilities.handover
         and not capabilities.corrections

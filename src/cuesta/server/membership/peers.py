@@ -88,7 +88,8 @@ class Peers:
         now = time.monotonic()
         for connection in list(self.connections.values()):
             connection.record_tick(now)
-        # Afterwards, so that a silent node's webhooks are sent to its standby before they count as late.
+        # This runs second, so that a silent node's webhooks are sent to its standby before they count as
+        # late.
         for connection in list(self.connections.values()):
             connection.check_silence()
 

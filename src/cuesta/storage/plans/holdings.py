@@ -107,8 +107,8 @@ class CollarHolding(NamedTuple):
 
 
 class GroupedHoldings(NamedTuple):
-    groups: dict[str | None, list[HoldingGroup]]  # By cohort id.
-    positions: dict[str, Point]  # By DevEUI, for the collars that have reported one.
+    groups: dict[str | None, list[HoldingGroup]]  # The key is the cohort id.
+    positions: dict[str, Point]  # The keys are the DevEUIs of the collars that have reported a position.
 
 
 class PossibleVersion(NamedTuple):
@@ -119,7 +119,7 @@ class PossibleVersion(NamedTuple):
 class _Report(NamedTuple):
     active_version: int
     oldest_version: int  # This is the lowest version whose fence can be open or active.
-    open_count: int | None  # A `HandoverState` value, or None if it is unknown.
+    open_count: int | None  # This is a `HandoverState` value, or None if it is unknown.
     capabilities: int | None  # This is 0 for protocol 1, and None if the collar was never heard.
     has_entered: bool
 
