@@ -10,9 +10,17 @@ FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
     "road in a straggler's open fence after a prune": [
-        *(steps.SaveHazard("road-A"), FIRST_EDIT, Converge(), steps.WalkAnimals(("c1",), "A")),
-        *(Operate(ReplacePlan("plan", "cows", ((900, "B"), (1800, "C")))), Converge()),
-        *(steps.AdvanceTime(1800), Converge(), steps.AdvanceTime(600), steps.PruneHistory(60), Converge()),
+        steps.SaveHazard("road-A"),
+        FIRST_EDIT,
+        Converge(),
+        steps.WalkAnimals(("c1",), "A"),
+        Operate(ReplacePlan("plan", "cows", ((900, "B"), (1800, "C")))),
+        Converge(),
+        steps.AdvanceTime(1800),
+        Converge(),
+        steps.AdvanceTime(600),
+        steps.PruneHistory(60),
+        Converge(),
     ],
     "road in a fence that stays open through a move without a handover": [
         steps.SaveHazard("road-A"),
