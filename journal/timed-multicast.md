@@ -54,6 +54,27 @@ nothing is reserved, a restore loses nothing, and a replayed frame is invalid in
 
 Wrong guesses: a session with no `keys` at all is refused by the Application Server, and a key id by the Network Server. An empty key id satisfies both.
 
+## Whole rollouts
+
+Scenario `mixed-groups`: 80 collars, 51 of them with group firmware, get a move and then a redraw. Each row is one run of about an hour in real
+time, at load averages of up to 44. Every run confirmed all 160 assignments without a violation. Where two figures stand, they are real / simulated.
+
+| Server | Assignments served by group frames, of 102 | Group frames | Group fragments received | Downlinks per confirmation | p99 with group firmware, s |
+|---|---|---|---|---|---|
+| The Things Stack | 102 / 101 | 27 / 27 | 253 / 252 | 0.63 / 0.67 | 267 / 164 |
+| ChirpStack | 101 / 102 | 35 / 27 | 252 / 256 | 0.69 / 0.68 | 548 / 312 |
+| The Things Stack, another ranch, a node killed for 240 s during the move | 99 | 40 | 252 | 0.69 | 818 |
+| ChirpStack, the same | 80 | 34 | 233 | 0.69 | 631 |
+
+The first two rows ran at commit 6c7c761, and the others at f95a9c3. The latencies of single runs cannot be compared: each run has only a few groups, and draws
+their burst times anew, anywhere in 300 s.
+
+In the last row, 22 members of one group got nothing in the burst that coincided with the killed node's return, and waited for the next one. The probable
+cause is that the ranch changed its owner in mid-burst, so the new owner had seen only the last member's report.
+
+Behind a Mosquitto with TLS, a password and the documented access list, the adapter published its frame. It refused an untrusted certificate, and
+reconnected after the broker had been paused for 29 s.
+
 ## The simulator
 
 Simulated collars verify the real MIC and decrypt the real ciphertext, so a run tests the adapters' keys and counters too.
