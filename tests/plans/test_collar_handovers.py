@@ -143,6 +143,21 @@ async def test_collar_gets_the_missed_step_after_a_later_move_was_cancelled(herd
     assert herd.list_enforced() == ["C+B+A"] * 3
 
 
+async def test_the_position_of_the_answered_uplink_decides_on_a_missed_step(herd):
+    await herd.farmer.move("B")
+    await herd.deliver()
+    await herd.farmer.move("C")
+    await herd.deliver()
+    herd.move_animals("C")
+    for collar in herd.collars:
+        herd.take_fixes(collar)
+    await herd.farmer.move("B", day=1)
+    await herd.farmer.move("A", day=2)
+    herd.farmer.set_day(2)
+    await herd.deliver()
+    assert herd.list_enforced() == ["A+B+C"] * 3
+
+
 async def test_a_dropped_stored_move_does_not_stand_in_for_the_missed_step(herd):
     dropped = await herd.farmer.move("Redrawn", day=3)
     await herd.deliver()
@@ -153,6 +168,22 @@ async def test_a_dropped_stored_move_does_not_stand_in_for_the_missed_step(herd)
     await herd.ranch.check_rollouts()
     await herd.deliver()
     assert herd.list_enforced() == ["C+B+A"] * 3
+
+
+async def test_the_open_fence_is_known_although_the_end_of_a_handover_was_not_reported(herd):
+    collar, ranch = herd.collars[0], herd.ranch
+    await herd.farmer.move("B")
+    await herd.deliver()
+    await herd.farmer.move("Redrawn")
+    payload = await herd.send_uplink(collar)
+    herd.move_animals("Redrawn")
+    herd.take_fixes(collar)
+    collar.receive_downlink(payload, ranch.now)
+    await herd.send_uplink(collar)
+    assert herd.list_enforced()[0] == "Redrawn+B"
+    async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:
+        [(holding, _)] = (await fetch_holdings(snapshot, [collar.dev_eui])).values()
+    assert FENCES["B"] in holding.open_fences
 
 
 async def test_a_receipt_without_its_contact_hides_no_open_fence(herd):

@@ -184,7 +184,9 @@ async def test_each_escape_is_one_event_however_late_its_reports_arrive(collar, 
 @pytest.mark.parametrize("last_name", ["contained", "escaped"])
 async def test_a_late_return_separates_two_escapes(collar, last_name, restarts_node):
     start = collar.ranch.now
-    await collar.send_reports("escaped", count=2)
+    await collar.send_reports("escaped")
+    collar.session_id = "rejoined"
+    await collar.send_reports("escaped")
     late_uplink = collar.build_uplink()
     await collar.send_reports("escaped", count=2)
     await collar.send_reports(last_name)

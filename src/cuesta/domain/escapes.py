@@ -51,7 +51,7 @@ def update_escapes(
         return min(later_reports, key=_get_order, default=None)
 
     for each in escapes:  # The loop also visits the parts that it appends.
-        if (end := find_end(each.first)) and is_followed_by(end, each.last):
+        if end := _find_intermediate_return(each, inside_reports, stored_reports):
             escapes.append(_split_escape(each, end, stored_reports))
         each.end = min(filter(None, [each.end, find_end(each.last)]), key=_get_order, default=None)
     for report in sorted(escaped_reports, key=_get_order):
@@ -74,16 +74,28 @@ def _is_return(report: ContainmentReport, reports: Collection[ContainmentReport]
     )
 
 
+def _find_intermediate_return(
+    escape: Escape, inside_reports: Iterable[ContainmentReport], reports: Collection[ContainmentReport]
+) -> ContainmentReport | None:
+    """Return the first of `inside_reports` that lies between two reports of `escape`."""
+    members = [each for each in reports if each.is_escaped and _get_order(each) > _get_order(escape.first)]
+    for inside in sorted(inside_reports, key=_get_order):
+        is_between = _get_order(escape.first) < _get_order(inside) < _get_order(escape.last)
+        if (
+            is_between
+            and is_followed_by(inside, escape.last)
+            and any(is_followed_by(member, inside) for member in (escape.first, *members))
+        ):
+            return inside
+    return None
+
+
 def _split_escape(escape: Escape, end: ContainmentReport, reports: Collection[ContainmentReport]) -> Escape:
     """Cut `escape` at `end`, and return its later part."""
     members = [escape.first, escape.last, *(each for each in reports if each.is_escaped)]
-    first = min(
-        (each for each in members if _get_order(each) >= _get_order(end)), key=_get_order, default=escape.last
-    )
+    first = min((each for each in members if _get_order(each) >= _get_order(end)), key=_get_order)
     later_part = Escape(first, escape.last, first.position or escape.last.position, escape.end)
-    escape.last = max(
-        (each for each in members if _get_order(each) < _get_order(end)), key=_get_order, default=escape.first
-    )
+    escape.last = max((each for each in members if _get_order(each) < _get_order(end)), key=_get_order)
     escape.end = end
     return later_part
 

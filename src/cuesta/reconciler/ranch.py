@@ -218,8 +218,6 @@ class RanchReconciler:
             self._apply_new_uplink(collar, uplink, report, now, frame_gap)
             self._record_answer(collar, uplink, frame_gap)
             transfer = collar.reported_transfer
-            if report:
-                observe_latest_report(collar, uplink, report, now)
         elif report:
             observe_earlier_report(collar, uplink, report, now)
         if report is None:
@@ -263,6 +261,7 @@ class RanchReconciler:
         if report is None:
             return
         self.unverified_versions.record_report(collar, report)
+        observe_latest_report(collar, uplink, report, now)  # The position decides on a handover.
         has_groups = collar.capabilities.groups
         setup = self.groups.apply_report(collar, uplink.queue_address, now) if has_groups else None
         delivery = self._dispatcher.update_delivery(collar, previous_timestamp)

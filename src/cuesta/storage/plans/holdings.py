@@ -240,7 +240,8 @@ def _select_alternatives(
         candidates = [each.open_fences[0] for each in reversed(alternatives)]
         groups = group_by_containment([holding.active, *candidates], positions, dev_euis)
         for (has_arrived, *containments), members in groups.items():
-            if not has_arrived and (open_fences := tuple(compress(candidates, containments))):
+            containments[-1] |= has_arrived  # An animal in the active fence can have left the open one.
+            if open_fences := tuple(compress(candidates, containments)):
                 yield HoldingGroup(holding._replace(open_fences=open_fences), frozenset(members))
                 dev_euis = dev_euis.difference(members)
     if dev_euis:
