@@ -292,7 +292,8 @@ class Node:
             await self._coordinator.update_placement()
 
     def _recover_from_pause(self, pause_s: float) -> None:
-        self.ranches.recover_from_pause(self._list_used_ranches(pause_s))
+        if self.ranches.list_all():  # A starting node can stall before the database is migrated.
+            self.ranches.recover_from_pause(self._list_used_ranches(pause_s))
 
     async def _list_used_ranches(self, pause_s: float) -> list[str]:
         """List the ranches whose webhooks a peer may have handled during a pause of this node."""
