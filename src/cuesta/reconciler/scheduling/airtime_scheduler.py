@@ -6,7 +6,7 @@ are expected before the gateway has another slot. journal/scheduling-by-cell.md 
 each constant.
 """
 
-from math import exp, log
+from math import exp, log, log1p
 
 from cuesta.lorawan.duty_cycle import MINUTE_S
 from cuesta.protocol.fragment import PollHint
@@ -31,11 +31,15 @@ ENDING_BACKLOG_S = 600.0
 # per uplink heard.
 CONGESTED_STARTED_BONUS_S = 600.0
 UNCONGESTED_FRAMES_PER_UPLINK = 1.1
+RARELY_HEARD_BONUS_S = 150.0
+RARELY_HEARD_FRAMES_PER_UPLINK = 1.3
 STRAGGLER_BONUS_S = 150.0  # An edit's last unstarted collars get this bonus.
 STRAGGLER_COUNT = 40.0
 
-# An uplink yields a gateway's last slot if the expected uplinks lead it by more than this in sum.
+# An uplink yields a gateway's last slot if the expected uplinks lead it by more than this in sum. The
+# threshold rises with the backlog and with the time for which the slot may stay idle.
 YIELD_THRESHOLD_S = 300.0
+IDLE_SLOT_COST_S = 200.0
 FREE_SLOT_EXPONENT = 2.0
 MAX_LEAD_S = 3000.0
 MAX_CONTESTED_SLOT_COUNT = 12
@@ -77,12 +81,13 @@ class AirtimeScheduler(Scheduler):
 
 def _compute_priority(opportunity: Opportunity) -> float:
     delivery = opportunity.delivery
+    bonus_s = RARELY_HEARD_BONUS_S * max(opportunity.frames_per_uplink - RARELY_HEARD_FRAMES_PER_UPLINK, 0.0)
     if opportunity.has_started:
         congestion = max(opportunity.best_gateway.frame_gap.value - UNCONGESTED_FRAMES_PER_UPLINK, 0.0)
-        bonus_s = CONGESTED_STARTED_BONUS_S * congestion
+        bonus_s += CONGESTED_STARTED_BONUS_S * congestion
         bonus_s -= ENDING_PENALTY_S * exp(-opportunity.backlog_s / ENDING_BACKLOG_S)
     else:
-        bonus_s = STRAGGLER_BONUS_S * exp(-opportunity.version_pending_count / STRAGGLER_COUNT)
+        bonus_s += STRAGGLER_BONUS_S * exp(-opportunity.version_pending_count / STRAGGLER_COUNT)
     return bonus_s - delivery.queued_at
 
 
@@ -122,6 +127,9 @@ def _may_use_route(opportunity: Opportunity, route: Route, priority: float) -> b
         elif other.priority > priority and other.earliest_at < next_slot_at and other.is_urgent == is_urgent:
             lead_s = min(other.priority - priority, MAX_LEAD_S)
             total_lead_s += lead_s * other.compute_arrival_probability(now, next_slot_at)
-    max_lead_s: float = YIELD_THRESHOLD_S * route.free_slot_count**FREE_SLOT_EXPONENT
+    idle_cost_s = (
+        IDLE_SLOT_COST_S * log1p(gateway.backlog_s / IDLE_INTERVAL_S) * (next_slot_at - now) / MINUTE_S
+    )
+    max_lead_s: float = (YIELD_THRESHOLD_S + idle_cost_s) * route.free_slot_count**FREE_SLOT_EXPONENT
     spare_slot_count = route.free_slot_count - 1 + URGENT_TOLERANCE
     return total_lead_s <= max_lead_s and urgent_count * URGENT_SLOT_COUNT <= spare_slot_count
