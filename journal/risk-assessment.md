@@ -56,10 +56,6 @@ The whole edit through the load balancer, on an idle machine of 8 virtual cores:
 
 The 100 edits before the measured ones include each worker's first, and had a p99 of 123 to 168 ms.
 
-Reads pay for the standing marks. Listing that herd took 77 ms in 0.2.0 and takes 187 ms now, or 28 and 89 ms with
-`move_limit=1`. Each read queries what 1,000 collars hold, and evaluates all 365 moves, which here have 30 hazards each. Caching
-the findings of the pending moves under the herd's version and the map's revision is the next step, and was not tried.
-
-A herd of 5,000 collars in the middle of a redraw is read in 257 to 290 ms, against 30 ms in 0.2.0 (the best of 15, on a busy
-machine). The query for holdings takes 46 ms of that, and the assessment 32 ms; the rest was not profiled. Grouping the collars
-in SQL did not cure this, because every collar's position is still handled in Python.
+Reads pay for the standing marks. Listing that herd took 77 ms in 0.2.0 and 187 ms with them, or 28 and 89 ms with
+`move_limit=1`. A herd of 5,000 collars in the middle of a redraw took 257 to 290 ms, against 30 ms (the best of 15, on a busy
+machine). Grouping the collars in SQL did not cure this. [The cost of reading a herd](herd-reads.md) has the next steps.
