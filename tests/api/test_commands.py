@@ -36,6 +36,20 @@ async def test_init_saves_a_private_login_without_the_administrators_token(run_c
     assert (await run_command("move heifers --no-fence --json"))["author"] == "Luis"
 
 
+async def test_init_keeps_the_login_of_a_manager(run_command, server, ranch):
+    link = await run_command(f"staff invite Marta --role manager --url {server.url} --token {ADMIN_TOKEN}")
+    await run_command(f"devices accept '{link.strip()}'")
+    await run_command(f"init {ranch.id}-new")
+    await run_command(f"people invite Ana --role owner --ranch {ranch.id}-new")
+    assert "Marta" in await run_command("staff list")
+
+
+async def test_a_warning_describes_an_immediate_fence_without_a_paddock(run_as_farmer, ranch):
+    await run_as_farmer("hazards save Bog west.json")
+    errors = await run_as_farmer("move heifers --geometry west.json", returns_errors=True)
+    assert "Herd heifers: the fence that applies now" in errors
+
+
 async def test_init_refuses_an_existing_ranch(run_command, admin_options, ranch):
     assert "already exists" in await run_command(f"init {ranch.id} --name Other {admin_options}", 2)
     assert (await ranch.client.get_ranch()).name == "La Loma"
@@ -52,7 +66,7 @@ async def test_a_season_is_planned_regrouped_and_released(run_as_farmer, ranch, 
         ("plan show heifers", "3 pending"),
         ("herds split cows nz-0 nz-1 --dry-run", "Nothing was saved"),
         ("herds split cows nz-0 nz-1", "copies the fence and plan of heifers"),
-        ("move --collar 'nz -0' --to West --until 2090-01-01T06:00", "1 collars of cows"),
+        ("move --collar 'nz -0' --to West --until 2090-01-01T06:00", "1 collar of cows"),
         ("collars rejoin NZ-0", "West (4.01 ha) -> a fence"),
         ("herds add cows NZ-2", "Saved"),
         ("herds delete heifers", "Deleted"),

@@ -100,7 +100,7 @@ async def test_cluster_forecasts_the_herds_that_it_has_heard(tmp_path):
             "--deadline-minutes=0",
         ]
         command += ["--url", harness.cluster.url, f"--token={harness.cluster.secrets.admin_token}"]
-        assert b"1 of 1 ranches need over 0 min" in await asyncio.to_thread(subprocess.check_output, command)
+        assert b"need over 0 min: 1 of 1" in await asyncio.to_thread(subprocess.check_output, command)
         output = await asyncio.to_thread(subprocess.check_output, [*command, "--json"])
         assert [ranch["advice"] for ranch in json.loads(output)["ranches"]] == ["plan_ahead"]
         with expect_refusal(404, "not_found"):

@@ -120,5 +120,7 @@ async def test_interactive_demo_simulates_the_collars_that_a_user_registers():
                 return (await ranch.get_edit(edit.id)).progress.confirmed == 2
 
             await wait_until("both collars have confirmed", is_confirmed)
+            log = [entry async for entry in client.staff.list_access_log()]
+            assert [entry.ranch_id for entry in log if entry.action == "keys_exported"] == ["la-loma"]
         process.send_signal(signal.SIGTERM)
         assert process.wait() == 0

@@ -11,6 +11,7 @@ from cuesta.domain.errors import ConflictError, InvalidInputError
 from cuesta.domain.schedules import build_unknown_schedule
 from cuesta.domain.state import NO_HERD, Cohort, EditCopy, Herd, PlanState
 from cuesta.domain.timelines import Move, Timeline, list_live_moves
+from cuesta.plurals import format_count
 
 
 @dataclass(frozen=True)
@@ -24,7 +25,7 @@ class Regrouping:
 class FenceRemovalError(ConflictError):
     def __init__(self, herd_id: str, collar_count: int) -> None:
         super().__init__(
-            f"herd {herd_id!r} has no fence, so {collar_count} collars would lose theirs; "
+            f"herd {herd_id!r} has no fence, so {format_count(collar_count, 'collar')} would lose a fence; "
             "that requires confirm_fence_removal",
             "fence_removal",
             herd_id=herd_id,

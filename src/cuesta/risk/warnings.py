@@ -27,12 +27,12 @@ _MESSAGES: dict[str, str | None] = {
     "hazard_on_route": "The animals are unfenced on their way to the fence, which passes a hazard: {names}.",
     "unfenced_walk": "{cause}, so animals outside the new fence are unfenced until they enter it.{advice}",
     "no_handover": (
-        "{count} collars have no handover, because they speak protocol 1 or hold a fence that does not join "
-        "this one. Their animals are unfenced until they enter it."
+        "Collars that have no handover, because they speak protocol 1 or hold a fence that does not join "
+        "this one: {count}. Their animals are unfenced until they enter it."
     ),
     "may_still_switch": (
-        "{count} collars may store a move that was dropped, and still make it unless the change reaches "
-        "them first."
+        "Collars that may store a move that was dropped: {count}. They still make it unless the change "
+        "reaches them first."
     ),
     "fence_removed": "No fence will hold the animals.",
     "animals_outside": (
@@ -43,7 +43,7 @@ _MESSAGES: dict[str, str | None] = {
         "During a handover with poor GPS, an animal can reach a hazard just outside the fence: {names}."
     ),
     "handover_stays_open": (
-        "{count} collars already have this fence, so their previous one stays open until the animal has "
+        "Collars that already have this fence: {count}. Their previous one stays open until the animal has "
         "entered. To close it at once, change this fence."
     ),
     "keeps_fence": (
@@ -51,8 +51,8 @@ _MESSAGES: dict[str, str | None] = {
         "Only an emergency release still reaches it."
     ),
     "drops_suspended_moves": (
-        "The emergency release suspended {count} moves and pens of this herd. They will not resume when the "
-        "release is undone."
+        "Moves and pens of this herd that the emergency release suspended: {count}. They will not resume "
+        "when the release is undone."
     ),
     "paddock_changed": "Paddock {name} was redrawn, but these moves still have its former outline.",
     "strip_outside_paddock": "Paddock {name} was redrawn, and these strips now reach beyond it.",
@@ -60,12 +60,12 @@ _MESSAGES: dict[str, str | None] = {
     "no_water": None,
     "acute_corner": None,
     "narrow_corridor": None,
-    "restores_fences": "{count} collars return to the fence of the restored backup.",
-    "releases_retired_collars": "{count} retired collars also lose their fence, if they report.",
+    "restores_fences": "Collars that return to the fence of the restored backup: {count}.",
+    "releases_retired_collars": "Retired collars that also lose their fence, if they report: {count}.",
     "clock_change": None,
-    "drops_moves": "This edit drops {count} scheduled moves.",
-    "replaces_individual_fences": "This edit replaces {count} individual fences.",
-    "keeps_individual_fences": "{count} collars keep their individual fence.",
+    "drops_moves": "Scheduled moves that this edit drops: {count}.",
+    "replaces_individual_fences": "Individual fences that this edit replaces: {count}.",
+    "keeps_individual_fences": "Collars that keep their individual fence: {count}.",
 }
 # These are the further parts of a message, by the `reason` detail of its risk.
 _REASON_TEXTS = {

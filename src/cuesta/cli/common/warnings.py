@@ -35,12 +35,15 @@ def has_terminal() -> bool:
 
 
 def describe_moves(moves: Sequence[MoveReference], time_zone: tzinfo) -> str:
-    descriptions = []
-    for move in moves[:_MAX_LISTED_MOVE_COUNT]:
-        time = f"at {format_value(move.activate_at, time_zone)}" if move.activate_at else "now"
-        descriptions.append(f"{move.paddock_name or 'the move'} {time}")
+    descriptions = [_describe_move(move, time_zone) for move in moves[:_MAX_LISTED_MOVE_COUNT]]
     omitted_count = len(moves) - len(descriptions)
     return ", ".join(descriptions) + (f" and {omitted_count} more" if omitted_count else "")
+
+
+def _describe_move(move: MoveReference, time_zone: tzinfo) -> str:
+    if move.activate_at is None:
+        return f"{move.paddock_name} now" if move.paddock_name else "the fence that applies now"
+    return f"{move.paddock_name or 'the move'} at {format_value(move.activate_at, time_zone)}"
 
 
 def _describe_subject(warning: RiskWarning, time_zone: tzinfo) -> str:

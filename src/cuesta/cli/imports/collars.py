@@ -11,6 +11,7 @@ from cuesta.cli.common.files import read_upload
 from cuesta.cli.common.output import print_table
 from cuesta.cli.common.session import Session, api_command
 from cuesta.cli.imports import flow
+from cuesta.plurals import format_count
 from cuesta.schema.imports import CollarImportResult, ImportedCollar
 
 MAX_PLAIN_ROW_COUNT = 20
@@ -74,7 +75,8 @@ def _print_rows(result: CollarImportResult) -> None:
         ["No.", "Line", "DevEUI", "Ear tag", "Ranch", "Herd", "Status", "Notes"], map(_list_cells, rows)
     )
     if omitted_count := len(result.rows) - len(rows):
-        print(f"... and {omitted_count:,} rows that are new or unchanged, with no note. --json lists them.")
+        omitted_rows = format_count(omitted_count, "new or unchanged row")
+        print(f"... and {omitted_rows} with no note. --json lists them.")
     flow.print_counts(result.rows)
 
 

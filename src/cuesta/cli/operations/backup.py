@@ -9,6 +9,7 @@ import typer
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations.direct_connection import DatabaseUrlOption, run_operation
+from cuesta.plurals import format_count
 from cuesta.server.settings import parse_key
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import remove_node
@@ -70,7 +71,9 @@ def prune_database(
         return await prune_history(database, timedelta(days=keep_days).total_seconds())
 
     result = run_operation(database_url, "Pruning", prune)
-    print(f"Deleted {result.edit_count:,} edits and {result.event_count:,} events.")
+    edits = format_count(result.edit_count, "edit")
+    events = format_count(result.event_count, "event")
+    print(f"Deleted {edits} and {events}.")
 
 
 def forget_node(
@@ -102,6 +105,7 @@ def _parse_fleet_key(text: str | None) -> bytes | None:
 
 
 def _describe_contents(manifest: Manifest) -> str:
+    nouns_by_table = {"ranches": "ranch", "collars": "collar", "edits": "edit", "receipts": "receipt"}
     return ", ".join(
-        f"{manifest.row_counts[table]:,} {table}" for table in ("ranches", "collars", "edits", "receipts")
+        format_count(manifest.row_counts[table], noun, plural=table) for table, noun in nouns_by_table.items()
     )

@@ -13,6 +13,7 @@ from cuesta.cli.common.session import Columns, Session, api_command, format_valu
 from cuesta.cli.ranch.settings import GATEWAY_COLUMNS
 from cuesta.client.ranch import POLL_INTERVAL_S
 from cuesta.event_types import EventType
+from cuesta.plurals import format_count
 from cuesta.schema.cooperative import CooperativeEvent, EventSelection
 from cuesta.schema.dawn import RanchDelay
 from cuesta.schema.gateways import GatewayRequest
@@ -61,7 +62,8 @@ async def print_dawn(session: Session) -> None:
             ["Ranch", "Waiting", "Remaining", "Done at", "Cause"], map(_build_dawn_row, waiting_ranches)
         )
     collar_count = sum(ranch.queue_length for ranch in dawn.ranches)
-    print(f"Collars waiting: {collar_count:,}, in {len(waiting_ranches)} of {len(dawn.ranches)} ranches.")
+    all_ranches = format_count(len(dawn.ranches), "ranch", "ranches")
+    print(f"Collars waiting: {collar_count:,}, in {len(waiting_ranches):,} of {all_ranches}.")
 
 
 @app.command("find")

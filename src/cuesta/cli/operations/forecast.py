@@ -35,14 +35,16 @@ async def forecast_dawn(
     if forecast.status == "failed":
         raise CommandError("the forecast failed, or its node did; see the nodes' logs", EXIT_FAILURE)
     if unobserved_count := sum(ranch.unobserved_collar_count for ranch in forecast.ranches):
-        print_warning(f"{unobserved_count:,} collars are left out: their herds have not been heard recently")
+        print_warning(
+            f"collars left out because their herds have not been heard recently: {unobserved_count:,}"
+        )
     if session.as_json:
         print_json(forecast)
         return
     ranches = [ranch for ranch in forecast.ranches if ranch.collar_count]
     late_count = sum(ranch.is_late for ranch in ranches)
     print_table(_HEADERS, map(_format_row, ranches))
-    print(f"{late_count} of {len(ranches)} ranches need over {deadline_minutes:g} min.")
+    print(f"Ranches that need over {deadline_minutes:g} min: {late_count} of {len(ranches)}.")
     if planned_count := sum(ranch.planned_collar_count for ranch in forecast.ranches):
         print(f"{planned_count:,} further collars have their move scheduled already.")
 

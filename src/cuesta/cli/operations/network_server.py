@@ -27,6 +27,7 @@ from cuesta.integrations.dialect import Dialect, validate_base_url
 from cuesta.integrations.findings import Finding
 from cuesta.integrations.gateway_names import fetch_gateway_names
 from cuesta.integrations.management import open_application
+from cuesta.plurals import format_count
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.base import convert_validation_errors, summarize_errors
 from cuesta.schema.collars import CollarRegistration
@@ -138,7 +139,8 @@ async def import_devices(
     skipped_count = len(devices) - len(registrations)
     session.print_result(
         {"registered_count": len(registrations), "skipped_count": skipped_count},
-        f"Registered {len(registrations)} collars; skipped {skipped_count} (known, or of another ranch).",
+        f"Registered {format_count(len(registrations), 'collar')}; "
+        f"skipped {skipped_count} (known, or of another ranch).",
     )
 
 

@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from cuesta.cli.common.errors import CommandError
-from cuesta.cli.common.logins import get_logins_path, save_login
+from cuesta.cli.common.logins import get_logins_path, load_logins, save_login
 from cuesta.cli.common.output import print_warning
 from cuesta.cli.common.session import Session, api_command
 from cuesta.cli.ranch.settings import RanchNameOption, TimeZoneOption
@@ -22,7 +22,10 @@ async def initialize_ranch(
     time_zone: TimeZoneOption = None,
     author: Annotated[str, typer.Option(help="The name of the new token, recorded in its edits.")] = "farmer",
 ) -> None:
-    """Create a ranch and a token for it, and log in with that token. Requires a manager."""
+    """Create a ranch and a token for it, and log in with that token. Requires a manager.
+
+    A manager who is logged in keeps that login, and gets no token.
+    """
     if ranch_id in {ranch.id async for ranch in session.client.list_ranches()}:
         raise CommandError(
             f"ranch {ranch_id} already exists: choose another id, or get a token with `cuesta tokens create`"
@@ -30,6 +33,12 @@ async def initialize_ranch(
     ranch = session.client.select_ranch(ranch_id)
     request = RanchRequest(name=name, time_zone=time_zone)
     result = await ranch.put_ranch(request)
+    identity = await session.client.get_identity()
+    if identity.role == "manager" and session.login in load_logins():
+        # A farmer's login would take precedence, and the manager's invitation cannot be accepted again.
+        summary = f"Created ranch {ranch_id} ({result.time_zone}). Select it with --ranch {ranch_id}."
+        session.print_result(result, summary)
+        return
     await _save_session(session, (await ranch.create_token(author)).token, ranch_id, [])
     session.print_result(result, f"Logged in to ranch {ranch_id} ({result.time_zone}) as {author}.")
 

@@ -4,6 +4,7 @@ from cuesta.cli.common.output import print_json
 from cuesta.cli.common.session import Columns, Session
 from cuesta.client.ranch import RanchClient
 from cuesta.delivery_states import WaitingReason
+from cuesta.plurals import format_count
 from cuesta.schema.delivery_trace import DeliveryTrace, TracedDownlink, TracedUplink
 
 _REASONS = {
@@ -43,8 +44,9 @@ async def print_trace(session: Session, ranch: RanchClient, trace: DeliveryTrace
         print_json(trace)
         return
     if trace.waiting_reason:
+        fragments = format_count(trace.fragment_count, "fragment")
         print(
-            f"{trace.dev_eui} holds {len(trace.held_fragment_indices)} of {trace.fragment_count} fragments "
+            f"{trace.dev_eui} holds {len(trace.held_fragment_indices)} of {fragments} "
             f"of version {trace.target_version}. {_REASONS[trace.waiting_reason]}\n"
         )
     else:

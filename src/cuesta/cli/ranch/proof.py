@@ -13,6 +13,7 @@ from cuesta.cli.common.files import read_json_object, write_output
 from cuesta.cli.common.logins import load_logins
 from cuesta.cli.common.output import JsonOption, print_json
 from cuesta.cli.common.session import Session, api_command, parse_time
+from cuesta.plurals import format_count
 from cuesta.proof.page import render_page
 from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
 from cuesta.protocol.fence import convert_to_degrees
@@ -105,7 +106,7 @@ def verify_proof(
 
 def _describe_edit(edit: ProofEdit, issued_at: datetime) -> str:
     herd = f" of herd {edit.herd_id}" if edit.herd_id else ""
-    result = f"{edit.confirmed_count} of {edit.collar_count} collars confirmed"
+    result = f"{edit.confirmed_count:,} of {format_count(edit.collar_count, 'collar')} confirmed"
     if edit.is_cancelled:
         result += " (cancelled)"
     elif edit.activate_at and edit.activate_at > issued_at:

@@ -11,6 +11,7 @@ from cuesta.cli.common.session import Session, format_value, get_time_zone
 from cuesta.cli.common.warnings import has_terminal, needs_confirmation, print_warnings
 from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
+from cuesta.plurals import format_count
 from cuesta.schema.changes import ChangeResult, ChangeSet, FenceSummary
 from cuesta.schema.edits import EditPreview
 from cuesta.schema.warnings import AssessedResult, RiskWarning
@@ -86,18 +87,17 @@ async def print_changes(ranch: RanchClient, changes: ChangeSet, *, is_dry_run: b
         print(f"The new herd {herd.herd_id} {plan}.")
     for each in changes.fences:
         change = f"{_describe_fence(each.before)} -> {_describe_fence(each.after)}"
-        print(f"{len(each.dev_euis)} collars of {each.herd_id}: {change}.")
+        print(f"{format_count(len(each.dev_euis), 'collar')} of {each.herd_id}: {change}.")
     if changes.added_moves or changes.dropped_moves:
         time_zone = await get_time_zone(ranch)
         for verb, moves in [("Drops", changes.dropped_moves), ("Adds", changes.added_moves)]:
             for move in moves:
                 name = move.paddock_name or (f"a {move.kind}" if move.has_fence else "no fence")
                 time = format_value(move.activate_at, time_zone)
-                print(
-                    f"{verb} the move of {move.collar_count} collars of {move.herd_id} to {name} at {time}."
-                )
+                collars = format_count(move.collar_count, "collar")
+                print(f"{verb} the move of {collars} of {move.herd_id} to {name} at {time}.")
     if changes.penned_dev_euis:
-        print(f"{len(changes.penned_dev_euis)} collars stay penned.")
+        print(f"{format_count(len(changes.penned_dev_euis), 'collar stays', 'collars stay')} penned.")
     if is_dry_run:
         print(f"Nothing was saved. The digest of these changes is {changes.digest}.")
 

@@ -16,6 +16,7 @@ from cuesta.cli.common.session import Session, format_value, get_time_zone
 from cuesta.cli.ranch.review import Review, print_changes, run_change
 from cuesta.client.operations import PlanOperations
 from cuesta.client.ranch import RanchClient
+from cuesta.plurals import format_count
 from cuesta.schema.edits import Edit, EditPreview, Reversal, SavedEdit, ScheduledMovePolicy
 from cuesta.schema.proof import ProofSubject
 
@@ -57,7 +58,7 @@ async def print_summary(ranch: RanchClient, edit: EditPreview) -> None:
     activation = ""
     if edit.activate_at is not None:
         activation = f" from {format_value(edit.activate_at, await get_time_zone(ranch))}"
-    print(f"{subject}: {fence} for {edit.collar_count} collars{activation}.", flush=True)
+    print(f"{subject}: {fence} for {format_count(edit.collar_count, 'collar')}{activation}.", flush=True)
     if edit.previous_geometry is not None:
         print("Protocol 2 collars keep the previous fence open until their animal has entered.", flush=True)
     if edit.changes is not None and not isinstance(edit, Edit):
@@ -93,8 +94,9 @@ async def report_rollout(session: Session, ranch: RanchClient, edit: SavedEdit, 
         write_output(options.proof_path, await ranch.export_proof(ProofSubject(edit_id=edit.id)))
     for result in results:
         if missing_count := result.progress.total - result.progress.delivered:
+            collars = format_count(result.progress.total, "collar")
             raise CommandError(
-                f"{missing_count} of {result.progress.total} collars have not acknowledged the fence: "
+                f"{missing_count:,} of {collars} did not acknowledge the fence: "
                 f"see `cuesta edits collars {result.id}`",
                 EXIT_FAILURE,
             )

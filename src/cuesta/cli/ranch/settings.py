@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from cuesta.cli.common.session import Columns, Session, api_command
+from cuesta.plurals import format_count
 from cuesta.schema.gateways import GatewayLoad
 from cuesta.schema.ranches import Ranch, RanchRequest
 
@@ -57,6 +58,6 @@ async def list_gateways(session: Session) -> None:
 def _print_ranch(session: Session, ranch: Ranch) -> None:
     session.print_result(
         ranch,
-        f"{ranch.name} ({ranch.id}), {ranch.time_zone}: {ranch.collar_count} collars, "
+        f"{ranch.name} ({ranch.id}), {ranch.time_zone}: {format_count(ranch.collar_count, 'collar')}, "
         f"queue {ranch.queue_length} of {ranch.queue_limit}",
     )

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from cuesta.client.ranch import RanchClient
 from cuesta.cluster.local import LocalCluster
+from cuesta.plurals import format_count
 from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.schema.base import Geometry
 from cuesta.schema.edits import EditRequest
@@ -39,7 +40,7 @@ from cuesta.simulator.world.layout import CellLayout, build_layout
 from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 from cuesta.simulator.world.projection import Projection
 
-_DISCOVERY_INTERVAL_S = 1.0
+_DISCOVERY_INTERVAL_S = 3.0
 # A ranch can have several cell clocks here, so none of them can serve its timers.
 _OPTIONS = RunOptions(policy={"rx1_delay_s": "0", "group_delivery": False})
 
@@ -96,7 +97,7 @@ class InteractiveFleet:
                     if ranch_id not in clocks_by_ranch:
                         tasks.create_task(run_in_lockstep(clocks_by_ranch[ranch_id], speed))
                     clocks_by_ranch[ranch_id].append(cell.clock)
-                    show_message(f"Simulating {len(cell.ranch_ids)} collars of {ranch_id}")
+                    show_message(f"Simulating {format_count(len(cell.ranch_ids), 'collar')} of {ranch_id}")
                 await asyncio.sleep(_DISCOVERY_INTERVAL_S)
                 layouts = [
                     new
@@ -121,23 +122,24 @@ class InteractiveFleet:
 
     async def _lay_out_new_collars(self, ranch_id: str) -> CellLayout | None:
         ranch = self.client.select_ranch(ranch_id)
-        keys = {
-            entry.dev_eui: bytes.fromhex(entry.key)
-            async for entry in ranch.list_collar_keys()
-            if entry.dev_eui not in self._cells
-        }
-        if not keys:
-            return None
         new_dev_euis = defaultdict(list)
         async for collar in ranch.list_collars():
-            if collar.dev_eui in keys:
+            if collar.dev_eui not in self._cells:
                 new_dev_euis[collar.herd_id].append(collar.dev_eui)
         herds = {
             herd_id: (*_compute_center(geometry), dev_euis)
             for herd_id, dev_euis in new_dev_euis.items()
             if (geometry := await _find_pasture(ranch, herd_id))
         }
-        return build_custom_cell(self._scenario, 0, ranch_id, herds, keys) if herds else None
+        if not herds:
+            return None
+        # Every request for keys adds an entry to the access log, so they are read only for new collars.
+        keys = {
+            entry.dev_eui: bytes.fromhex(entry.key)
+            async for entry in ranch.list_collar_keys()
+            if entry.dev_eui not in self._cells
+        }
+        return build_custom_cell(self._scenario, 0, ranch_id, herds, keys)
 
 
 @contextlib.asynccontextmanager
