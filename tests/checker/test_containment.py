@@ -31,6 +31,7 @@ class Ranch:
         self._supports_handover = supports_handover
         self._shape = None
         self._version = 0
+        self.judge.record_contact("c0")
         self.move_herd("A")
         assert self.observe_animal("A", "contained", "A") == []
 

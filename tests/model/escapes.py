@@ -34,7 +34,10 @@ async def _check_events(world, ranch, name, uplink, is_new):
     )
     if not device.reports.min_escape_count <= count + device.may_continue_escape:
         raise MismatchError("escape without an event", f"{name} reported it at {uplink.sent_s} s")
-    if count > device.reports.max_escape_count:
+    # Reports of different sessions are ordered by their timestamps.
+    has_clock_stepped = len({each.clock_error_s for each in device.delivered_uplinks}) > 1
+    has_rejoined = uplink.frame.session_number > 0
+    if count > device.reports.max_escape_count and not (has_clock_stepped and has_rejoined):
         raise MismatchError("two events for one escape", f"{name} reported it at {uplink.sent_s} s")
     if is_new:
         world.counts["escapes"] += 1

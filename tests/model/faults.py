@@ -130,6 +130,13 @@ class Faults:
             has_members = any(world.devices[name].firmware.flash.membership for name in names)
             await world.radio.exchange_frames(names, 30 if has_members else 300)
 
+    async def lose_downlink(self, step):
+        radio, device = self.world.radio, self.world.devices[step.dev_eui]
+        self.world.advance_time(300)
+        await radio.send_uplink(step.dev_eui, radio.build_uplink(step.dev_eui))
+        if payload := device.pop_downlink():
+            device.transmitted_payloads.append((payload, None))
+
     async def repeat_downlinks(self, step):
         radio = self.world.radio
         name = step.dev_eui

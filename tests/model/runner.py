@@ -87,6 +87,7 @@ class Sequence:
             steps.SetCollarClock: faults.set_collar_clock,
             steps.MistypeKey: faults.mistype_key,
             steps.ReplayUplink: faults.replay_uplink,
+            steps.LoseDownlink: faults.lose_downlink,
             steps.RepeatDownlinks: faults.repeat_downlinks,
             steps.FormGroups: faults.form_groups,
             steps.PruneHistory: faults.prune_history,

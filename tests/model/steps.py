@@ -146,6 +146,12 @@ class FormGroups(_Step):
     """Collars report for long enough to join their groups."""
 
 
+class LoseDownlink(_Step):
+    """The collar sends one uplink, and misses the answer."""
+
+    dev_eui: str
+
+
 class RepeatDownlinks(_Step):
     """A second owner, whose state is `age` downlinks old, sends the same unicast and group fragments."""
 
@@ -200,6 +206,7 @@ Step = (
     | MistypeKey
     | ReplayUplink
     | FormGroups
+    | LoseDownlink
     | RepeatDownlinks
     | PruneHistory
     | WriteBackup

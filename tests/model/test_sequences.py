@@ -9,6 +9,15 @@ from tests.model.steps import Converge, Operate
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
+    "plan arrives after its first move has become due": [
+        *(
+            FIRST_EDIT,
+            Operate(ReplacePlan("plan", "cows", ((900, "B"), (9000, "C"), (10_800, "D")))),
+            Converge(),
+        ),
+        *(steps.WalkAnimals(("c1",), "A"), Operate(CancelEdit("cancel", "plan.1"))),
+        *(steps.LoseDownlink("c1"), steps.AdvanceTime(900), steps.RepeatDownlinks("c1", age=1, count=1)),
+    ],
     "road in a straggler's open fence after a prune": [
         steps.SaveHazard("road-A"),
         FIRST_EDIT,

@@ -46,8 +46,14 @@ class Announcements:
     def record_plan(self, old_plan: list[Move], plan: list[Move], latest: Observation | None) -> None:
         """Record that an operation has replaced `old_plan` while the collar was in the state `latest`."""
         origin = old_plan[0].fence if old_plan else ()
-        if latest and (
-            not old_plan or plan[0].fence != origin or plan[0].allows_handover < old_plan[0].allows_handover
+        if (
+            latest
+            and self.is_firmware_known
+            and (
+                not old_plan
+                or plan[0].fence != origin
+                or plan[0].allows_handover < old_plan[0].allows_handover
+            )
         ):
             self._get_transition(plan[0]).held_origins.append(latest.geometry)
         for move in plan:
