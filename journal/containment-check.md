@@ -58,6 +58,10 @@ One further sequence put an animal on a road within the tolerance of a handover,
 | After 11-byte reports, a handover named a fence that a stored move had replaced. Predicting the active version fixed that case, but not a fragment in flight. The backend now waits for a report that has it | Random sequences |
 | A collar that lost its storage while it awaited a due move still counted for `stored_until` | Random sequences |
 | A herd lost the mark of a road in an open fence after a move to its active fence, or after a prune | Random sequences |
+| A plan that arrived after its first move had become due took the collar back to the former fence, with no handover | Random sequences with groups |
+| Cancelling an urgent edit removed the handover at the end of a pen, because the cancellation was urgent too | Random sequences |
+| After a restore that lost a collar's capabilities, its moves were stored with no handover | Random sequences |
+| A straggler's open fence was forgotten once its version had been withdrawn | Random sequences |
 | With groups, one forged report made the backend issue a new version | `chaos` with groups and forged reports |
 | A scheduled move to a larger fence without a handover unfenced an animal that was still in the paddock before | A written sequence |
 | A protocol 1 collar that was never heard had no warning for its pending moves | A written sequence |

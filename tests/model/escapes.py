@@ -3,7 +3,7 @@
 from cuesta.checker.model.comparison import MismatchError, require_equal
 
 
-async def check_accepted_uplink(world, ranch, name, uplink):
+async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
     device = world.devices[name]
     report = uplink.report
     if name not in ranch.model.collars or not report.containment:
@@ -14,7 +14,7 @@ async def check_accepted_uplink(world, ranch, name, uplink):
         return
     previous_count = device.reports.min_escape_count
     device.reports.record_acceptance(report.run_number, report.containment)
-    if uplink is device.latest_uplink and report.containment != "not_entered":
+    if uplink is device.latest_uplink and not is_duplicate and report.containment != "not_entered":
         device.is_reported_escaped = report.containment == "escaped"
     if report.containment == "escaped":
         is_new = device.reports.min_escape_count > previous_count

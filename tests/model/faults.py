@@ -116,7 +116,7 @@ class Faults:
             timestamp_s = uplink.sent_s + uplink.clock_error_s
             if step.offset_s is not None:
                 timestamp_s = world.now_s + world.network_offset_s + step.offset_s
-            await world.radio.post_uplink(name, uplink, timestamp_s)
+            await world.radio.post_uplink(name, uplink, timestamp_s, is_duplicate=True)
         await check_ranch(world, ranch)
         if before["status"] == "synced" and not (
             device.has_undetected_fault or world.has_restored_fence(before)

@@ -60,7 +60,7 @@ class Radio:
         self._world.devices[name].delivered_uplinks.append(uplink)
         await self.post_uplink(name, uplink, uplink.sent_s + uplink.clock_error_s)
 
-    async def post_uplink(self, name, uplink, timestamp_s):
+    async def post_uplink(self, name, uplink, timestamp_s, is_duplicate=False):
         world = self._world
         ranch = world.find_ranch(name)
         url = f"{world.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch.id}"
@@ -70,7 +70,7 @@ class Radio:
         world.traces.add_line(name, world.now_s, "uplink", str(tuple(uplink.report)))
         if response.status >= 300:
             raise MismatchError(f"webhook status {response.status}", f"{name}: {await response.text()}")
-        await check_accepted_uplink(world, ranch, name, uplink)
+        await check_accepted_uplink(world, ranch, name, uplink, is_duplicate)
 
     def deliver_payload(self, name, payload, group=None):
         """Return whether the collar took `payload`. `group` is set for that of a group frame."""

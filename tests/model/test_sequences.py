@@ -9,6 +9,16 @@ from tests.model.steps import Converge, Operate
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
 MOVE = Operate(SaveEdit("move", "cows", shape="B", activate_at_s=200_000))
 RARE_SEQUENCES = {
+    "pen ends after an urgent move was cancelled": [
+        Operate(SaveEdit("first", "cows", shape="B")),
+        Operate(SaveEdit("pen", dev_euis=("c1",), shape="A", until_s=3600)),
+        Operate(SaveEdit("urgent", "cows", shape="E", activate_at_s=9000, urgent=True)),
+        *(Operate(CancelEdit("cancel", "urgent")), Converge(), steps.AdvanceTime(3600)),
+    ],
+    "plan after a restore that loses the collars' capabilities": [
+        *(steps.WriteBackup(), FIRST_EDIT, Converge(), steps.RestoreBackup()),
+        *(Operate(SaveEdit("again", "cows", shape="A")), MOVE, Converge(), steps.AdvanceTime(200_000)),
+    ],
     "plan arrives after its first move has become due": [
         *(
             FIRST_EDIT,

@@ -16,7 +16,7 @@ from cuesta.checker.model.state import RanchModel, UnspecifiedError
 from cuesta.client.transport import Request
 from cuesta.protocol.tags import derive_collar_key
 from cuesta.simulator.operations.shapes import build_roads, build_shapes
-from cuesta.simulator.operations.translation import Translator, is_urgent_reversal, parse_warnings
+from cuesta.simulator.operations.translation import Translator, parse_warnings
 from cuesta.simulator.world.messages import QueueResponse
 from tests.model.animals import Animal
 from tests.model.devices import COLLAR_NAMES, Device
@@ -124,7 +124,7 @@ class World:
         """Record that the operation which got `response` has made `model` the state of `ranch`."""
         warnings = parse_warnings(response, self.epoch)
         self.traces.record_operation(model, next(reversed(model.changes)), warnings)
-        ranch.judge.record_operation(ranch.model, model, warnings, is_urgent_reversal(response))
+        ranch.judge.record_operation(ranch.model, model, warnings)
         self.set_model(ranch, model)
 
     async def reset_reports(self, ranch, names):

@@ -6,6 +6,7 @@ import pytest
 from cuesta.domain.state import EditDraft
 from cuesta.protocol.fence import NO_FENCE
 from cuesta.protocol.tags import ReceiptKind
+from cuesta.reconciler.collars.uplink_order import UplinkOrder, encode_order
 from cuesta.storage.collars.changes import list_revisions
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.edits.progress import fetch_edit_status, list_collar_progress, list_edits
@@ -176,3 +177,13 @@ async def test_undo_of_the_first_fence_removes_it_but_not_a_later_individual_one
     await ranch.run(undo_edit, edit.edit_id)
     assert await ranch.list_pending(COW_1) == [(2, FENCE_B)]
     assert await ranch.list_pending(COW_2) == [(3, NO_FENCE)]
+
+
+async def test_duplicate_that_a_new_owner_accepts_keeps_the_time_of_contact(database, ranch):
+    edit = await ranch.save([COW_1], FENCE_A)
+    for delay_s, fingerprint, expected_s in [(0, b"abcd", 0), (600, b"abcd", 0), (900, b"efgh", 900)]:
+        order = encode_order(UplinkOrder(fingerprints=fingerprint))
+        contact = build_contact(COW_1, START + delay_s, uplink_order=order, uplink_fingerprint=fingerprint)
+        await write_contacts(database, [contact])
+        [row] = await ranch.read(list_collar_progress, edit.edit_id, limit=1)
+        assert row.collar.seen_at == START + expected_s

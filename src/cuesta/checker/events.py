@@ -122,7 +122,6 @@ class OperationResponse(_RanchEvent, frozen=True):
     change_id: str | None = None
     changes: ChangeSet | None = None
     warnings: tuple[RiskWarning, ...] = ()
-    is_urgent_reversal: bool = False
 
 
 class HazardResponse(_RanchEvent, frozen=True):

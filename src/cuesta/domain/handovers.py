@@ -35,6 +35,7 @@ class VersionFence(NamedTuple):
     handover: Handover
     requested_handover: bool | None  # This is the handover that the edit requested.
     urgent: bool
+    kind: str
     is_reissue: bool
     paddock_name: str | None
 
@@ -87,7 +88,10 @@ def choose_handovers(
 
 def covers_holding(version: VersionFence, holding: Holding) -> bool:
     """Return whether the existing `version` gives a collar every handover that a new version would."""
-    if not (holding.supports_handover and is_handover_requested(version.requested_handover, version.urgent)):
+    if not (
+        holding.supports_handover
+        and is_handover_requested(version.requested_handover, version.urgent, version.kind)
+    ):
         return True
     joining = _select_joining(holding.list_possible_fences(math.inf), version.fence)
     return set(joining) <= set(version.handover.predecessors)
@@ -122,7 +126,7 @@ def _choose_handover(new: VersionFence, planned: Sequence[VersionFence], origins
     """`planned` holds the versions that precede `new` in its collars' plans, the most common first."""
     # A collar can have missed a preceding version of the same fence, and then needs that one's handover.
     inherited = next((each.handover for each in planned if each.fence == new.fence), Handover())
-    if not is_handover_requested(new.requested_handover, new.urgent):
+    if not is_handover_requested(new.requested_handover, new.urgent, new.kind):
         # A collar ignores a move to its active fence, so a handover that is in progress continues.
         is_in_progress = origins.is_due and not set(inherited.predecessors).isdisjoint(origins.enforced)
         return inherited if is_in_progress else Handover()

@@ -54,9 +54,14 @@ class HoldingGroup:
     dev_euis: frozenset[str]
 
 
-def is_handover_requested(handover: bool | None, urgent: bool) -> bool:
-    """`handover` is the field of an edit, in which None selects the default."""
-    return not urgent if handover is None else handover
+def is_handover_requested(handover: bool | None, urgent: bool, kind: str) -> bool:
+    """The arguments are the fields of an edit, in which a `handover` of None selects the default.
+
+    An undo or a cancellation inherits the urgency of what it reverts. That only speeds up its delivery.
+    """
+    if handover is not None:
+        return handover
+    return not urgent or kind in ("undo", "cancellation")
 
 
 def is_corrected(replaced: Fence, fence: Fence) -> bool:

@@ -151,3 +151,4 @@ class Contact(Struct, frozen=True, gc=False):
     # Only these reports start or end an escape. They count even if the contact is not the latest.
     containment_reports: tuple[ContainmentReport, ...] = ()
     ranch_id: str = ""  # This is the ranch that handled the uplink. The server sets it before a write.
+    uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.

@@ -40,21 +40,15 @@ class ContainmentJudge:
         self._unannounced_s = 0.0
 
     def record_operation(
-        self,
-        before: RanchModel,
-        after: RanchModel,
-        warnings: Iterable[RiskWarning],
-        is_urgent_reversal: bool = False,
+        self, before: RanchModel, after: RanchModel, warnings: Iterable[RiskWarning]
     ) -> None:
-        """An urgent reversal, such as the undo of a release, assigns the due fence with no handover."""
         changed_keys = {key for key, moves in after.timelines.items() if moves != before.timelines.get(key)}
         for dev_eui, collar in after.collars.items():
             if collar != before.collars.get(dev_eui) or changed_keys & {collar.herd_key, collar.timeline_key}:
                 animal = self._animals[dev_eui]
-                plan = list_plan(after, dev_eui)
-                if is_urgent_reversal:
-                    plan[0] = plan[0]._replace(allows_handover=False)
-                animal.announcements.record_plan(list_plan(before, dev_eui), plan, animal.latest)
+                animal.announcements.record_plan(
+                    list_plan(before, dev_eui), list_plan(after, dev_eui), animal.latest
+                )
         self.record_warnings(after, warnings)
 
     def record_warnings(self, model: RanchModel, warnings: Iterable[RiskWarning]) -> None:

@@ -98,7 +98,7 @@ def _replay_steps(ranch: RanchHistory, judge: ContainmentJudge) -> Iterator[Viol
                     model = apply_operation(before, step.operation)
                 except (RefusalError, UnspecifiedError):
                     return  # The check of P6 reports this operation, and no later plan is known.
-                judge.record_operation(before, model, step.warnings, step.is_urgent_reversal)
+                judge.record_operation(before, model, step.warnings)
                 record_contacts(step.time)  # The next operation is sent after this response.
             case events.HazardResponse():
                 judge.record_hazard(step.name, step.geometry)

@@ -289,6 +289,7 @@ class CollarState(Struct, gc=False):
             fragment_count=transfer.fragment_count if transfer else missing_count,
             condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
             uplink_order=encode_order(self.order),
+            uplink_fingerprint=self.order.latest_fingerprint,
             capabilities=self.announced_capabilities.to_int() if self.announced_capabilities else None,
             has_valid_time=self.status.has_valid_time if self.status else None,
             handover=observation.handover if self.status else None,

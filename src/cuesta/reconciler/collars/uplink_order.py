@@ -61,6 +61,10 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         """Return whether the latest uplink is from a counter reset or a replay, which look the same."""
         return self.frame_counter < self.max_frame_counter or self.provisional_until > 0
 
+    @property
+    def latest_fingerprint(self) -> bytes | None:
+        return self.fingerprints[:_FINGERPRINT_BYTES] or None
+
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
         return (

@@ -67,6 +67,8 @@ def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignm
     unsent = [assignment for assignment in upcoming if assignment.version > newest_version]
     if not unsent:
         return None
+    if unsent[0].predecessors and collar.status and not collar.announced_capabilities:
+        return None  # Without the capabilities of the next full report, the move would have no handover.
     plan_size = collar.capabilities.plan_size
     free_count = plan_size - len(collar.list_stored_moves())
     batch_size = 1 if collar.holds_withdrawn_move else min(len(unsent), plan_size * _REFILL_FRACTION)

@@ -55,11 +55,6 @@ def parse_warnings(response: Json, epoch: float) -> tuple[RiskWarning, ...]:
     )
 
 
-def is_urgent_reversal(response: Json) -> bool:
-    """Return whether `response` is that of an undo or a cancellation which assigns a fence urgently."""
-    return response.get("kind") in ("undo", "cancellation") and bool(response["urgent"])
-
-
 class Translator:
     """A translator serves one ranch. `epoch` is the Unix time of simulated time 0."""
 

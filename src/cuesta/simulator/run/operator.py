@@ -18,7 +18,7 @@ from cuesta.protocol.fence import Point
 from cuesta.schema.base import MAX_PAGE_SIZE
 from cuesta.simulator.operations.generator import OperationGenerator
 from cuesta.simulator.operations.shapes import ROAD_NAMES, build_roads, build_shapes
-from cuesta.simulator.operations.translation import Json, Translator, is_urgent_reversal, parse_warnings
+from cuesta.simulator.operations.translation import Json, Translator, parse_warnings
 from cuesta.simulator.run.farmer import Clock, Farmer, wait_for_retry
 from cuesta.simulator.run.recorder import Recorder
 from cuesta.simulator.scenario import Scenario
@@ -121,7 +121,6 @@ class Operator:
             changes["id"],
             change_set,
             parse_warnings(response, self._epoch),
-            is_urgent_reversal(response),
         )
 
     async def _change_map(self, label: str) -> None:

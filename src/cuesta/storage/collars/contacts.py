@@ -30,7 +30,7 @@ _UPSERT_CONTACTS = f"""
             battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
             rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
-            late_activation_s int4, reported_at float8
+            late_activation_s int4, reported_at float8, uplink_fingerprint text
         )
     ), admitted AS (
         SELECT * FROM batch WHERE dev_eui NOT IN (
@@ -46,6 +46,12 @@ _UPSERT_CONTACTS = f"""
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
             CASE WHEN handover = {HandoverState.NONE} THEN reported_version END
         FROM admitted
+        -- A new owner can have loaded the ranch before the former one's last batch, and then takes a
+        -- duplicate of one of that batch's uplinks for a new uplink.
+        WHERE (
+            SELECT position(decode(uplink_fingerprint, 'base64') IN saved.uplink_order) > 0
+            FROM contacts saved WHERE saved.dev_eui = admitted.dev_eui
+        ) IS NOT TRUE
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
             previous_seen_at = stored.seen_at,

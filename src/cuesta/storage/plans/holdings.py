@@ -67,26 +67,30 @@ _SELECT_GROUPS = f"""
 _SELECT_GROUPS_OF_COLLARS = _SELECT_GROUPS.format(condition="dev_eui = ANY (string_to_array($2, ','))")
 _SELECT_GROUPS_OF_HERDS = _SELECT_GROUPS.format(condition="herd_id = ANY ($2) AND retired_at IS NULL")
 
-# A collar that has acknowledged a stored version holds nothing that had been withdrawn by then. Collars with
-# equal bounds share one lookup of their versions.
+# A collar that has acknowledged a stored version stores nothing that had been withdrawn by then. It can have
+# passed such a version, whose fence can still be open. Collars with equal bounds share one lookup of their
+# versions.
 _SELECT_POSSIBLE_VERSIONS = f"""
     WITH ranges AS (
         SELECT p.cohort_id, greatest(first_version, since_version) AS first_version, last_version,
-            stored_version, p.cohort_id = c.cohort_id AS is_present, array_agg(dev_eui) AS dev_euis
+            stored_version, p.cohort_id = c.cohort_id AS is_present, confirmed_version,
+            array_agg(dev_eui) AS dev_euis
         FROM unnest($2::text[], $3::integer[]) AS bounds (dev_eui, since_version)
         CROSS JOIN LATERAL (
-            SELECT stored_version, cohort_id FROM collars WHERE dev_eui = bounds.dev_eui OFFSET 0
+            SELECT confirmed_version, stored_version, cohort_id FROM collars
+            WHERE dev_eui = bounds.dev_eui OFFSET 0
         ) AS c
         CROSS JOIN LATERAL (
             SELECT cohort_id, first_version, last_version FROM periods
             WHERE dev_eui = bounds.dev_eui AND last_version >= since_version AND ranch_id || '' = $1 OFFSET 0
-        ) AS p GROUP BY 1, 2, 3, 4, 5
+        ) AS p GROUP BY 1, 2, 3, 4, 5, 6
     )
     SELECT dev_euis, ARRAY(
         WITH possible AS NOT MATERIALIZED (
             SELECT version, coalesce(activate_at, 0) AS activate_at, withdrawn_at FROM versions
             WHERE cohort_id = ranges.cohort_id AND version BETWEEN first_version AND last_version
-                AND (version >= stored_version OR withdrawn_at > coalesce(stored_at, 0))
+                AND (version >= stored_version OR withdrawn_at > coalesce(stored_at, 0)
+                    OR version < confirmed_version AND coalesce(activate_at, 0) <= coalesce(stored_at, 0))
         )
         (SELECT (version, 0::bigint) FROM possible WHERE activate_at <= plan_time
             ORDER BY version DESC LIMIT {_VERSION_LIMIT})

@@ -152,17 +152,18 @@ async def _fetch_contents(ranch: RanchSnapshot, edit_ids: Collection[str]) -> di
     contents = {edit_id: _contents.get(edit_id) for edit_id in edit_ids}
     missing_ids = [edit_id for edit_id, content in contents.items() if content is None and edit_id]
     query = """
-        SELECT edit_id, fence, handover, urgent, paddock_name, paddock_id FROM edits WHERE edit_id = ANY ($1)
+        SELECT edit_id, fence, handover, urgent, kind, paddock_name, paddock_id
+        FROM edits WHERE edit_id = ANY ($1)
     """
     rows = await ranch.connection.fetch(query, missing_ids) if missing_ids else []
-    for edit_id, fence, handover, urgent, paddock_name, paddock_id in rows:
+    for edit_id, fence, handover, urgent, kind, paddock_name, paddock_id in rows:
         content = MoveContent(
-            decode_fence(fence), is_handover_requested(handover, urgent), paddock_name, paddock_id
+            decode_fence(fence), is_handover_requested(handover, urgent, kind), paddock_name, paddock_id
         )
         contents[edit_id] = _contents[edit_id] = content
     return {edit_id: content or MoveContent() for edit_id, content in contents.items()}
 
 
 def _convert_edit(edit: Edit) -> MoveContent:
-    requests_handover = is_handover_requested(edit.handover, edit.urgent)
+    requests_handover = is_handover_requested(edit.handover, edit.urgent, edit.kind)
     return MoveContent(edit.fence, requests_handover, edit.paddock_name, edit.paddock_id)

@@ -76,7 +76,7 @@ async def fetch_version_fences(ranch: RanchSnapshot, versions: Collection[int]) 
     rows = await ranch.connection.fetch(
         f"""
         SELECT keys.version, fence, previous_fence, {_PREDECESSORS}, is_correction, handover, urgent,
-            e.version <> keys.version AS is_reissue, paddock_name
+            e.version <> keys.version AS is_reissue, paddock_name, kind
         FROM unnest($2::integer[]) AS keys (version), LATERAL (
             SELECT * FROM versions WHERE ranch_id = $1 AND version = keys.version LIMIT 1
         ) v JOIN edits e USING (edit_id)
@@ -90,6 +90,7 @@ async def fetch_version_fences(ranch: RanchSnapshot, versions: Collection[int]) 
             handover=_decode_handover(row),
             requested_handover=row["handover"],
             urgent=row["urgent"],
+            kind=row["kind"],
             is_reissue=row["is_reissue"],
             paddock_name=row["paddock_name"],
         )
