@@ -8,6 +8,7 @@ import pytest
 from msgspec import structs
 
 from cuesta.lorawan.events import Reception, Uplink
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.collar import Collar
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.report import (
@@ -197,6 +198,25 @@ async def test_a_late_return_separates_two_escapes(collar, last_name, restarts_n
         assert await collar.get_escape_state() == (last_name, 2)
     periods = [(each.started_at - start, each.ended_at - start) for each in await collar.list_incidents()]
     assert periods == [(30, 90), (120, 180 if last_name == "contained" else math.inf)]
+
+
+async def test_late_reports_after_a_rejoin_do_not_repeat_an_escape(collar):
+    await collar.send_reports("escaped")
+    collar.session_id = "rejoined"
+    uplinks = [collar.build_uplink(name) for name in ("escaped", "contained", "contained")]
+    for uplink in reversed(uplinks):
+        await collar.deliver_uplink(uplink)
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
+async def test_a_node_with_an_old_record_does_not_erase_capabilities(collar):
+    async with collar.ranch.database.write() as connection:
+        await connection.execute("UPDATE contacts SET capabilities = $1", REFERENCE_CAPABILITIES.to_int())
+    await collar.send_reports()
+    assert (await collar.ranch.load_record(COW_1)).capabilities == REFERENCE_CAPABILITIES
+    await collar.load_record()
+    collar.reconciler.handle_event(collar.build_uplink(), collar.ranch.now)
+    assert collar.reconciler.drain_contacts()[0].capabilities == REFERENCE_CAPABILITIES.to_int()
 
 
 async def test_two_escapes_are_two_events_in_every_order_of_their_reports(collar):

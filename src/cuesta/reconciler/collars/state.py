@@ -126,6 +126,8 @@ class CollarState(Struct, gc=False):
             self.announced_capabilities = record.capabilities
             encoded_order = record.uplink_order
             self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
+        elif self.status and not self.announced_capabilities:
+            self.announced_capabilities = record.capabilities  # This node has heard only short reports.
         self.settled_receipts = ()
         self.invalid_receipt = None
 

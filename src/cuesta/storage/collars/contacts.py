@@ -79,7 +79,10 @@ _UPSERT_CONTACTS = f"""
             fragment_count = excluded.fragment_count,
             condition = excluded.condition,
             late_activation_s = excluded.late_activation_s,
-            capabilities = excluded.capabilities,
+            -- Every protocol 2 report has `has_valid_time`, but only a full one has the capabilities.
+            capabilities = coalesce(
+                excluded.capabilities, CASE WHEN excluded.has_valid_time NOTNULL THEN stored.capabilities END
+            ),
             has_valid_time = coalesce(
                 excluded.has_valid_time, stored.has_valid_time OR excluded.capabilities IS NULL
             ),

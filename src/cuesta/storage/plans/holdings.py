@@ -224,7 +224,9 @@ def _list_alternatives(
     passed = dict.fromkeys(fences[version].fence for version in passed_versions if version in fences)
     route = [fence for fence in passed if fence.rings and fence != active.fence]
     predecessors = active.handover.predecessors
-    if report.open_count == HandoverState.STRAGGLING or (report.open_count is None and len(route) > 1):
+    if report.open_count is None and route:  # The saved position is older too, so it selects no fence.
+        return [holding._replace(open_fences=tuple(route[-MAX_OPEN_FENCE_COUNT:]))]
+    if report.open_count == HandoverState.STRAGGLING:
         open_fences = route if len(route) > 1 else list(dict.fromkeys((*predecessors, *route)))
         return [holding._replace(open_fences=tuple(open_fences[-MAX_OPEN_FENCE_COUNT:]))]
     # A single open fence is a predecessor, and most probably the oldest one that the collar has had.
