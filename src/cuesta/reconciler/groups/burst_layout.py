@@ -67,14 +67,15 @@ class BurstLayout:
         """
         seed = neighbours[0].seed if neighbours else random.getrandbits(SEED_BITS)
         busy_mask = herd_mask = 0
-        for other in neighbours:
-            busy_mask |= _build_mask(other.phase_ms, self._get_burst_ms(other))
+        for start_ms, duration_ms in {(other.phase_ms, self._get_burst_ms(other)) for other in neighbours}:
+            busy_mask |= _build_mask(start_ms, duration_ms)
         for other in herd_schedules:
             herd_mask |= _build_transfer_mask(other, other.phase_ms)
         burst_ms = self._get_burst_ms(schedule)
+        herd_phases_ms = {other.phase_ms for other in herd_schedules}
 
         def compute_cost(phase_ms: int) -> tuple[int, int, int]:
-            distances_ms = (abs(phase_ms - other.phase_ms) for other in herd_schedules)
+            distances_ms = (abs(phase_ms - other_ms) for other_ms in herd_phases_ms)
             distance_ms = min((min(each, CYCLE_MS - each) for each in distances_ms), default=0)
             return (
                 (busy_mask & _build_mask(phase_ms, burst_ms)).bit_count(),

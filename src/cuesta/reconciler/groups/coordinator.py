@@ -36,6 +36,7 @@ _FORMATION_DELAY_S = 2.1 * CYCLE_S
 _REVIEW_INTERVAL_S = 3600.0
 _RETRY_INTERVAL_S = 120.0
 _MAX_REFUSED_FRAME_COUNT = 3  # After this many in a row, the network is assumed to accept none.
+_MAX_CHANGED_GROUP_COUNT = 32  # An edit of more groups takes several calls, so that webhooks run in between.
 
 
 class GroupCoordinator:
@@ -58,7 +59,7 @@ class GroupCoordinator:
         self._trials = Trials()
         self._senders: dict[GroupState, GroupSender] = {}
         self._submitted_frames: deque[tuple[GroupState, Downlink]] = deque()
-        self._changed_dev_euis: set[str] = set()
+        self._changed_addresses: set[int] = set()
         self._maintenance_at = inf
         self._formation_at = inf
         self._refused_frame_count = 0
@@ -74,8 +75,9 @@ class GroupCoordinator:
             self._request_maintenance(0.0)
 
     def update_collar(self, dev_eui: str) -> None:
-        if dev_eui in self.roster.members and dev_eui in self._backlog.by_collar:
-            self._changed_dev_euis.add(dev_eui)
+        delivery = self._backlog.by_collar.get(dev_eui)
+        if delivery and (member := self.roster.find_joined_member(delivery.collar)):
+            self._changed_addresses.add(member.membership.group.address)
             self.wakeup_at = 0.0
 
     def remove_collar(self, dev_eui: str) -> None:
@@ -128,13 +130,12 @@ class GroupCoordinator:
         for state in self._pop_changed_groups():
             if sender := self._start_sender(state, now):
                 sender.reserve_rounds(now)
-        for state, sender in list(self._senders.items()):
+        for sender in list(self._senders.values()):
             if sender.decision_at <= now:
-                if downlink := sender.fill_window(sender_index, now):
-                    self._submitted_frames.append((state, downlink))
-                if sender.is_finished:
-                    del self._senders[state]
+                self._fill_window(sender, sender_index, now)
         self.wakeup_at = min([self._maintenance_at, *(each.decision_at for each in self._senders.values())])
+        if self._changed_addresses:
+            self.wakeup_at = 0.0
 
     def take_maintenance(self, now: float) -> bool:
         """Return whether a maintenance pass is due. Call before `fill_windows`."""
@@ -171,12 +172,20 @@ class GroupCoordinator:
         self.wakeup_at = min(self.wakeup_at, due_at)
 
     def _pop_changed_groups(self) -> list[GroupState]:
-        addresses = set()
-        while self._changed_dev_euis:
-            collar = self.roster.collars.get(self._changed_dev_euis.pop())
-            if collar and (member := self.roster.find_joined_member(collar)):
-                addresses.add(member.membership.group.address)
-        return [self.roster.groups[address] for address in sorted(addresses)]
+        addresses = sorted(self._changed_addresses)[:_MAX_CHANGED_GROUP_COUNT]
+        self._changed_addresses.difference_update(addresses)
+        return [self.roster.groups[address] for address in addresses if address in self.roster.groups]
+
+    def _fill_window(self, sender: GroupSender, sender_index: int, now: float) -> None:
+        is_needed = False  # A sender that raises an exception is removed, because it may lack a next window.
+        try:
+            if self.roster.is_key_trusted(sender.state):
+                if downlink := sender.fill_window(sender_index, now):
+                    self._submitted_frames.append((sender.state, downlink))
+                is_needed = not sender.is_finished
+        finally:
+            if not is_needed:
+                self._senders.pop(sender.state).release_reservations()
 
     def _review_frames(self, now: float) -> None:
         while self._submitted_frames and self._submitted_frames[0][1].write_deadline < now:
@@ -189,7 +198,7 @@ class GroupCoordinator:
                 self.record_refusal(now)
 
     def _start_sender(self, state: GroupState, now: float) -> GroupSender | None:
-        if state not in self._senders and self.can_send(now):
+        if state not in self._senders and self.can_send(now) and self.roster.is_key_trusted(state):
             demand = GroupDemand(state, self._backlog.by_collar)
             self._senders[state] = GroupSender(state, self.roster, demand, self._frames, self._window, now)
             self.wakeup_at = min(self.wakeup_at, self._senders[state].decision_at)
@@ -200,10 +209,14 @@ class GroupCoordinator:
         if self._is_enabled(now) and member and now >= member.suspended_until:
             state = self.roster.get_state(member)
             if state.has_session or member.has_joined(collar):
-                return self._enrollment.build_setup(collar, member.membership, now)
+                setup = self._enrollment.build_setup(collar, member.membership, now)
+                return setup if setup and self.roster.is_key_trusted(state) else None
             state.needs_session = True
             self._request_maintenance(self._refused_until)
-            return None
+            if self.can_send(now) or self.roster.find_joined_member(collar):
+                return None
+            # The network refuses the new session, and the collar must not keep a retired key meanwhile.
+            return self._enrollment.build_setup(collar, None, now)
         if self._is_enabled(now) and not member and self._formation.can_join(collar):
             self._formation_at = min(self._formation_at, now + _FORMATION_DELAY_S)
             return None  # One set-up will both end an earlier membership and start the new one.

@@ -34,9 +34,21 @@ def list_gateway_ids(collars: Iterable[CollarState]) -> list[str]:
             reception.gateway_id
             for collar in collars
             for reception in collar.receptions
-            if reception.has_gps_time and reception.rank > PathRank.FORWARDED
+            if _can_send_group_frames(reception)
         }
     )
+
+
+def is_covered(window: Window, collar: CollarState) -> bool:
+    """Return whether one of the gateways that heard `collar` covers it."""
+    return any(
+        _can_send_group_frames(reception) and window.predict_success(reception) >= MIN_COVERED_SUCCESS
+        for reception in collar.receptions
+    )
+
+
+def _can_send_group_frames(reception: Reception) -> bool:
+    return reception.has_gps_time and reception.rank > PathRank.FORWARDED
 
 
 class Coverage:

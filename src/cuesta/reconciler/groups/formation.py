@@ -18,14 +18,16 @@ from cuesta.protocol.slots import SLOT_DURATIONS_MS
 from cuesta.protocol.tags import KEY_BYTES
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.burst_layout import BurstLayout
-from cuesta.reconciler.groups.coverage import Coverage
+from cuesta.reconciler.groups.coverage import Coverage, is_covered
 from cuesta.reconciler.groups.roster import GroupState, Roster
 from cuesta.reconciler.links.windows import Window
 from cuesta.reconciler.settings import DeliverySettings
 
 WINDOW_TOLERANCE_MS = 20
 
-_MAX_NEW_GROUP_COUNT = 16  # This limit keeps one regrouping to a few milliseconds.
+# These two limits bound the time for which one regrouping blocks the event loop.
+_MAX_NEW_GROUP_COUNT = 16
+_MAX_BATCH_COLLAR_COUNT = 1024
 _MIN_VERSION_HEADROOM = 1000
 # Replacing a group costs a downlink per member. A group that still works is kept for at least this time.
 _MIN_LIFETIME_S = 6 * 3600.0
@@ -50,7 +52,7 @@ class Formation:
             and collar.has_reliable_clock
             and collar.spreading_factor in SLOT_DURATIONS_MS
             and self._layout.get_max_member_count(collar.spreading_factor)
-            and Coverage(self._window, [collar]).select_best_covered()
+            and is_covered(self._window, collar)
         )
 
     def plan_regrouping(self, now: float, random: Random, may_form: bool) -> Regrouping | None:
@@ -74,14 +76,8 @@ class Formation:
         return [collar for collar in collars if collar and collar.record.herd_id]
 
     def _is_usable(self, state: GroupState) -> bool:
-        """A member that has left the ranch, or that needed a new key, can have disclosed the group key."""
-        collar_keys = (collar.record.key for collar in self._list_collars(state.record))
-        return compute_member_key_digest(
-            collar_keys
-        ) == state.record.member_key_digest and state.session.channel == (
-            self._window.frequency_hz,
-            self._window.data_rate,
-        )
+        channel = self._window.frequency_hz, self._window.data_rate
+        return state.session.channel == channel and self._roster.is_key_trusted(state)
 
     def _is_abandoned(self, state: GroupState) -> bool:
         return self._roster.is_replaced(state) and not any(
@@ -123,14 +119,17 @@ class Formation:
         grouped_dev_euis = {dev_eui for record in kept_records for dev_eui in record.dev_euis}
         ungrouped_by_herd = defaultdict(list)
         for dev_eui, collar in self._roster.collars.items():
-            if dev_eui not in grouped_dev_euis and self.can_join(collar):
+            if dev_eui not in grouped_dev_euis:
                 ungrouped_by_herd[collar.record.herd_id].append(collar)
         if not ungrouped_by_herd:
             return
         records = list(kept_records)
         gateway_ids = self._collect_gateway_ids()
         for herd_collars in ungrouped_by_herd.values():
-            for collars in self._partition_herd(herd_collars):
+            if len(herd_collars) > _MAX_BATCH_COLLAR_COUNT:  # The collars of a batch should share gateways.
+                herd_collars.sort(key=lambda each: each.receptions[0].gateway_id if each.receptions else "")
+            batch = list(islice(filter(self.can_join, herd_collars), _MAX_BATCH_COLLAR_COUNT))
+            for collars in self._partition_herd(batch):
                 record = GroupRecord(
                     group=self._create_group(collars, records, gateway_ids, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),

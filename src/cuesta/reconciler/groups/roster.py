@@ -10,7 +10,7 @@ from cuesta.lorawan.multicast import MulticastSession
 from cuesta.lorawan.regions import Channel, Region
 from cuesta.protocol.bursts import CYCLE_MS
 from cuesta.protocol.group import Group, Membership
-from cuesta.protocol.group_records import GroupRecord, RanchGroups
+from cuesta.protocol.group_records import GroupRecord, RanchGroups, compute_member_key_digest
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.member_transfer import MemberTransfer
 
@@ -88,6 +88,14 @@ class Roster:
     def is_replaced(self, state: GroupState) -> bool:
         """Return whether all members have a newer group."""
         return all(self.members[member.dev_eui] is not member for member in state.members)
+
+    def is_key_trusted(self, state: GroupState) -> bool:
+        """A member that has left the ranch, or that needed a new key, can have disclosed the group key.
+
+        Each use of the key checks this, because saving the group's retirement can be late or fail.
+        """
+        keys = (collar.record.key for _, collar in self.iterate_collars(state) if collar.record.herd_id)
+        return compute_member_key_digest(keys) == state.record.member_key_digest
 
     def get_state(self, member: Member) -> GroupState:
         return self.groups[member.membership.group.address]

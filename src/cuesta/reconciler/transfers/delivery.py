@@ -71,9 +71,12 @@ class Delivery(Struct, gc=False):
         if self._sends_challenge:
             return plan_challenge(build_challenge_transfer(self.collar.record))
         if self._plan is None:
-            payload_limit = min(self._payload_limit, self.collar.max_fragment_bytes)
-            self._plan = plan_delivery(self.collar, self.assignment, self.encoding, payload_limit)
+            self._plan = self._build_plan()
         return self._plan
+
+    def _build_plan(self) -> TransferPlan:
+        payload_limit = min(self._payload_limit, self.collar.max_fragment_bytes)
+        return plan_delivery(self.collar, self.assignment, self.encoding, payload_limit)
 
     @property
     def carries_moves(self) -> bool:
@@ -187,7 +190,7 @@ class Delivery(Struct, gc=False):
         if not (progress.bitmap and plan and plan.transfer == progress.transfer):
             self._plan = None
         elif progress.bitmap.bit_length() * plan.data_bytes <= len(plan.encoded):
-            renewed = plan_delivery(self.collar, self.assignment, self.encoding, self._payload_limit)
+            renewed = self._build_plan()
             if (renewed.transfer, renewed.encoded) == (plan.transfer, plan.encoded):
                 self._plan = renewed
 

@@ -1,0 +1,143 @@
+"""Group delivery with failed maintenance, exceptions and members that differ."""
+
+from random import Random
+
+import pytest
+from msgspec import structs
+
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.fragment import plan_move_list
+from cuesta.protocol.group_records import RanchGroups
+from cuesta.protocol.move_list import MoveList
+from cuesta.protocol.report import NO_TRANSFER, TransferState
+from cuesta.reconciler.groups.demand import Need
+from cuesta.reconciler.groups.formation import Formation
+from cuesta.reconciler.groups.frame_choice import choose_fragment
+from cuesta.reconciler.groups.roster import GroupState
+from cuesta.reconciler.groups.sender import GroupSender
+from cuesta.reconciler.settings import EncodingName
+from cuesta.reconciler.transfers.delivery import Delivery
+from cuesta.simulator.in_process import EPOCH
+from tests.reconciler.test_groups import COLLAR_COUNT, SETTLED_S, Herd
+from tests.support.fences import KEY, create_paddock
+
+
+@pytest.fixture
+def herd():
+    herd = Herd()
+    herd.run.advance(SETTLED_S)
+    return herd
+
+
+def assign_fence(herd):
+    for collar in herd.collars:
+        herd.change_record(collar, assignments=(Assignment(1, herd.edits[0].fence),))
+
+
+def plan_implied_handover(fingerprint, max_payload_bytes=24):
+    moves = (Assignment(3, create_paddock(1), previous_fingerprint=fingerprint),)
+    return plan_move_list(
+        MoveList(moves, False), preceding_fingerprint=fingerprint, max_payload_bytes=max_payload_bytes
+    )
+
+
+def test_members_with_different_implied_predecessors_share_no_checksum():
+    plans = [plan_implied_handover(fingerprint) for fingerprint in (1, 2, 2)]
+    assert plans[0].encoded == plans[1].encoded
+
+    def list_named_plans(fragment_index):
+        needs = [Need(None, None, plan, (fragment_index,), 1.0, False) for plan in plans]
+        return [need.plan for need in choose_fragment(needs).needs]
+
+    assert list_named_plans(0) == plans
+    assert list_named_plans(plans[0].transfer.fragment_count - 1) == plans[1:]
+
+
+def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd, monkeypatch):
+    fingerprints = iter([1, 2])
+    monkeypatch.setattr(
+        "cuesta.reconciler.transfers.delivery.plan_delivery",
+        lambda collar, target, encoding, limit: plan_implied_handover(next(fingerprints), limit),
+    )
+    collar = herd.collars[0]
+    collar.max_fragment_bytes = 24
+    delivery = Delivery(collar, Assignment(3, create_paddock(1)), EncodingName.DELTA)
+    transfer = delivery.plan.transfer
+    collar.progress = structs.replace(NO_TRANSFER, state=TransferState.RECEIVING, transfer=transfer, bitmap=1)
+    delivery.apply_progress(None, collar.uplink_at)
+    expected = plan_implied_handover(2).compute_checksum(KEY, collar.record.dev_eui)
+    assert delivery.plan.compute_checksum(KEY, collar.record.dev_eui) == expected
+
+
+def test_untrusted_key_sends_no_frame_while_its_retirement_is_unsaved(herd, monkeypatch):
+    monkeypatch.setattr(Formation, "plan_regrouping", lambda *_: None)
+    frames = []
+    monkeypatch.setattr(herd.run.cell, "send_multicast_frame", lambda frame: frames.append(frame) or True)
+    assign_fence(herd)
+    herd.run.advance(SETTLED_S + 1)
+    frames.clear()
+    collar = herd.collars[0]
+    address = herd.roster.members[collar.record.dev_eui].membership.group.address
+    herd.change_record(collar, herd_id="")
+    herd.run.advance(SETTLED_S + 600)
+    assert {frame.session.address for frame in frames} == herd.roster.groups.keys() - {address}
+
+
+def test_untrusted_key_is_in_no_setup_while_its_retirement_is_unsaved(herd):
+    collar = herd.collars[0]
+    collar.status = structs.replace(collar.status, group_label=0)
+    assert herd.reconciler.groups.apply_report(collar, "", collar.uplink_at)
+    herd.change_record(collar, herd_id="")
+    assert herd.reconciler.groups.apply_report(collar, "", collar.uplink_at) is None
+
+
+def test_members_delete_a_retired_key_although_the_network_refuses_new_sessions(herd, monkeypatch):
+    def refuse_session(state):
+        if state.needs_session:
+            herd.reconciler.groups.record_refusal(EPOCH + herd.run.cell.time_s)
+
+    monkeypatch.setattr(GroupState, "record_session", refuse_session)
+    state = next(iter(herd.roster.groups.values()))
+    retired, *others = [collar for _, collar in herd.roster.iterate_collars(state)]
+    herd.change_record(retired, herd_id="")
+    herd.run.advance(-1)
+    assert {collar.status.group_label for collar in others} == {0}
+
+
+def test_delivery_continues_after_an_exception_in_the_last_window_of_a_round(herd, monkeypatch):
+    def fail_in_last_window(sender, *_):
+        if not sender._windows:
+            raise RuntimeError("injected")
+
+    assign_fence(herd)
+    with monkeypatch.context() as patches:
+        patches.setattr(GroupSender, "_send_fragment", fail_in_last_window)
+        with pytest.raises(RuntimeError, match="injected"):
+            herd.run.advance(SETTLED_S + 60)
+    herd.run.advance(SETTLED_S + 900)
+    assert {collar.record.confirmed_version for collar in herd.collars} == {1}
+
+
+def test_edit_of_many_groups_is_reserved_in_several_calls(herd, monkeypatch):
+    monkeypatch.setattr("cuesta.reconciler.groups.coordinator._MAX_CHANGED_GROUP_COUNT", 1)
+    states = []
+    monkeypatch.setattr(GroupSender, "reserve_rounds", lambda sender, now: states.append(sender.state))
+    assign_fence(herd)
+    groups = herd.reconciler.groups
+    now = EPOCH + SETTLED_S
+    for call_count in (1, 2):
+        assert groups.wakeup_at <= now
+        groups.fill_windows(0, now)
+        assert len(states) == call_count
+    assert set(states) == set(herd.roster.groups.values())
+
+
+def test_large_herd_is_grouped_in_several_passes(herd, monkeypatch):
+    monkeypatch.setattr("cuesta.reconciler.groups.formation._MAX_BATCH_COLLAR_COUNT", COLLAR_COUNT // 2)
+    groups = herd.reconciler.groups
+    random = Random(1)
+    records = ()
+    for expected_count in (COLLAR_COUNT // 2, COLLAR_COUNT):
+        groups.update_groups(RanchGroups(records, 0))
+        records += groups.plan_regrouping(EPOCH, random).new_records
+        assert len({dev_eui for record in records for dev_eui in record.dev_euis}) == expected_count
