@@ -25,7 +25,21 @@ for the next uplink, and the predicted charge of a join accept where the network
 |---|---|
 | Behind a Things Stack that enforces no duty cycle, only the predicted gateway was charged. Four of the first 100 seeds showed it. | Every gateway and window of the uplink is charged. With 150 collars at SF9 on three gateways, the last confirmation moved from 15 to 18 minutes to 75. |
 | After a lost acknowledgement, ChirpStack sends a long-lived item again. Six of 10,000 seeds had a frame without a charge of its own. | The reservation stays if the collar's report shows the first frame. Otherwise nothing reveals that frame, and no reservation can cover every uplink of 700 s. The simulation now counts such repetitions, and checks them only against the leases and the allowance. |
-| Four seeds had not converged after three hours. | None in the backend. They were at SF12 with the first row's charges, and still progressed each hour. The limit is now six hours. |
+| Four seeds had not converged after three hours. | None in the backend. We blamed SF12 and the first row's charges, and raised the limit to six hours. The review below found another cause. |
+
+### Review of the two loosened checks
+
+Seeds 0 to 10,001 were run again, recording the recovery time and the result of the original check of charges.
+
+Seeds 3488, 7327, 8757 and 9130 need 3.5 to 3.6 hours, and all others at most 2.8. All four have a Things Stack without a duty cycle, the webhook filter of release 0.2.0,
+and a server clock that is 0.6 s behind. Each sent event then lacks its id and seems to precede the write, so even on a healthy network every fragment keeps its SF12 reservation.
+A webhook that is 0.6 s late, with an earlier item in the queue, gives the same timestamps. Releasing the reservation would therefore be unsafe, and the backend is right.
+The limit is three hours again, and four for that configuration alone.
+
+The check of repeated frames is weaker than the original, and the six failures were real: seeds 959, 1376, 3001, 4867, 5353 and 8790 each send a frame that has no charge.
+Of all seeds, 154 had a repetition, and none exceeded the leases or the allowance. The original check cannot be met while an item outlives its uplink, because the webhook
+of the uplink that repeats it can be lost too. Charging a frame for each heard uplink that finds the item unreported would narrow the gap, but would charge every late item twice.
+That was not built. The manual states the gap.
 
 ## Size
 

@@ -19,6 +19,7 @@ from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT, decode_fragment
 from cuesta.protocol.records import CollarRecord
 from cuesta.reconciler.airtime.ledger import AirtimeAccount, Charges
+from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.links.windows import find_window
 from cuesta.reconciler.settings import DeliverySettings, EncodingName
 from tests.downlinks.airtime import Charge, Frame, find_uncharged_frame, is_durably_charged
@@ -30,7 +31,7 @@ from tests.downlinks.virtual_time import run_in_virtual_time
 from tests.support.fences import CENTER, KEY, create_paddock
 
 _FAULT_DURATION_S = 400
-_MAX_RECOVERY_S = 6 * 3600  # At SF12 the collars can need 28 fragments, and an hour may allow only 10.
+_MAX_RECOVERY_S = 3 * 3600  # Lost results can keep a whole allowance reserved for 82 minutes.
 _FENCES = [create_paddock(seed) for seed in range(3)]
 _RECEPTIONS = Reception("hill", -90, 9), Reception("barn", -100, 6), Reception("hill", -117, -11)
 
@@ -172,7 +173,7 @@ class World:
             await asyncio.sleep(self.stream.expovariate(1 / 12))
             await self.stream.choice(actions)()
         self.network.is_healthy = True
-        for _ in range(_MAX_RECOVERY_S // 60):
+        for _ in range(self._get_recovery_timeout_s() // 60):
             await asyncio.sleep(60)
             if self._has_converged():
                 break
@@ -181,6 +182,20 @@ class World:
             task.cancel()
         for node in self._nodes:
             await node.crash()
+
+    def _get_recovery_timeout_s(self):
+        """Allow one more hour where no reservation can be released, so that an hour has about 10 fragments.
+
+        A sent event without an id, from a clock that is slightly behind, seems to precede its write. It can
+        then be that of an earlier item (journal/downlink-state-machine.md).
+        """
+        keeps_reservations = (
+            self.settings.network_server == "tts"
+            and self.settings.must_enforce_duty_cycle
+            and not self.server.returns_ids
+            and -MAX_WEBHOOK_LATENCY_S < self.server.clock_offset_s < 0
+        )
+        return _MAX_RECOVERY_S + 3600 * keeps_reservations
 
     def _has_converged(self):
         return all(collar.flash.active.version == self.store.revision for collar in self._collars.values())
