@@ -227,6 +227,8 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs")
     parser.add_argument("--in-process", action="store_true")
     options, extra_arguments = parser.parse_known_args()
+    if options.in_process and extra_arguments:
+        parser.error(f"--in-process cannot pass on {extra_arguments}")
 
     def execute_case(case, seed, policy_name):
         directory = options.output / f"{case.name}-{policy_name}-{seed}"
