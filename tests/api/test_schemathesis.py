@@ -33,6 +33,7 @@ async def test_generated_requests_cause_no_server_error(server, ranch, tmp_path)
         f"Authorization: Bearer {ADMIN_TOKEN}",
         "--checks",
         CHECKS,
+        "--request-timeout=30",  # The server allows itself 20 s for an imported file.
         "--suppress-health-check",
         "all",
         *os.environ.get("SCHEMATHESIS_OPTIONS", QUICK_OPTIONS).split(),
