@@ -85,3 +85,5 @@ a version that was not its own. Keeping a group after a transfer sent a frame un
 | One run of escaped reports has one event | A new ear tag is a new animal, and a prune deletes the digest by which a replay is recognized |
 | A duplicate with its old timestamp cannot make a collar ready after a restore | True, but a restore records the wall clock, and simulated timestamps are later. The check failed now and then, and was removed |
 | A handover keeps all or none of the earlier fences open | A correction leaves one. With group firmware, `operations` had 4 false violations of P2 |
+| A retired collar keeps its fence | A release now removes it |
+| A collar always has a handover into a fence that joins its own | Not if one body takes it through a planned removal first |

@@ -128,7 +128,11 @@ class ContainmentJudge:
         causes = transitions
         if joins and observation.supports_handover:
             causes = [transition for transition in transitions if not transition.allows_handover]
-        if joins and all(transition.allows_handover for transition in transitions):
+        # One body can make a collar pass through a planned removal, which ends any handover.
+        follows_removal = not animal.announcements.is_foreseeable(origin, destination) and any(
+            () in transition.planned_origins for transition in transitions
+        )
+        if joins and not follows_removal and all(transition.allows_handover for transition in transitions):
             if observation.supports_handover:
                 return [Finding("missing handover", "is unfenced, although its fence joined the new one")]
             if not any(transition.is_firmware_known for transition in transitions):

@@ -17,6 +17,11 @@ class AssignmentLog:
         self._fenced_dev_euis: set[str] = set()  # These collars have enforced at least one fence.
 
     def record_plans(self, ranch: RanchModel) -> None:
+        if any(ranch.get_current_move(key).release_label for key in ranch.herd_keys.values()):
+            for dev_eui in ranch.retired_dev_euis:  # A release also removes the fences of retired collars.
+                self._earliest_times_s[dev_eui][()] = min(
+                    ranch.now_s, self._earliest_times_s[dev_eui].get((), ranch.now_s)
+                )
         for dev_eui, collar in ranch.collars.items():
             times_s = self._earliest_times_s[dev_eui]
             due_move = ranch.get_due_move(collar, ranch.now_s)._replace(time_s=ranch.now_s)
