@@ -129,8 +129,10 @@ class ContainmentJudge:
         if joins and observation.supports_handover:
             causes = [transition for transition in transitions if not transition.allows_handover]
         # One body can make a collar pass through a planned removal, which ends any handover.
-        follows_removal = not animal.announcements.is_foreseeable(origin, destination) and any(
-            () in transition.planned_origins for transition in transitions
+        follows_removal = (
+            any("fence_removed" in removal.codes for removal in animal.announcements.list_transitions(None))
+            and any(() in transition.planned_origins for transition in transitions)
+            and not animal.announcements.is_foreseeable(origin, destination)
         )
         if joins and not follows_removal and all(transition.allows_handover for transition in transitions):
             if observation.supports_handover:
