@@ -37,7 +37,11 @@ async def check_ranch(world, ranch):
     for herd in herds:
         if not _has_expected_readiness(ranch, herd):
             await _recheck_readiness(world, ranch, herd["id"])
-        _check_progress(world, ranch, herd)
+        try:
+            _check_progress(world, ranch, herd)
+        except MismatchError:  # The report that shows a lost move may still be in a batch of contacts.
+            await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
+            _check_progress(world, ranch, await world.require_success(ranch, "GET", f"/herds/{herd['id']}"))
 
 
 def _check_lost_version(world, ranch, name, previous):
