@@ -35,3 +35,18 @@ against grpcio's server and nginx. It has not been run against ChirpStack itself
 | The supervisor's probes | Replaced, with their workaround: speed does not matter there |
 | The API client, and so every command | Kept, with two workarounds. Importing it and building a client takes 10 to 11 ms of CPU, against 253 to 266 for importing aiohttp and 277 to 284 for httpx with a client. It also needs proxies and gzip, which `http1.py` lacks. |
 | The simulator's webhook sender | Kept: it has no workaround, and the process has loaded it for the API client |
+
+## Measured again behind the ingress
+
+The plan was to delete `network/` with the old ingress. Forwarding and heartbeats no longer use it. For the queue APIs,
+`benchmarks/load/library_node.py` puts pyreqwest and grpc.aio in its place. These are two alternating runs of each, at
+1,100 uplinks a second on three cores, at `7f1eb83`.
+
+| Server | Clients | Cores of the nodes | Enqueue p99, ms | With a node down, ms |
+|---|---|---|---|---|
+| The Things Stack | `network/` | 1.0, 1.0 | 30, 35 | 27, 31 |
+| | pyreqwest | 1.0, 1.1 | 53, 49 | 43, 31 |
+| ChirpStack | `network/` | 1.4, 1.4 | 117, 149 | 46, 68 |
+| | grpc.aio | 1.7, 1.7 | 291, 279 | 115, 133 |
+
+Both miss the target of 20 ms on this machine, and the libraries miss it by more, so `network/` stays.

@@ -1,5 +1,7 @@
 # Reaching a surviving load balancer
 
+Release 0.3.0 replaced how webhooks reach their owner: see `ingress.md` and `placement.md`.
+
 ## Problem
 
 Each machine has a load balancer, but a network server takes one webhook URL, and ChirpStack never retries.

@@ -1,5 +1,7 @@
 # TLS between load balancers and nodes
 
+Release 0.3.0 replaced how webhooks reach their owner: see `ingress.md` and `placement.md`.
+
 ## Problem
 
 The first run of `benchmarks.production_hosts` on a busy machine kept every promise, but answered only 172 of 1,100

@@ -1,5 +1,7 @@
 # Overload
 
+Release 0.3.0 replaced how webhooks reach their owner: see `ingress.md` and `placement.md`.
+
 ## Problem
 
 At `fa46fd9`, two nodes offered 20,000 webhooks/s answered 32 to 74 a second, and did not recover when the load fell.

@@ -1,5 +1,7 @@
 # Ranch ownership and takeover
 
+Release 0.3.0 replaced how webhooks reach their owner: see `ingress.md` and `placement.md`.
+
 ## Problem
 
 The scheduler needs all uplinks of a ranch in one process, and delivery has to continue within 3 s of losing that

@@ -1,0 +1,44 @@
+# Placing cells on nodes
+
+## Problem
+
+Owners came from the hash ring of nginx. It knew neither load nor cells, so the busiest node saturated first, and nodes forwarded
+the webhooks of ranches that shared a gateway with another node's.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A hash of the cell id | It needs no table, and is uneven (below). It remains the rule for a new cell, and for one whose two nodes have both failed. |
+| A table in etcd | Not built: `cuesta serve` runs against any PostgreSQL, and nodes have no access to etcd. |
+| One versioned row in PostgreSQL, which nodes pass on to each other and to ingresses (chosen) | A failover only skips the failed node, so it needs no write. |
+
+This is the busiest node's load over the mean, calculated for ten draws of log-normal cell sizes.
+
+| Nodes | Cells | By hash | Balanced | Moves |
+|---|---|---|---|---|
+| 3 | 47 | 1.08 to 1.56 | 1.00 to 1.06 | 1 to 4 |
+| 8 | 384 | 1.15 to 1.27 | 1.03 to 1.05 | 3 to 7 |
+| 10 | 800 | 1.14 to 1.31 | 1.03 to 1.05 | 5 to 15 |
+
+Its gain was not measured alone on a cluster. With it, eight nodes took 20,000 uplinks a second before their first refusal, and two took
+6,000: 3.3 times as many, against a target of 3.6. On that machine, a busy loop takes half as long again when all 32 cores work.
+
+## What keeps cells still
+
+- A move loses the owner's knowledge of fragments in flight. So a cell in a rollout moves only to a node that lacks its share of collars.
+- Counts from an overload or a pause are discarded, so neither moves a cell. Forbidding all moves during an overload was rejected,
+  because a host that is added to end one must get cells.
+- The target first becomes the standby, and so loads the cell before it owns it.
+- The simulator's probes assumed that a ranch stays on its node. They now check that before each fault.
+
+## On separate machines
+
+The question was whether a host can join, and another fall silent, without a long gap in delivery. One machine cannot drop unsynced
+writes. Three 2-core hosts ran their rendered units' commands, without systemd, under 60,000 collars at 1,100 uplinks a second, 24 probe
+ranches and the promise probe. A fourth was added, and 11 cells moved to it. The first host, which coordinated the placement, was then
+frozen for about 10 s and lost its power.
+
+Its probe ranches got no enqueue for 3.3 to 3.6 s, and no edit was saved for 6.4 s. The 1,776 edits and 11,457 reads of the promise probe
+had no violation, and every collar ended correct. Two things are not explained. 8% of all webhooks got 503, from the first second on.
+And no edit was saved for 35 s at the end of the run, three minutes after the fault.
