@@ -170,7 +170,8 @@ async def test_a_dropped_stored_move_does_not_stand_in_for_the_missed_step(herd)
     assert herd.list_enforced() == ["C+B+A"] * 3
 
 
-async def test_the_open_fence_is_known_although_the_end_of_a_handover_was_not_reported(herd):
+@pytest.mark.parametrize("paddock", ["Redrawn", "Far"])
+async def test_the_open_fence_is_known_although_the_end_of_a_handover_was_not_reported(herd, paddock):
     collar, ranch = herd.collars[0], herd.ranch
     await herd.farmer.move("B")
     await herd.deliver()
@@ -179,6 +180,7 @@ async def test_the_open_fence_is_known_although_the_end_of_a_handover_was_not_re
     herd.move_animals("Redrawn")
     herd.take_fixes(collar)
     collar.receive_downlink(payload, ranch.now)
+    herd.move_animals(paddock)
     await herd.send_uplink(collar)
     assert herd.list_enforced()[0] == "Redrawn+B"
     async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:

@@ -209,6 +209,15 @@ async def test_late_reports_after_a_rejoin_do_not_repeat_an_escape(collar):
     assert await collar.get_escape_state() == ("contained", 1)
 
 
+async def test_a_late_return_that_starts_a_session_separates_two_escapes(collar):
+    await collar.send_reports("escaped")
+    collar.session_id = "rejoined"
+    late_uplink = collar.build_uplink()
+    await collar.send_reports("escaped")
+    await collar.deliver_uplink(late_uplink)
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
 async def test_a_node_with_an_old_record_does_not_erase_capabilities(collar):
     async with collar.ranch.database.write() as connection:
         await connection.execute("UPDATE contacts SET capabilities = $1", REFERENCE_CAPABILITIES.to_int())

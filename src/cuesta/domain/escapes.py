@@ -102,9 +102,6 @@ def _split_escape(escape: Escape, end: ContainmentReport, reports: Collection[Co
 
 def _is_same_escape(escape: Escape, report: ContainmentReport, end: ContainmentReport | None) -> bool:
     """Two late reports can have the same stored `end`, although an unstored report separates them."""
-    if end and end.is_late and escape.end and escape.last.session != report.session:
-        # A late report cannot be ordered against another session, so it has not ended `escape`.
-        return _get_order(escape.first) <= _get_order(report) <= _get_order(escape.end)
     if end is None or end != escape.end:
         return end == escape.end
     counters = {each.return_counter or end.frame_counter for each in (escape.last, report)}

@@ -106,7 +106,7 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     digest: int  # The digest is equal for all copies and replays of the uplink.
     session: int
     frame_counter: int
-    # This is false if the uplink was the collar's latest, with its session's highest counter.
+    # This is false if the uplink is from the live session, and its frame counter shows its order.
     may_be_replay: bool
     reported_at: float
     version: int

@@ -91,8 +91,11 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
         return
     session = crc32(uplink.session_id.encode())
     if active.containment is Containment.ESCAPED:
+        may_be_replay = True
         order.escape_timestamp = max(order.escape_timestamp, uplink.received_at)
     else:
+        # A return in the live session follows every report of the earlier sessions.
+        may_be_replay = order.may_be_replay or session != order.session
         is_new = observation.record_late_inside(session, uplink.frame_counter)
         if not is_new or uplink.received_at > order.escape_timestamp + MAX_WEBHOOK_DELAY_S:
             return
@@ -102,7 +105,7 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
             digest=_compute_digest(uplink, session),
             session=session,
             frame_counter=uplink.frame_counter,
-            may_be_replay=True,
+            may_be_replay=may_be_replay,
             reported_at=min(reported_at, now),
             version=active.receipt.version,
             containment=active.containment,

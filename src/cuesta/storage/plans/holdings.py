@@ -247,9 +247,10 @@ def _select_alternatives(
         groups = group_by_containment([holding.active, *candidates], positions, dev_euis)
         for (has_arrived, *containments), members in groups.items():
             containments[-1] |= has_arrived  # An animal in the active fence can have left the open one.
-            if open_fences := tuple(compress(candidates, containments)):
-                yield HoldingGroup(holding._replace(open_fences=open_fences), frozenset(members))
-                dev_euis = dev_euis.difference(members)
+            # The position of an escaped animal rules out no fence.
+            open_fences = tuple(compress(candidates, containments)) or tuple(candidates)
+            yield HoldingGroup(holding._replace(open_fences=open_fences), frozenset(members))
+            dev_euis = dev_euis.difference(members)
     if dev_euis:
         yield HoldingGroup(holding, dev_euis)
 
