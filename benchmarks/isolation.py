@@ -59,7 +59,9 @@ def measure_peak_mib(node, started_at):
 async def measure_load(name, generator, loads, cluster, transport):
     await loads.call(Loads.prepare_load, name)
     await generator.register_fleet(
-        Target([cluster.url], cluster.secrets.admin_token, cluster.secrets.webhook_token)
+        Target(
+            [cluster.url], [cluster.webhook_url], cluster.secrets.admin_token, cluster.secrets.webhook_token
+        )
     )
     await asyncio.sleep(2)
     started_at = time.monotonic()
@@ -85,7 +87,7 @@ async def main(names, core_count):
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         clock = SharedClock(directory / "clock")
         plans = [
-            RanchPlan(f"small-{index}", (2 << 56) + (index << 24), COLLAR_COUNT)
+            RanchPlan(f"small-{index}", (2 << 56) + (index << 24), COLLAR_COUNT, cell_index=index)
             for index in range(len(names))
         ]
         generators = {each.ranch_id: Generator([each], COLLAR_COUNT, TRAFFIC, clock) for each in plans}
@@ -97,7 +99,9 @@ async def main(names, core_count):
             "CUESTA_MAX_DOWNLINKS_PER_MINUTE": "0",
         }
         os.sched_setaffinity(0, cpus[:core_count])
-        config = clock.configure_nodes(ClusterConfig(directory, 1, environment=environment))
+        config = clock.configure_nodes(
+            ClusterConfig(directory, 1, environment=environment, is_encrypted=True)
+        )
         cluster = await stack.enter_async_context(LocalCluster(config))
         os.sched_setaffinity(0, cpus[core_count:])
         token = cluster.secrets.admin_token
