@@ -87,3 +87,8 @@ a version that was not its own. Keeping a group after a transfer sent a frame un
 | A handover keeps all or none of the earlier fences open | A correction leaves one. With group firmware, `operations` had 4 false violations of P2 |
 | A retired collar keeps its fence | A release now removes it |
 | A collar always has a handover into a fence that joins its own | Not if one body takes it through a planned removal first |
+
+## Open finding
+
+A node saves a collar's first contact up to about a second after its uplink. Until then the assessment assumes that the collar holds
+nothing, although the answer to that uplink can have given it a fence. A road that was recorded in that fence within this time got no warning.
