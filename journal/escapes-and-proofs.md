@@ -27,7 +27,7 @@ The rules cost an idle uplink 5.5 to 7.2 µs of the reconciler's CPU time, measu
 release 0.2.0 needed 17 to 23 µs in all. Its contact costs PostgreSQL 17.7 µs, up from 13.9 µs. A first version hashed each uplink with BLAKE2
 and looked up the fence for each fix; a CRC-32 with the frame counter, and a comparison with the previous position first, replaced that.
 
-Three limits remained, until the [promise check](promise-check.md#release-030) removed them:
+Three limits remained. The [promise check](promise-check.md#release-030) later fixed them, and lists what is left:
 
 - A counter reset without a rejoin looks exactly like a restamped replay. If the return coincides with the reset, the escape stays open,
   which is the safe error.

@@ -23,7 +23,7 @@ The farmers move, redraw, schedule, cancel, replace plans, undo, pen, rejoin, re
 a node, a database node or a machine is killed, paused, partitioned or wiped. Once in each run, 2,700 connections flood the
 ingress for 10 s, and all nodes are paused for 4 s of those.
 
-Most runs give the nodes a simulated clock, so that a ranch lives through about 20 hours. Two runs use unmodified nodes in real time, with 30 ranches.
+Most runs give the nodes a simulated clock, so that a ranch lives through about 20 hours. Four runs use unmodified nodes in real time, with 30 ranches.
 
 | Promise | Check |
 |---|---|
@@ -40,7 +40,8 @@ Most runs give the nodes a simulated clock, so that a ranch lives through about 
 | The manual | Positions, containments and the herds' four counts match the latest reports. Each proof has the fence that was really enforced and every escaped report, and no escape that covers a return. |
 
 The recorder shares the reference collar, the queue servers, the simulated clock and `LocalCluster` with the project. It has no radio
-model, no small reports and no restores. Its gateways stayed below two thirds of their allowance, so it is a weak test of P7.
+model, no small reports and no restores. In some runs two ranches use SF12, and their gateways reached 95% of the allowance. No group frame
+was sent in real time. The console, notifications and backups were not part of this check.
 
 ### Findings
 
@@ -50,6 +51,9 @@ model, no small reports and no restores. Its gateways stayed below two thirds of
 | A collar stored a dropped move whose fence joined the due one. It did not get the step that it had missed, and its animal was unfenced without a warning. | A stored move that the due one replaces is no origin. |
 | The same happened after any cancellation or change of the plan, because a replaced or restated version ended the search for the route. | The search skips replaced versions, and starts at the move that was restated. |
 | Between a receipt and its contact, a straggler's hazard mark vanished. After a crash, that lasts until the next report. | The whole route counts as open until the contact is saved. |
+| The search used the position of the previous report, so an animal that had just left the due fence got no route. | A report is observed before it is answered. |
+| After a takeover, collars with protocol 2 got no handover. A node that had heard only short reports erased their stored capabilities. Only a run in real time showed it. | A short report keeps them, and the node adopts them from the record. |
+| If the end of a handover was not reported, the backend took the wrong fence for the open one, and the hazard mark vanished. | Every fence that the position does not rule out counts as open. |
 | Two escapes were one if the return between them arrived late: 11 of 161 collars had too few events in one run. | Escaped reports are stored whole, and a late return splits the escape. |
 | An escape stayed open if the return coincided with a counter reset. | A challenge shows that the report is live. |
 | After a restore into an empty database, a duplicate with a new timestamp made a herd `ready`. | The same challenge, or 9 minutes of reports. |
@@ -58,6 +62,43 @@ model, no small reports and no restores. Its gateways stayed below two thirds of
 For the restore, three rules were considered. Two reports in a row are not enough, because two duplicates pass. Nine minutes of reports
 alone would delay every herd. A challenge that competes with fences would cost 60,000 downlinks just when farmers need them. The challenge therefore
 uses only idle airtime, and the 9 minutes bound the wait.
+
+### Runs
+
+| Source | Runs | Uplinks | Operations | Faults | Escapes | Checks | Failed checks |
+|---|---|---|---|---|---|---|---|
+| 0c73c3c, in real time | 2 | 35,547 | 482 | 40 | 387 | 125,553 | 26 |
+| 8207a20 before its last rebase, with a simulated clock | 6 | 266,896 | 3,959 | 59 | 5,850 | 1,034,255 | 3 |
+
+Half of the runs use each dialect. The last six hold 1,563 hours of a ranch, 16,598 moves of a contained animal and 8,695 received group fragments.
+No check of P1 to P3 or P5 to P7 failed in any run, except two for the flag `not_receiving`, whose collars had lost downlinks.
+
+| Failed checks in the table | Judgement |
+|---|---|
+| 22 herd counts | The cases that were traced counted an animal as held by its previous fence after its handover had ended. In real time the saved report was up to 27 s behind, and then caught up. Nodes may defer such reports under load, but that cause was not confirmed. |
+| 5 of P4 | All are in one ranch with a queue limit of 8. The collar that was examined had never been assigned a fence, so the check was wrong. |
+| 1 handover | The collar skipped a move, and so came from a joining fence. The operation had warned of an unfenced walk. |
+| 1 escape without an event of its own | It is the first item below. |
+
+Nine of the ten scripts that reproduce the defects of 0.2.0 report no violation on 0c73c3c. One of them now needs the fleet key for its restore. The tenth
+imports modules that no longer exist. All 45 other instances of those kinds of defect passed.
+
+### Open
+
+- Two escapes count as one if the first one's webhook is late, and a takeover loses the report of the return between them. Ordinary reports are
+  not stored, so the new owner shows the animal as outside for both. That happened twice in about 40 runs.
+- The same holds if a return lasts only for the first reports after a counter reset, before any challenge is answered.
+- One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown.
+- An escape whose webhook arrives after the return ends at the latest report, not at the first one after it, so a proof overstates it.
+- Three stragglers or collars that skipped a move got no handover although a fence that held them joined the new one. Each operation had warned of an unfenced walk.
+
+### Wrong guesses and changes of the checker
+
+- The first runs had almost no group frames, and ChirpStack's gateways stalled for hours. The recorder had let its timer server be collected.
+- The first fix for late returns compared them only within a session, and a second patch hid one symptom of that. A late return in the live
+  session now follows all earlier sessions.
+- The checker first required a warning that names the very move. It now also accepts one for a move that the collar missed before it, or a `danger` that
+  the collar may still switch. It also exempts the second and fourth open items, and a straggler's stored move that had a warning.
 
 ## Release 0.2.0
 
