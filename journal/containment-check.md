@@ -92,3 +92,12 @@ a version that was not its own. Keeping a group after a transfer sent a frame un
 
 A node saves a collar's first contact up to about a second after its uplink. Until then the assessment assumes that the collar holds
 nothing, although the answer to that uplink can have given it a fence. A road that was recorded in that fence within this time got no warning.
+
+## Runs on 4c43430
+
+Eight machines of 8 cores each ran 480 sequences of 100 steps. Two were stopped before they had finished, so 195,858 operations were
+counted. Seven sequences failed: one by the open finding, four because the model did not know that a release reaches retired collars,
+one by the planned removal above, and one because the test read `stored_until` before a batch of contacts was saved.
+
+`operations` had no violation and no unannounced unfenced time on four seeds, one of them with 70% group firmware. `chaos` had no
+violation with or without groups, and `redraw` no unfenced time, each on its packaged seed.
