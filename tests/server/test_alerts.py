@@ -123,7 +123,13 @@ async def test_alerts_fire_in_a_morning_with_a_dead_gateway(tmp_path):
         receiver.refused_addresses.add("former@example.com")
         await escaped.ranch.notifications.put_destination("former", DestinationRequest(url=refused_url))
 
+        async def is_silence_announced():
+            # The clock keeps running, because an owner first observes a ranch for 330 s after a poll.
+            dead.advance_time(2)
+            return await dead.list_events("gateway_silent")
+
         dead.advance_time(20 * 60)
+        await wait_until("the gateway's silence is announced", is_silence_announced)
         await healthy.report_until("readiness", "ready")
         await escaped.report_until("readiness", "ready")
         await escaped.report_until("escaped_count", 5, OUTSIDE)
