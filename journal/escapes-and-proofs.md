@@ -35,6 +35,17 @@ Three limits remained. The [promise check](promise-check.md#release-030) later f
 - After a restore into an empty database, a duplicate with a new timestamp cannot be told from a live report. Only a challenge to every
   collar could, at one downlink each.
 
+## Returns before a late escape
+
+A late escape ended at the collar's latest report, and after a takeover at none, so it merged with the next escape. A late report
+leaves a gap in the frame counters, so only an inside report after a gap can be its return. The uplink order, which is saved with
+each contact, now keeps up to 8 of those for an hour, and they are stored when a late escape arrives. That adds no row and no query
+to an idle report. The cost of the larger contact was not measured, and the promise check was not repeated.
+
+A return that lasts only for the first reports after a counter reset stays undecidable. Two restamped replays of old inside reports,
+followed by a reset during one escape, give the same uplinks, so a split could state a return that never happened. The proof's page
+now says of all escapes that the animal may have returned earlier or in between, if reports were lost or their order is unknown.
+
 ## Possible fences
 
 A report of an old version could narrow the uncertain period, and so could a silent period, in which nothing can be delivered. Both were

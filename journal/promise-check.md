@@ -85,11 +85,12 @@ imports modules that no longer exist. All 45 other instances of those kinds of d
 
 ### Open
 
-- Two escapes count as one if the first one's webhook is late, and a takeover loses the report of the return between them. Ordinary reports are
-  not stored, so the new owner shows the animal as outside for both. That happened twice in about 40 runs.
-- The same holds if a return lasts only for the first reports after a counter reset, before any challenge is answered.
+- Two escapes counted as one if the first one's webhook was late, and a takeover lost the return between them: twice in about 40 runs.
+  [The contact now holds that return](escapes-and-proofs.md#returns-before-a-late-escape), so only a crash before the contact is saved loses it.
+- Two escapes count as one if a return lasts only for the first reports after a counter reset, before any challenge is answered.
+  The backend cannot decide that case, and the proof's page says so.
 - One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown.
-- An escape whose webhook arrives after the return ends at the latest report, not at the first one after it, so a proof overstates it.
+- A late escape now ends at the first report after it. A proof still overstates it if the contact no longer holds that report.
 - Three stragglers or collars that skipped a move got no handover although a fence that held them joined the new one. Each operation had warned of an unfenced walk.
 
 ### Wrong guesses and changes of the checker

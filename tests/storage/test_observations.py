@@ -200,6 +200,45 @@ async def test_a_late_return_separates_two_escapes(collar, last_name, restarts_n
     assert periods == [(30, 90), (120, 180 if last_name == "contained" else math.inf)]
 
 
+@pytest.mark.parametrize("restarts_node", [False, True])
+@pytest.mark.parametrize("is_return_late", [False, True])
+async def test_a_late_escape_ends_at_the_first_report_of_the_return(collar, is_return_late, restarts_node):
+    escape_uplink = collar.build_uplink("escaped")
+    return_position = (CENTER[0] + 7, CENTER[1])
+    return_uplink = collar.build_uplink(position=return_position)
+    await collar.send_reports(count=int(is_return_late))
+    await collar.deliver_uplink(return_uplink)
+    collar.build_uplink()  # This uplink is lost.
+    await collar.send_reports(count=5)
+    if restarts_node:
+        await collar.start_node()
+    await collar.deliver_uplink(escape_uplink)
+    assert await collar.get_escape_state() == ("contained", 1)
+    [escape] = await collar.list_incidents()
+    assert (escape.ended_at, escape.end_position) == (return_uplink.received_at, list(return_position))
+
+
+@pytest.mark.parametrize("arrival_order", [(0, 1), (1, 0)])
+async def test_a_return_before_a_takeover_separates_two_escapes(collar, arrival_order):
+    escape_uplinks = [collar.build_uplink("escaped")]
+    await collar.send_reports(count=2)
+    await collar.start_node()
+    escape_uplinks.append(collar.build_uplink("escaped"))
+    for index in arrival_order * 2:
+        await collar.deliver_uplink(escape_uplinks[index])
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
+async def test_a_replayed_return_before_a_counter_reset_does_not_split_an_escape(collar):
+    old_uplinks = await collar.send_reports(count=2)
+    collar.frame_counter = 1000
+    await collar.send_reports("escaped", count=17)
+    await collar.replay_uplinks(old_uplinks)
+    collar.frame_counter = old_uplinks[-1].frame_counter
+    await collar.send_reports("escaped", count=3)
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
 async def test_late_reports_after_a_rejoin_do_not_repeat_an_escape(collar):
     await collar.send_reports("escaped")
     collar.session_id = "rejoined"

@@ -65,6 +65,10 @@ class Observation(Struct, gc=False):
         self.last_inside = report
         self.inside_bitmap = (earlier_bits | 1) % (1 << _INSIDE_BITMAP_BITS)
 
+    def is_next_inside(self, report: ContainmentReport) -> bool:
+        """Return whether `report` has the frame counter directly after that of `last_inside`."""
+        return self._get_frame_distance(report.session, report.frame_counter) == -1
+
     def record_late_inside(self, session: int, frame_counter: int) -> bool:
         """Record an inside report that is not the latest. Return False if this node already had it."""
         distance = self._get_frame_distance(session, frame_counter)

@@ -76,6 +76,9 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
         if is_escaped:
             order.escape_timestamp = uplink.received_at
         else:
+            order.expire_possible_returns(now)
+            if not observation.is_next_inside(latest):
+                order.add_possible_return(latest)
             observation.set_last_inside(latest)
 
 
@@ -90,30 +93,33 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
     if position and not _is_plausible(collar, position):
         return
     session = crc32(uplink.session_id.encode())
-    if active.containment is Containment.ESCAPED:
-        may_be_replay = True
-        order.escape_timestamp = max(order.escape_timestamp, uplink.received_at)
-    else:
+    is_escaped = active.containment is Containment.ESCAPED
+    late_report = ContainmentReport(
+        digest=_compute_digest(uplink, session),
+        session=session,
+        frame_counter=uplink.frame_counter,
         # A return in the live session follows every report of the earlier sessions.
-        may_be_replay = order.may_be_replay or session != order.session
-        is_new = observation.record_late_inside(session, uplink.frame_counter)
-        if not is_new or uplink.received_at > order.escape_timestamp + MAX_WEBHOOK_DELAY_S:
-            return
-    reported_at = uplink.received_at + observation.clock_offset_s
-    observation.add_unsaved_report(
-        ContainmentReport(
-            digest=_compute_digest(uplink, session),
-            session=session,
-            frame_counter=uplink.frame_counter,
-            may_be_replay=may_be_replay,
-            reported_at=min(reported_at, now),
-            version=active.receipt.version,
-            containment=active.containment,
-            position=position,
-            return_counter=observation.find_return_counter(session, uplink.frame_counter),
-            is_late=True,
-        )
+        may_be_replay=is_escaped or order.may_be_replay or session != order.session,
+        reported_at=min(uplink.received_at + observation.clock_offset_s, now),
+        version=active.receipt.version,
+        containment=active.containment,
+        position=position,
+        return_counter=observation.find_return_counter(session, uplink.frame_counter),
+        is_late=True,
     )
+    if is_escaped:
+        order.escape_timestamp = max(order.escape_timestamp, uplink.received_at)
+        for each in order.possible_returns:
+            if each.reported_at >= late_report.reported_at and late_report.digest != observation.saved_digest:
+                observation.add_unsaved_report(each)
+    elif not observation.record_late_inside(session, uplink.frame_counter):
+        return
+    elif uplink.received_at > order.escape_timestamp + MAX_WEBHOOK_DELAY_S:
+        # Without a `return_counter`, the report is outside the bitmap, and so it can be a duplicate.
+        if late_report.return_counter is not None:
+            order.add_possible_return(late_report)
+        return
+    observation.add_unsaved_report(late_report)
 
 
 def _compute_digest(uplink: Uplink, session: int) -> int:

@@ -22,6 +22,7 @@ MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wr
 _ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
 _FINGERPRINT_COUNT = 16
+_MAX_POSSIBLE_RETURN_COUNT = 8
 
 
 class _Candidate(Struct, frozen=True, gc=False, array_like=True):
@@ -55,6 +56,8 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     # missing.
     ended_frame_counters: tuple[int, ...] = ()
     escape_timestamp: float = 0.0  # This is the network server's timestamp of the latest escaped report.
+    # These inside reports do not directly follow another one, so each can end an escape that arrives late.
+    possible_returns: tuple[ContainmentReport, ...] = ()
 
     @property
     def may_be_replay(self) -> bool:
@@ -96,6 +99,15 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         self.max_timestamp = max(self.max_timestamp, uplink.received_at)
         self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
         return frame_gap
+
+    def add_possible_return(self, report: ContainmentReport) -> None:
+        if all(each.digest != report.digest for each in self.possible_returns):
+            self.possible_returns = (*self.possible_returns, report)[-_MAX_POSSIBLE_RETURN_COUNT:]
+
+    def expire_possible_returns(self, now: float) -> None:
+        """Remove the leading `possible_returns` that are older than `MAX_WEBHOOK_DELAY_S`."""
+        while self.possible_returns and now - self.possible_returns[0].reported_at > MAX_WEBHOOK_DELAY_S:
+            self.possible_returns = self.possible_returns[1:]
 
     def _get_ended_counter(self, session: int) -> int:
         """Return the highest counter of an earlier `session`, or -1 if that session is unknown."""
