@@ -89,6 +89,8 @@ imports modules that no longer exist. All 45 other instances of those kinds of d
   [The contact now holds that return](escapes-and-proofs.md#returns-before-a-late-escape), so only a crash before the contact is saved loses it.
 - Two escapes count as one if a return lasts only for the first reports after a counter reset, before any challenge is answered.
   The backend cannot decide that case, and the proof's page says so.
+- If the network server's clock steps back and a collar rejoins, its uplinks look old until the restart is detected. An escape in that time
+  is backdated and counts as returned, so the animal is shown as contained. The model-based test finds it with seed 392031.
 - One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown.
 - A late escape now ends at the first report after it. A proof still overstates it if the contact no longer holds that report.
 - Three stragglers or collars that skipped a move got no handover although a fence that held them joined the new one. Each operation had warned of an unfenced walk.

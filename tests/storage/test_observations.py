@@ -239,6 +239,16 @@ async def test_a_replayed_return_before_a_counter_reset_does_not_split_an_escape
     assert await collar.get_escape_state() == ("escaped", 1)
 
 
+async def test_a_possible_return_with_a_lower_version_does_not_end_a_late_escape(collar):
+    await collar.confirm_fence()
+    [return_uplink] = await collar.send_reports()
+    collar.session_id = "unknown"
+    collar.clock_error_s = -DAY_S
+    await collar.send_reports("escaped")
+    [escape] = await collar.list_incidents()
+    assert escape.ended_at >= return_uplink.received_at
+
+
 async def test_late_reports_after_a_rejoin_do_not_repeat_an_escape(collar):
     await collar.send_reports("escaped")
     collar.session_id = "rejoined"

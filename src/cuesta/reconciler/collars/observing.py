@@ -110,7 +110,8 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
     if is_escaped:
         order.escape_timestamp = max(order.escape_timestamp, uplink.received_at)
         for each in order.possible_returns:
-            if each.reported_at >= late_report.reported_at and late_report.digest != observation.saved_digest:
+            may_follow = each.reported_at >= late_report.reported_at and each.version >= late_report.version
+            if may_follow and late_report.digest != observation.saved_digest:
                 observation.add_unsaved_report(each)
     elif not observation.record_late_inside(session, uplink.frame_counter):
         return
