@@ -19,6 +19,15 @@ RARE_SEQUENCES = {
         *(steps.WriteBackup(), FIRST_EDIT, Converge(), steps.RestoreBackup()),
         *(Operate(SaveEdit("again", "cows", shape="A")), MOVE, Converge(), steps.AdvanceTime(200_000)),
     ],
+    "storage loss after two moves that the collar has not reported": [
+        FIRST_EDIT,
+        Operate(ReplacePlan("plan", "cows", ((9000, "B"), (10_800, "C")))),
+        Converge(),
+        steps.WalkAnimals(("c1",), "A"),
+        steps.AdvanceTime(11_000),
+        steps.EraseStorage("c1"),
+        Converge(),
+    ],
     "plan arrives after its first move has become due": [
         *(
             FIRST_EDIT,

@@ -252,6 +252,10 @@ class CollarState(Struct, gc=False):
             active and active.receipt.version < self.record.confirmed_version != self.settled_loss_version
         )
 
+    def has_lost_storage(self) -> bool:
+        """Return whether the collar has proven a loss, and has confirmed no version since."""
+        return 0 < self.record.confirmed_version == self.settled_loss_version
+
     def lacks_fences(self, active: ActiveSection | None) -> bool:
         """Return whether `active` shows no version, or one below the confirmed version."""
         return active is not None and active.receipt.version < max(self.record.confirmed_version, 1)

@@ -48,6 +48,8 @@ def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
     A scheduled move can become due before the steps that lead to it have arrived. Delivering those gives the
     animal the open route that any straggler has. An edit that applies at once warns of such collars instead.
     """
+    if collar.has_lost_storage():
+        return None  # It has no fence to hand over from, and may ignore every version before the reissue.
     due = _find_restated_move(collar, due)
     if not (due.activate_at and due.predecessors and collar.capabilities.handover):
         return None
