@@ -88,15 +88,21 @@ a version that was not its own. Keeping a group after a transfer sent a frame un
 | A retired collar keeps its fence | A release now removes it |
 | A collar always has a handover into a fence that joins its own | Not if one body takes it through a planned removal first |
 
-## Open finding
+## Before the first contact is saved
 
-A node saves a collar's first contact up to about a second after its uplink. Until then the assessment assumes that the collar holds
+A node saves a collar's first contact up to about a second after its uplink. Until then the assessment assumed that the collar held
 nothing, although the answer to that uplink can have given it a fence. A road that was recorded in that fence within this time got no warning.
+
+A hazard that is being recorded is now compared with every fence that a collar can have received, whether or not it was heard.
+Doing the same for a herd's marks was tried and dropped, because collars that were never switched on kept the herd marked after a redraw.
+A receipt now counts as having been heard. Marks, `may_still_switch`, `keeps_fence`
+and walks from fences before the previous one still need a contact or a receipt, or every ranch would get them before its collars are fitted.
+Saving the first contact before answering it would remove that interval too, and was not tried.
 
 ## Runs on 4c43430
 
 Eight machines of 8 cores each ran 480 sequences of 100 steps. Two were stopped before they had finished, so 195,858 operations were
-counted. Seven sequences failed: one by the open finding, four because the model did not know that a release reaches retired collars,
+counted. Seven sequences failed: one by the unsaved first contact, four because the model did not know that a release reaches retired collars,
 one by the planned removal above, and one because the test read `stored_until` before a batch of contacts was saved.
 
 `operations` had no violation and no unannounced unfenced time on four seeds, one of them with 70% group firmware. `chaos` had no

@@ -314,6 +314,28 @@ async def test_road_in_a_fence_that_collars_still_hold_marks_the_herd(farmer, is
     assert list_codes(await farmer.get_herd()) == []
 
 
+@pytest.mark.parametrize("is_stored_move", [False, True])
+async def test_road_in_a_fence_that_collars_can_hold_before_their_first_contact(neighbour, is_stored_move):
+    if is_stored_move:
+        await neighbour.cancel(await neighbour.move("A", day=1))
+    else:
+        await neighbour.move("A")
+        await neighbour.move(None)
+    assert list_codes(await save_road(neighbour, (50, -50), (50, 50))) == ["hazard_in_open_fence"]
+    assert "hazard_in_open_fence" not in list_codes(await neighbour.get_herd())
+    await neighbour.ranch.report_contact(neighbour.ranch.dev_euis[0], reported_version=0)
+    assert "hazard_in_open_fence" in list_codes(await neighbour.get_herd())
+
+
+async def test_cancellation_warns_of_collars_with_a_receipt_but_no_contact(neighbour):
+    edit = await neighbour.move("A", day=1)
+    await deliver_plan(neighbour)
+    await deliver_plan(neighbour)
+    async with neighbour.ranch.database.write() as connection:
+        await connection.execute("DELETE FROM contacts WHERE dev_eui = ANY ($1)", neighbour.ranch.dev_euis)
+    assert list_codes(await neighbour.cancel(edit)) == ["may_still_switch"]
+
+
 @pytest.mark.parametrize(
     ("paddock", "expected"), [("A", []), ("AB", ["no_handover"]), ("C", ["unfenced_walk"])]
 )

@@ -26,10 +26,11 @@ class Holding(NamedTuple):
     unconfirmed: tuple[Fence, ...] = ()
     # These are sorted by time, and include dropped moves that the collar may still store.
     scheduled: tuple[ScheduledFence, ...] = ()
-    # This is NO_CAPABILITIES for protocol 1, and None if the collar was never heard.
+    # This is NO_CAPABILITIES for protocol 1, and None until the collar's first contact is saved.
     capabilities: Capabilities | None = None
     # This is false if `active` is not entered, lost, or replaced by an unknown version.
     has_entered: bool = True
+    is_heard: bool = False  # The collar has a saved contact, or a receipt, which is saved earlier.
 
     @property
     def enforced(self) -> tuple[Fence, ...]:

@@ -24,14 +24,16 @@ def assess_change(
     ]
 
 
-def assess_plans(plans: PlanState, ranch_map: RanchMap, circumstances: Circumstances) -> list[Finding]:
+def assess_plans(
+    plans: PlanState, ranch_map: RanchMap, circumstances: Circumstances, *, include_unheard: bool = False
+) -> list[Finding]:
     """Return all risks that `plans` have."""
     return [
         *_evaluate_exposures(
             list_exposures(plans, circumstances.contents), plans.now, ranch_map, circumstances
         ),
         *find_held_moves(plans, circumstances),
-        *find_held_hazards(plans, ranch_map.hazards, circumstances),
+        *find_held_hazards(plans, ranch_map.hazards, circumstances, include_unheard=include_unheard),
     ]
 
 
@@ -44,9 +46,11 @@ def assess_features(
     """Return the risks of a change of the map. They do not depend on the features that it leaves alone."""
     ranch_map = RanchMap(saved_features)
     paddock_ids = deleted_paddock_ids | ranch_map.paddocks.keys()
+    # A node answers a first uplink before it saves that contact, so an unheard collar can hold a fence.
+    # A herd's marks are assessed again at each read, but these warnings are given only once.
     return [
         finding
-        for finding in assess_plans(plans, ranch_map, circumstances)
+        for finding in assess_plans(plans, ranch_map, circumstances, include_unheard=True)
         if finding.risk.hazards or dict(finding.risk.details).get("paddock_id") in paddock_ids
     ]
 

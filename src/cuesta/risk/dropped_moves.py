@@ -41,7 +41,7 @@ def find_held_moves(
 
 
 def find_held_hazards(
-    plans: PlanState, hazards: HazardIndex, circumstances: Circumstances
+    plans: PlanState, hazards: HazardIndex, circumstances: Circumstances, *, include_unheard: bool
 ) -> Iterator[Finding]:
     """Find the hazards in the fences that collars may enforce until their plan has reached them."""
     for cohort in plans.cohorts:
@@ -51,18 +51,14 @@ def find_held_hazards(
         due_fence = circumstances.contents[due_move.edit_id].fence
         reference = circumstances.refer_to_move(due_move, plans.now)
         for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
-            fences = [holding.active, *holding.open_fences]
+            if not (holding.is_heard or include_unheard):
+                continue
+            planned = _list_planned_moves(plans, cohort) if holding.scheduled else set()
+            fences = [holding.active, *holding.open_fences, *holding.unconfirmed]
             route_risks: list[Risk] = []
-            if holding.capabilities is not None:
-                planned = _list_planned_moves(plans, cohort) if holding.scheduled else set()
-                fences += holding.unconfirmed
-                dropped_moves = [
-                    move
-                    for move in holding.scheduled
-                    if (move.activate_at, digest_fence(move.fence)) not in planned
-                ]
-                fences += (move.fence for move in dropped_moves)
-                for move in dropped_moves:
+            for move in holding.scheduled:
+                if (move.activate_at, digest_fence(move.fence)) not in planned:
+                    fences.append(move.fence)
                     route_risks += _find_route_risks(hazards, holding, move)
             for risk in (*find_open_fence_risks(hazards, fences, due_fence), *dict.fromkeys(route_risks)):
                 yield Finding(risk, herd_id, reference, dev_euis)
@@ -88,7 +84,7 @@ def _collect_held_moves(
     """Return the groups of DevEUIs that can activate each time and fence. A time that has come is None."""
     held_moves: defaultdict[tuple[int | None, Fence], list[frozenset[str]]] = defaultdict(list)
     for holding, dev_euis in circumstances.group_by_holding(cohort.dev_euis).items():
-        if holding.capabilities is not None:  # A collar receives only after it was heard.
+        if holding.is_heard:  # A collar receives only after it was heard.
             for move in holding.scheduled:
                 held_moves[move].append(dev_euis)
             for fence in holding.unconfirmed:

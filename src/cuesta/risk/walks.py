@@ -174,7 +174,7 @@ def _find_missing_handover(origin: Fence, move: MoveContent) -> Risk | None:
 def _exclude_move(holding: Holding, fence: Fence) -> Holding:
     """Return what the collar holds if the due move to `fence` has not reached it."""
     unconfirmed = tuple(each for each in holding.unconfirmed if each != fence)
-    if holding.capabilities is None and not holding.active.rings:
-        # A collar that was never heard has received nothing. It is assessed as if it followed the plan.
+    if not holding.is_heard:
+        # A collar that was never heard is assessed as if it followed the plan.
         unconfirmed = unconfirmed[:1]
     return holding._replace(unconfirmed=unconfirmed)

@@ -56,7 +56,8 @@ _SELECT_GROUPS = f"""
         string_agg(dev_eui, ' ') FILTER (WHERE longitude IS NOT NULL) AS located,
         array_agg(longitude) FILTER (WHERE longitude IS NOT NULL) AS longitudes,
         array_agg(latitude) FILTER (WHERE longitude IS NOT NULL) AS latitudes,
-        (active_version, oldest_version, open_count, capabilities, has_entered) AS report
+        (active_version, oldest_version, open_count, capabilities, has_entered,
+            capabilities IS NOT NULL OR greatest(active_version, stored_version) > 0) AS report
     FROM ({_SELECT_REPORTS}) AS reports
     GROUP BY active_version, oldest_version, open_count, capabilities, has_entered, cohort_id, stored_version,
         CASE WHEN desired_version > oldest_version THEN array_to_string(ARRAY(
@@ -124,8 +125,9 @@ class _Report(NamedTuple):
     active_version: int
     oldest_version: int  # This is the lowest version whose fence can be open or active.
     open_count: int | None  # This is a `HandoverState` value, or None if it is unknown.
-    capabilities: int | None  # This is 0 for protocol 1, and None if the collar was never heard.
+    capabilities: int | None  # This is 0 for protocol 1, and None until the first contact is saved.
     has_entered: bool
+    is_heard: bool
 
 
 async def fetch_holdings(ranch: RanchSnapshot, dev_euis: Collection[str]) -> dict[str, CollarHolding]:
@@ -217,6 +219,7 @@ def _list_alternatives(
         scheduled=tuple(sorted(scheduled, key=lambda each: each.activate_at)),
         capabilities=_decode_capabilities(report.capabilities),
         has_entered=report.has_entered,
+        is_heard=report.is_heard,
     )
     if not active or report.open_count == 0:
         return [holding]

@@ -80,8 +80,7 @@ async def _find_kept_fences(ranch: LockedRanch, before: PlanState, after: PlanSt
     for cohort in before.cohorts:
         holdings = await fetch_holdings(ranch, cohort.dev_euis.difference(*active_dev_euis))
         for dev_eui, (holding, _) in holdings.items():
-            was_reached = holding.capabilities is not None or holding.active.rings
-            if was_reached and any(fence.rings for fence in holding.list_possible_fences(inf)):
+            if holding.is_heard and any(fence.rings for fence in holding.list_possible_fences(inf)):
                 herd_id = before.get_herd_of(cohort).herd_id
                 findings.append(Finding(Risk("keeps_fence", "caution"), herd_id, None, frozenset([dev_eui])))
     return findings
