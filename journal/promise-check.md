@@ -90,7 +90,10 @@ imports modules that no longer exist. All 45 other instances of those kinds of d
 - Two escapes count as one if a return lasts only for the first reports after a counter reset, before any challenge is answered.
   The backend cannot decide that case, and the proof's page says so.
 - If the network server's clock steps back and a collar rejoins, its uplinks look old until the restart is detected. An escape in that time
-  is backdated and counts as returned, so the animal is shown as contained. The model-based test finds it with seed 392031.
+  was backdated and counted as returned, so the animal was shown as contained. The model-based test found it with seed 392031.
+  Such an escape is now dated at its arrival. The cost is that an old escape from a forgotten session shows until the next inside report.
+- A collar that lost its storage after two unreported moves never got a fence (seed 411024). The backend kept sending the first
+  move as a missed step, whose version the collar ignores. A collar with a proven loss now gets the due fence directly.
 - One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown.
 - A late escape now ends at the first report after it. A proof still overstates it if the contact no longer holds that report.
 - Three stragglers or collars that skipped a move got no handover although a fence that held them joined the new one. Each operation had warned of an unfenced walk.

@@ -28,6 +28,13 @@ RARE_SEQUENCES = {
         steps.EraseStorage("c1"),
         Converge(),
     ],
+    "escape after a rejoin, while the network's clock has stepped back": [
+        FIRST_EDIT,
+        Converge(),
+        steps.StepNetworkClock(-172_800),
+        steps.RebootCollar("c1"),
+        steps.EscapeFence("c1", returns=False, is_delayed=False),
+    ],
     "plan arrives after its first move has become due": [
         *(
             FIRST_EDIT,

@@ -94,13 +94,17 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
         return
     session = crc32(uplink.session_id.encode())
     is_escaped = active.containment is Containment.ESCAPED
+    reported_at = min(uplink.received_at + observation.clock_offset_s, now)
+    may_be_live = order.is_new_session(session) and active.receipt.version >= collar.active_version
+    if is_escaped and may_be_live and now - reported_at > MAX_WEBHOOK_DELAY_S:
+        reported_at = now  # The collar can have rejoined after the network server's clock stepped back.
     late_report = ContainmentReport(
         digest=_compute_digest(uplink, session),
         session=session,
         frame_counter=uplink.frame_counter,
         # A return in the live session follows every report of the earlier sessions.
         may_be_replay=is_escaped or order.may_be_replay or session != order.session,
-        reported_at=min(uplink.received_at + observation.clock_offset_s, now),
+        reported_at=reported_at,
         version=active.receipt.version,
         containment=active.containment,
         position=position,

@@ -74,6 +74,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             uplink.frame_counter == self.frame_counter and crc32(uplink.session_id.encode()) == self.session
         )
 
+    def is_new_session(self, session: int) -> bool:
+        return session != self.session and session not in self.ended_sessions
+
     def accept_uplink(self, uplink: Uplink, now: float) -> int | None:
         """Return the increase of the frame counter, 0 after a restart, or None if `uplink` is old."""
         session = crc32(uplink.session_id.encode())
@@ -120,7 +123,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         """Return whether `uplink` begins or continues a new sequence of frame counters."""
         timestamp = uplink.received_at
         is_recent = timestamp > self.max_timestamp or abs(timestamp - now) <= MAX_WEBHOOK_LATENCY_S
-        is_new_session = session != self.session and session not in self.ended_sessions
+        is_new_session = self.is_new_session(session)
         if is_recent and (is_new_session or 0 < frame_gap <= ContainmentReport.MAX_FRAME_GAP):
             self.candidate = None
             if is_new_session:
