@@ -107,3 +107,25 @@ one by the planned removal above, and one because the test read `stored_until` b
 
 `operations` had no violation and no unannounced unfenced time on four seeds, one of them with 70% group firmware. `chaos` had no
 violation with or without groups, and `redraw` no unfenced time, each on its packaged seed.
+
+## Runs on b90d18b and c0c9189
+
+On b90d18b, 8 of 4,320 sequences failed in 235,830 operations. [Two were defects that are now fixed](promise-check.md). On c0c9189,
+with other seeds, 11 of 4,896 failed in 266,823 operations. The failures below are open. Their causes are read from the traces, and some
+depend on timing and pass when replayed. `python -m tests.model run --first-seed SEED --sequence-count 1` runs one.
+
+| Seeds | Failure | Apparent cause |
+|---|---|---|
+| 399061, 586126, 594123, 614070, 615081 | An unfenced walk meets a road, and that move had no warning of it | A pending move's route is assessed from the plan's previous fence, but a collar that missed a change starts from another |
+| 388015, 592079 | An enforced fence holds a road without a warning | The collar made a move that had been cancelled, or that it stored before a transfer |
+| 402114, 597027 | A move has no handover | A mistyped key makes the backend forget the capabilities, and reports of 11 bytes do not restate them in time |
+| 394109, 406122, 611106, 613001 | A collar enforces a fence that the backend or a proof lacks | A restore lost that version, which the collar kept or got again from a replayed downlink |
+| 601101 | A late escape has no event | Not found. It follows restores, rejoins and a step of the network's clock |
+| 388094, 604126, 611038 | An escape stays shown, a held fence stays unconfirmed, a herd is not marked | Not found |
+
+On b90d18b, `chaos` had no violation with or without groups. `operations` had no unannounced unfenced time on five seeds, and `redraw`
+no unfenced time on three.
+
+A review of the changed checks found three that are looser than they need to be. P2 accepts any saved fence of the ranch as open
+after moves that become due together, and accepts a correction's result without a correction. P8 excuses a missing warning if the move
+was saved before the collar's first contact.
