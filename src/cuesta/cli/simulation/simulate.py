@@ -142,7 +142,7 @@ class _ProgressObserver:
 def _print_report(report: Report) -> None:
     latencies = {
         "Rollout latency": report.latency_s,
-        "Ideal, without loss": report.ideal_latency_s,
+        "Ideal unicast": report.ideal_latency_s,
         "Whole herd": report.herd_latency_s,
     }
     stdout.print()

@@ -90,7 +90,11 @@ def _draw_latency(axes: Axes, report: Report) -> None:
     percents = range(1, 101)
     axes.plot(np.divide(report.latency_quantiles_s, 60), percents, color=BLUE, linewidth=2, label="Measured")
     axes.plot(
-        np.divide(report.ideal_latency_quantiles_s, 60), percents, color=GREY, linestyle="--", label="Ideal"
+        np.divide(report.ideal_latency_quantiles_s, 60),
+        percents,
+        color=GREY,
+        linestyle="--",
+        label="Ideal unicast",
     )
     for percent in (50, 99):
         if (minutes := report.latency_quantiles_s[percent - 1] / 60) < inf:
@@ -146,7 +150,9 @@ def _draw_worst_ranches(axes: Axes, report: Report) -> None:
         labels, np.minimum(minutes, report.simulated_time_s / 60), height=0.7, color=SKY, label="Measured"
     )
     axes.bar_label(bars, [f"{value:.1f}" if value < inf else "never" for value in minutes], padding=5)
-    axes.plot(ideal_minutes, labels, "|", color=BLACK, markersize=10, markeredgewidth=2, label="Ideal")
+    axes.plot(
+        ideal_minutes, labels, "|", color=BLACK, markersize=10, markeredgewidth=2, label="Ideal unicast"
+    )
     axes.set(xlabel="p99 rollout latency (min)", xmargin=0.12, ylim=(len(ranches) - 0.4, -0.6))
     axes.grid(visible=False, axis="y")
 
@@ -155,7 +161,7 @@ _PLOTS = (
     ("Confirmations over time", "Measured assignments of reachable collars.", _draw_confirmations),
     (
         "Latency distribution",
-        "The ideal has the same fragments, no loss, and each cell's gateways pooled.",
+        "Ideal unicast has the same fragments, no loss, and each cell's gateways pooled.",
         _draw_latency,
     ),
     (
