@@ -111,7 +111,7 @@ violation with or without groups, and `redraw` no unfenced time, each on its pac
 ## Runs on b90d18b and c0c9189
 
 On b90d18b, 8 of 4,320 sequences failed in 235,830 operations. [Two were defects that are now fixed](promise-check.md). On c0c9189,
-with other seeds, 11 of 4,896 failed in 266,823 operations. The failures below are open. Their causes are read from the traces, and some
+with other seeds, 11 of 4,896 failed in 266,823 operations. Ten are open. Their causes are read from the traces, and some
 depend on timing and pass when replayed. `python -m tests.model run --first-seed SEED --sequence-count 1` runs one.
 
 | Seeds | Failure | Apparent cause |
@@ -120,8 +120,12 @@ depend on timing and pass when replayed. `python -m tests.model run --first-seed
 | 388015, 592079 | An enforced fence holds a road without a warning | The collar made a move that had been cancelled, or that it stored before a transfer |
 | 402114, 597027 | A move has no handover | A mistyped key makes the backend forget the capabilities, and reports of 11 bytes do not restate them in time |
 | 394109, 406122, 611106, 613001 | A collar enforces a fence that the backend or a proof lacks | A restore lost that version, which the collar kept or got again from a replayed downlink |
-| 601101 | A late escape has no event | Not found. It follows restores, rejoins and a step of the network's clock |
-| 388094, 604126, 611038 | An escape stays shown, a held fence stays unconfirmed, a herd is not marked | Not found |
+| 601101 | A late escape has no event | Two late escapes count as one after a restore, a rejoin and a step of the network's clock |
+| 388094, 611038 | An escape stays shown, or a herd is not marked | Not found. Both pass when replayed |
+
+The eleventh, seed 604126, is fixed. A member with reports of 11 bytes acknowledged a group frame in every cycle, which left no room for
+its receipt. Unicast skips an uplink for that reason, but its backoff of one second had ended before the group's window. Group frames now
+compare the backoff with the time of the latest uplink, as unicast does.
 
 On b90d18b, `chaos` had no violation with or without groups. `operations` had no unannounced unfenced time on five seeds, and `redraw`
 no unfenced time on three.

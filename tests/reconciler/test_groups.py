@@ -13,7 +13,9 @@ from cuesta.protocol.capabilities import GROUP_CAPABILITIES
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.reconciler.groups.burst_layout import BurstLayout
+from cuesta.reconciler.groups.demand import GroupDemand
 from cuesta.reconciler.settings import DeliverySettings
+from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.simulator.in_process import EPOCH, CellRun
 from cuesta.simulator.report.summary import build_report
 from cuesta.simulator.run.deployment import describe_network
@@ -209,3 +211,17 @@ def test_bursts_end_within_the_listening_limit_and_do_not_overlap(spreading_fact
         abs(first.phase_ms - second.phase_ms) >= burst_ms for first, second in combinations(schedules, 2)
     )
     assert len({schedule.seed for schedule in schedules}) == 1
+
+
+def test_member_whose_uplink_must_stay_unanswered_gets_no_group_frame():
+    herd = Herd()
+    herd.run.advance(SETTLED_S)
+    state = next(iter(herd.roster.groups.values()))
+    member = state.members[0]
+    collar = herd.roster.collars[member.dev_eui]
+    delivery = Delivery(collar, Assignment(1, NO_FENCE), DeliverySettings().encoding)
+    demand = GroupDemand(state, {member.dev_eui: delivery})
+    window_at = collar.uplink_at + 8
+    assert demand.find_transfer(member, window_at)
+    delivery.retry_at = collar.uplink_at + 1
+    assert demand.find_transfer(member, window_at) is None

@@ -48,7 +48,7 @@ class GroupDemand:
         if not (
             member.has_heard_group(collar)
             and now - collar.uplink_at < _MAX_SILENCE_S
-            and now >= delivery.retry_at
+            and collar.uplink_at >= delivery.retry_at  # As in unicast, a backoff ends only at an uplink.
             and collar.progress.state is not TransferState.CHECKSUM_FAILED
             and delivery.carries_moves
             and fits_group_frame(self._state.group, delivery.plan)
