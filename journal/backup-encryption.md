@@ -51,3 +51,9 @@ the cost of the change.
 Objects of release 0.2.0 stay unencrypted until retention deletes them. Because those are accepted, encryption does not
 prove who wrote an object: the bucket's write access must still be private. The test of an archive that spans the upgrade
 writes its first half with the real Barman.
+
+## The archive of release 0.2.0
+
+Its objects were first left to expire, which kept collar keys readable for 31 days after the upgrade. The primary now encrypts
+each of them without decompressing it. Uploading directly to the final name was rejected: a download that ends early would leave
+a valid but truncated object, which a restore prefers. The upload goes to a staging name, and the bucket copies it.

@@ -13,6 +13,8 @@ import boto3
 import msgspec
 import pytest
 import zstandard
+from botocore.exceptions import IncompleteReadError
+from botocore.response import StreamingBody
 
 from cuesta.cluster.tasks import wait_until
 from cuesta.deploy.archive.base_backups import RETENTION, BaseBackup, delete_expired_backups
@@ -237,3 +239,24 @@ def test_recovery_starts_from_the_latest_backup_before_its_target():
     assert RecoveryTarget(timeline=1).select_backup(backups) == first
     with pytest.raises(ClusterError, match="precedes the first base backup"):
         RecoveryTarget(days[0]).select_backup(backups)
+
+
+def test_an_interrupted_encryption_keeps_the_plain_object_and_can_be_repeated(bucket, monkeypatch):
+    content = random.Random(1).randbytes(200_000)
+    bucket.write_metadata(f"{format_stem(1)}.zst", zstandard.compress(content))
+    read_body = StreamingBody.read
+
+    def read_half(body, size=None):
+        if body.tell() > len(content) // 2:
+            raise IncompleteReadError(actual_bytes=body.tell(), expected_bytes=len(content))
+        return read_body(body, size)
+
+    with monkeypatch.context() as patch, pytest.raises(ClusterError):
+        patch.setattr(StreamingBody, "read", read_half)
+        bucket.encrypt_plain_objects()
+    assert list(bucket.list_objects("wals/")) == [f"{format_stem(1)}.zst"]
+
+    bucket.encrypt_plain_objects()
+    [name] = bucket.list_objects("")
+    bucket.download_stream(name, output := BytesIO())
+    assert (name, output.getvalue()) == (f"{format_stem(1)}.zst.age", content)

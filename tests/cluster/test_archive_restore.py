@@ -208,3 +208,7 @@ async def test_archive_that_spans_the_upgrade_restores_to_any_time(deployment_di
     host = Host(copied_directory, directory / "new")
     assert await host.restore_ranch_ids(RecoveryTarget(upgraded_at)) == {"unencrypted"}
     assert await host.restore_ranch_ids() == {"unencrypted", "encrypted"}
+
+    host.bucket.encrypt_plain_objects()
+    assert {Path(name).suffix for name in host.bucket.list_objects("")} == {".age", ".info"}
+    assert await host.restore_ranch_ids() == {"unencrypted", "encrypted"}

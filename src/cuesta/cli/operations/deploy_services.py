@@ -37,6 +37,7 @@ from cuesta.storage.maintenance.backup_ages import (
 )
 from cuesta.storage.maintenance.upgrade import is_schema_current
 
+_IS_PRIMARY = "SELECT NOT pg_is_in_recovery()"
 BACKUP_RETRY_DELAY_S = 60
 
 app = typer.Typer()
@@ -91,6 +92,7 @@ def maintain_database() -> None:
             tasks.create_task(run_recovery_tasks(config))
             if archive := read_archive(ARCHIVE_PATH):
                 tasks.create_task(_maintain_archive(archive, config))
+                tasks.create_task(_encrypt_archive(archive, config.local_node.superuser_url))
 
     asyncio.run(run_tasks())
 
@@ -99,7 +101,7 @@ async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> No
     url = config.local_node.superuser_url
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
-        is_primary = await query_value(url, "SELECT NOT pg_is_in_recovery()")
+        is_primary = await query_value(url, _IS_PRIMARY)
         if is_primary is not None:  # Another host may have performed the restore.
             Path(config.data_directory).with_name(TARGET_FILE).unlink(missing_ok=True)
             await limit_pending_segments(url)
@@ -113,8 +115,29 @@ async def _maintain_archive(archive: Archive, config: DatabaseStartConfig) -> No
             await asyncio.sleep(BACKUP_RETRY_DELAY_S)
 
 
+async def _encrypt_archive(archive: Archive, superuser_url: str) -> None:
+    """Wait until this host is the primary of a migrated database, when no host writes plain objects."""
+    while True:
+        await asyncio.sleep(BACKUP_RETRY_DELAY_S)
+        if not await query_value(superuser_url, _IS_PRIMARY):
+            continue
+        try:
+            async with _open_database(superuser_url) as database:
+                if not await is_schema_current(database):
+                    continue
+            await asyncio.to_thread(Bucket(archive).encrypt_plain_objects)
+        except (StoreUnavailableError, ClusterError) as error:
+            logger.error("archive_encryption_failed", reason=str(error))
+        else:
+            return
+
+
+def _open_database(superuser_url: str) -> Database:
+    return Database(superuser_url.replace("/postgres?", "/cuesta?"))
+
+
 async def _back_up_if_due(archive: Archive, superuser_url: str) -> None:
-    async with Database(superuser_url.replace("/postgres?", "/cuesta?")) as database:
+    async with _open_database(superuser_url) as database:
         if not await is_schema_current(database):
             return
         if (await fetch_backup_ages(database)).base_backup_s > BASE_BACKUP_INTERVAL_S:

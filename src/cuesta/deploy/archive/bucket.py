@@ -5,6 +5,7 @@ Cloud, but without encryption, so only an object whose name ends with ENCRYPTED_
 """
 
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import datetime
 from io import BufferedIOBase
@@ -12,6 +13,7 @@ from pathlib import Path
 from shutil import copyfileobj
 from typing import IO, cast
 from urllib.parse import urlsplit
+from uuid import uuid4
 
 import boto3
 import msgspec
@@ -28,6 +30,9 @@ from cuesta.deploy.errors import ClusterError
 COMPRESSED_SUFFIX = ".zst"
 ENCRYPTED_SUFFIX = ".zst.age"
 MAX_CONNECTION_COUNT = 16
+
+_ENCRYPTION_THREAD_COUNT = 4
+_STAGING_PREFIX = "staging/"
 
 
 class Archive(msgspec.Struct, frozen=True):
@@ -79,15 +84,16 @@ class Bucket:
 
     def upload_stream(self, stem: str, source: IO[bytes]) -> None:
         """Store `source` under `stem` followed by ENCRYPTED_SUFFIX."""
-        key = self._prefix + stem + ENCRYPTED_SUFFIX
-        config = TransferConfig(max_concurrency=2)
-        recipient = Identity.from_str(self.archive.recovery_key).to_public()
-        with (
-            self._translate_errors("write", stem + ENCRYPTED_SUFFIX),
-            open_pipe(lambda pipe: self._client.upload_fileobj(pipe, self._name, key, Config=config)) as pipe,
-            ZstdCompressor().stream_reader(source) as compressed,
-        ):
-            pyrage.encrypt_io(cast(BufferedIOBase, compressed), pipe, [recipient])
+        with ZstdCompressor().stream_reader(source) as compressed:
+            self._upload_encrypted(stem + ENCRYPTED_SUFFIX, cast(BufferedIOBase, compressed))
+
+    def encrypt_plain_objects(self) -> None:
+        """Replace each unencrypted object with an encrypted one. An interruption loses nothing."""
+        names = self.list_objects("")
+        self.delete_objects(name for name in names if name.startswith(_STAGING_PREFIX))
+        plain_names = [name for name in names if name.endswith(COMPRESSED_SUFFIX)]
+        with ThreadPoolExecutor(_ENCRYPTION_THREAD_COUNT) as executor:
+            list(executor.map(self._encrypt_object, plain_names))
 
     def download_stream(self, name: str, output: IO[bytes]) -> None:
         with (
@@ -105,6 +111,28 @@ class Bucket:
         for name in names:
             with self._translate_errors("delete", name):
                 self._client.delete_object(Bucket=self._name, Key=self._prefix + name)
+
+    def _upload_encrypted(self, name: str, source: BufferedIOBase) -> None:
+        key = self._prefix + name
+        config = TransferConfig(max_concurrency=2)
+        recipient = Identity.from_str(self.archive.recovery_key).to_public()
+        with (
+            self._translate_errors("write", name),
+            open_pipe(lambda pipe: self._client.upload_fileobj(pipe, self._name, key, Config=config)) as pipe,
+        ):
+            pyrage.encrypt_io(source, pipe, [recipient])
+
+    def _encrypt_object(self, name: str) -> None:
+        # A failed download leaves a truncated upload, which must not get the name that a restore prefers.
+        staging_name = f"{_STAGING_PREFIX}{uuid4()}"
+        encrypted_key = self._prefix + name.removesuffix(COMPRESSED_SUFFIX) + ENCRYPTED_SUFFIX
+        with self._translate_errors("encrypt", name):
+            body = self._client.get_object(Bucket=self._name, Key=self._prefix + name)["Body"]
+            self._upload_encrypted(staging_name, cast(BufferedIOBase, body))
+            self._client.copy(
+                {"Bucket": self._name, "Key": self._prefix + staging_name}, self._name, encrypted_key
+            )
+        self.delete_objects([name, staging_name])
 
     @contextmanager
     def _translate_errors(self, action: str, name: str) -> Iterator[None]:
