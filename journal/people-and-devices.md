@@ -29,3 +29,15 @@ These were compared by reasoning about who can obtain which secret. Only the thi
 - A name and role identify a person only while that person has access. Otherwise a new employee named Ana would revive the
   mailbox of the dismissed one.
 - The last use is written in the background, at most every five minutes for each token, so a request still costs one read.
+
+## Destinations that belong to nobody
+
+Release 0.2.0 did not record whose address a destination is, and a name such as `phone` does not say. At first such a
+destination belonged to the ranch. A dismissed person then kept getting positions until an owner thought of it.
+
+| Option, once anyone has left | Problem |
+|---|---|
+| Keep sending, and tell the owner | The leak lasts until the owner acts. |
+| Stop sending | Whoever stayed misses an escape. |
+| Refuse the revocation until all destinations are assigned | A revocation must never wait, and an expiry asks nobody. |
+| Say only that there is an alert, and keep the events (chosen) | The address still learns when an alert occurs. |

@@ -162,3 +162,17 @@ def test_owner_is_shown_a_destination_that_keeps_failing(backend, ranch, page, r
     click_button(page, "Delete")
     confirm_dialog(page, "Delete")
     expect(page.get_by_role("link", name="Notifications are not arriving")).to_be_hidden()
+
+
+def test_owner_assigns_a_destination_whose_events_are_withheld(ranch, page, receiver_url):
+    ranch.call_api("PUT", "/destinations/Barn", url=receiver_url)
+    token = ranch.call_api("POST", "/tokens", name="Luis")
+    ranch.call_api("DELETE", f"/tokens/{token['id']}")
+    ranch.sign_in(page, role="owner")
+    page.get_by_role("link", name="Notifications are not arriving: Barn").click()
+    expect(page.get_by_text("Alerts are sent without details")).to_be_visible()
+    check_screen(page, "withheld-notifications")
+    click_button(page, "Assign")
+    page.get_by_label("Belongs to").select_option(label="The whole ranch")
+    confirm_dialog(page, "Save")
+    expect(page.get_by_role("link", name="Notifications are not arriving")).to_be_hidden()

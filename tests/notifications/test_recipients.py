@@ -166,6 +166,34 @@ async def test_notifications_end_with_the_last_device_of_their_person(ranch, rec
     assert [f"NZ-{index}" in receiver.join_texts() for index in range(3)] == [True, False, True]
 
 
+@pytest.mark.parametrize("column", ["revoked_at", "expires_at"])
+async def test_an_unassigned_destination_gets_no_details_after_someone_has_left(ranch, receiver, column):
+    await ranch.admin.revoke_token((await ranch.admin.create_token("Left earlier")).id)
+    await ranch.admin.create_token("Luis")
+    await put_destination(ranch, "phone", receiver.email_url)
+    hook = await put_destination(ranch, "hook", receiver.webhook_url, person_id=None)
+    await report_escapes(ranch, 0)
+    async with ranch.database.write() as connection:
+        await connection.execute(f"UPDATE tokens SET {column} = now() WHERE name = 'Luis'")
+    await report_escapes(ranch, 1)
+    await send_messages(ranch, 2)
+    assert [receiver.join_texts().count(text) for text in ("NZ-0", "NZ-1", "Open the console")] == [1, 0, 1]
+    assert len(receiver.list_events(hook.webhook_secret)) == 2
+
+    await ranch.admin.notifications.update_subscription("phone", Subscription(person_id=None))
+    await send_messages(ranch)
+    assert [receiver.join_texts().count(text) for text in ("NZ-0", "NZ-1")] == [1, 1]
+
+
+async def test_the_notifications_of_a_member_of_the_staff_end_with_their_access(ranch, receiver):
+    token = (await ranch.server.send_request("POST", "/v1/staff/tokens", {"name": "Marta"})).json
+    await put_destination(ranch, "on-call", receiver.email_url, person_id=token["person_id"])
+    await report_escapes(ranch, 0)
+    await ranch.server.send_request("DELETE", f"/v1/staff/tokens/{token['id']}")
+    await report_escapes(ranch, 1)
+    assert len(receiver.emails) == 1
+
+
 async def test_a_farmer_changes_only_their_own_notifications(ranch, receiver):
     await ranch.admin.create_token("Luis")
     for destination_id in ("ana", "luis", "office"):

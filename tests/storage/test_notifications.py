@@ -115,7 +115,7 @@ async def test_removed_destination_retains_no_events(database, ranch):
     await append_event(ranch)
     await put_destination(ranch, "ana", "url")
     [lease] = await outbox.lease_recipients(database, 9)
-    assert lease.delivered_sequence == lease.last_sequence
+    assert lease.cursor == lease.last_sequence
 
 
 async def test_move_at_risk_names_a_renamed_herd_by_its_present_id(database, ranch):

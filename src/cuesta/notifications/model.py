@@ -19,8 +19,9 @@ class NotifiedEvent(Struct, frozen=True):
     details: dict[str, Any]
 
 
-class Notification(Struct, frozen=True):
+class Notification(Struct, frozen=True, omit_defaults=True):
     ranch_id: str
     ranch_name: str
     time_zone: str
     events: list[NotifiedEvent]  # A test notification has no events.
+    is_withheld: bool = False  # There are new events, but the recipient may not see them yet.

@@ -55,9 +55,10 @@ def compose_message(
             heading = phrases[event_type][0]
             sections[heading] = [_format_item(group, phrases, time_zone, replacements) for group in groups]
     ranch_name = notification.ranch_name.translate(replacements)[: size_limit // 4]
-    title = f"{ranch_name}: {next(iter(sections), phrases['test'][0])}"
     if not sections:
-        return Message(title, phrases["test"][1])
+        heading, body = phrases["withheld" if notification.is_withheld else "test"]
+        return Message(f"{ranch_name}: {heading}", body)
+    title = f"{ranch_name}: {next(iter(sections))}"
     for body in _generate_bodies(sections, phrases):
         if (message := Message(title, body)).size <= size_limit:
             break

@@ -21,7 +21,7 @@ class Subscription(RequestModel):
     person_id: ResourceId | None = Field(
         default=None,
         description="The person whose access it ends with, or null for the ranch. "
-        "By default, a new destination belongs to the person whom it is named after.",
+        "By default, a new destination belongs to the person whom it is named after, or is unassigned.",
     )
 
 
@@ -45,10 +45,14 @@ class Destination(ResponseModel):
     service: str
     language: Language
     event_types: list[EventType]
-    person_id: str | None = Field(description="Null if it belongs to the ranch.")
+    person_id: str | None = Field(description="Null if it belongs to the ranch, or is unassigned.")
     person_name: str | None
     has_access: bool = Field(
         description="False once its person's access has ended. It then receives nothing."
+    )
+    is_unassigned: bool = Field(description="Nobody has set its `person_id`, not even to null.")
+    is_withheld: bool = Field(
+        description="It is unassigned and someone has lost access, so its events wait until it is assigned."
     )
     is_test_pending: bool
     last_delivered_at: datetime | None

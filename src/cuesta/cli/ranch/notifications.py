@@ -8,7 +8,7 @@ import typer
 from cuesta.cli.common.errors import EXIT_FAILURE, CommandError
 from cuesta.cli.common.session import Columns, Session, api_command
 from cuesta.cli.people.common import find_person
-from cuesta.client.ranch import RanchClient
+from cuesta.client.people import PeopleClient
 from cuesta.event_types import EventType
 from cuesta.schema.notifications import Destination, DestinationRequest, Language, Subscription
 
@@ -27,10 +27,11 @@ _PersonOption = Annotated[
     str | None,
     typer.Option(help="The person whose access it ends with. An empty value gives it to the ranch."),
 ]
+_StaffOption = Annotated[bool, typer.Option("--staff", help="Find --person among the cooperative's staff.")]
 
 _COLUMNS: Columns[Destination] = {
     "Name": lambda destination: destination.id,
-    "Person": lambda destination: destination.person_name,
+    "Belongs to": lambda destination: _describe_holder(destination),
     "Service": lambda destination: destination.service,
     "Language": lambda destination: destination.language,
     "Last delivery": lambda destination: destination.last_delivered_at,
@@ -52,16 +53,19 @@ async def add_destination(
     language: _LanguageOption = None,
     event_types: _EventsOption = None,
     person: _PersonOption = None,
+    is_staff: _StaffOption = False,
     replace: Annotated[bool, typer.Option("--replace", help="Change an existing destination's URL.")] = False,
 ) -> None:
     """Send the ranch's events to a destination. Requires a manager."""
     ranch = await session.select_ranch()
-    options = (await _build_subscription(ranch, language, event_types, person)).model_dump(exclude_unset=True)
+    people = session.client.staff if is_staff else ranch.people
+    subscription = await _build_subscription(people, language, event_types, person)
+    options = subscription.model_dump(exclude_unset=True)
     saved = await ranch.notifications.put_destination(
         destination_id, DestinationRequest(url=destination_url, replace=replace, **options)
     )
     secret_text = f" Its signing secret is {saved.webhook_secret}" if saved.webhook_secret else ""
-    holder = saved.person_name or "the ranch; with --person it would end with that person's access"
+    holder = _describe_holder(saved) + ("; assign it with --person" if saved.is_unassigned else "")
     session.print_result(saved, f"Saved destination {saved.id} ({saved.service}) for {holder}.{secret_text}")
 
 
@@ -73,10 +77,12 @@ async def update_subscription(
     language: _LanguageOption = None,
     event_types: _EventsOption = None,
     person: _PersonOption = None,
+    is_staff: _StaffOption = False,
 ) -> None:
-    """Choose the events that a destination receives, and their language."""
+    """Choose whom a destination belongs to, the events that it receives, and their language."""
     ranch = await session.select_ranch()
-    subscription = await _build_subscription(ranch, language, event_types, person)
+    people = session.client.staff if is_staff else ranch.people
+    subscription = await _build_subscription(people, language, event_types, person)
     saved = await ranch.notifications.update_subscription(destination_id, subscription)
     session.print_result(saved, f"{saved.id} receives, in {saved.language}: {', '.join(saved.event_types)}.")
 
@@ -118,17 +124,23 @@ async def remove_destination(session: Session, destination_id: _IdArgument) -> N
 
 
 async def _build_subscription(
-    ranch: RanchClient, language: Language | None, event_types: list[str] | None, person: str | None
+    people: PeopleClient, language: Language | None, event_types: list[str] | None, person: str | None
 ) -> Subscription:
     values: dict[str, object] = {"language": language, "event_types": event_types}
     if person is not None:
-        values["person_id"] = (await find_person(ranch.people, person)).id if person else None
+        values["person_id"] = (await find_person(people, person)).id if person else None
     return Subscription.model_validate(values)
+
+
+def _describe_holder(destination: Destination) -> str:
+    return "nobody yet" if destination.is_unassigned else destination.person_name or "the ranch"
 
 
 def _describe_state(destination: Destination) -> str:
     if destination.is_suspended:
         return "suspended"
+    if destination.is_withheld:
+        return "withheld until it is assigned"
     return (_describe_failures(destination) or "active") if destination.has_access else "access ended"
 
 

@@ -24,7 +24,7 @@ _DESCRIPTIONS = {
     "unfenced_animals": "Animals that have a due fence, and that no fence holds.",
     "overdue_animals": "Animals whose collar has not confirmed a fence within an hour.",
     "delayed_herds": "Herds whose move will take over an hour, or waits for a silent gateway.",
-    "failing_recipients": "Notification recipients whose latest message has failed.",
+    "failing_recipients": "Notification recipients whose latest message has failed or was withheld.",
     "suspended_destinations": "Notification destinations that a restore has suspended.",
     "group_members": "Collars that have been assigned to a group.",
     "joined_group_members": "Collars that report in the bursts of a group.",

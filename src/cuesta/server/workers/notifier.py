@@ -66,8 +66,9 @@ class Notifier:
         if not (rows or lease.is_test_pending):
             await outbox.skip_events(self._database, lease, cursor)
             return
-        events = msgspec.convert(rows, list[NotifiedEvent])
-        notification = Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events)
+        events = [] if lease.is_withheld else msgspec.convert(rows, list[NotifiedEvent])
+        is_withheld = lease.is_withheld and bool(rows)
+        notification = Notification(lease.ranch_id, lease.ranch_name, lease.time_zone, events, is_withheld)
         sent_count = await asyncio.wrap_future(self._threads.submit(_send_notification, lease, notification))
         if sent_count < len(events):
             cursor = events[sent_count - 1].sequence

@@ -26,7 +26,8 @@ async def suspend_unknown_destinations(connection: Connection, known_states: str
         """
         UPDATE destinations d SET url = known.url, service = known.service,
             webhook_secret = known.webhook_secret, is_suspended = known.is_suspended,
-            person_id = coalesce(known.person_id, d.person_id)
+            person_id = coalesce(known.person_id, d.person_id),
+            unassigned_since = coalesce(known.unassigned_since, d.unassigned_since)
         FROM json_populate_recordset(NULL::destinations, $1::text::json) known
         WHERE (d.ranch_id, d.destination_id) = (known.ranch_id, known.destination_id)
         """,

@@ -7,7 +7,8 @@ from typing import Any, NamedTuple, get_args
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
-from cuesta.storage.notifications.outbox import HAS_ACCESS, PERMANENT_FAILURE_COUNT
+from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_UNASSIGNED, IS_WITHHELD
+from cuesta.storage.notifications.outbox import PERMANENT_FAILURE_COUNT
 from cuesta.storage.notifications.recipients import add_placeholders, delete_unused_recipients
 from cuesta.storage.people.access_log import Action, NewEntry, append_entries
 from cuesta.storage.ranches.attempts import Attempt, claim_request
@@ -18,7 +19,8 @@ _DEFAULT_EVENT_TYPES = [name for name in get_args(EventType) if not name.startsw
 _IS_SELECTED = "ranch_id = $1 AND destination_id = $2"
 _SELECT_DESTINATIONS = f"""
     SELECT destination_id, service, webhook_secret, language, event_types, is_suspended, person_id::text,
-        (SELECT name FROM tokens WHERE token_id = d.person_id), {HAS_ACCESS}, summary.*
+        (SELECT name FROM tokens WHERE token_id = d.person_id), {HAS_ACCESS}, {IS_UNASSIGNED}, {IS_WITHHELD},
+        summary.*
     FROM destinations d, LATERAL (
         SELECT bool_or(is_test_pending), max(last_delivered_at), max(failure_count),
             max(failure_count) >= {PERMANENT_FAILURE_COUNT} AND {HAS_ACCESS},
@@ -57,6 +59,8 @@ class DestinationRecord:
     person_id: str | None
     person_name: str | None
     has_access: bool
+    is_unassigned: bool
+    is_withheld: bool
     is_test_pending: bool
     last_delivered_at: datetime | None
     failure_count: int
@@ -135,9 +139,10 @@ async def _save_address(
     is_saved = await connection.fetchval(
         """
         INSERT INTO destinations AS d (
-            ranch_id, destination_id, url, service, webhook_secret, language, event_types, person_id
+            ranch_id, destination_id, url, service, webhook_secret, language, event_types, person_id,
+            unassigned_since
         )
-        VALUES ($1, $2, $3, $4, $5, 'en', $6, find_namesake($1, $2))
+        VALUES ($1, $2, $3, $4, $5, 'en', $6, find_namesake($1, $2), now())
         ON CONFLICT (ranch_id, destination_id) DO UPDATE SET url = $3, service = $4, is_suspended = false,
             webhook_secret = CASE WHEN d.url = $3 THEN d.webhook_secret ELSE $5 END
         WHERE $7 OR d.url = $3 RETURNING true
@@ -158,13 +163,15 @@ async def _save_address(
 
 async def _save_settings(connection: Connection, change: DestinationChange, settings: dict[str, Any]) -> None:
     person_id = settings.get("person_id")
-    query = "SELECT true FROM tokens WHERE ranch_id = $1 AND person_id::text = $2 AND grants_access(tokens)"
+    query = """SELECT true FROM tokens
+        WHERE (ranch_id = $1 OR ranch_id IS NULL) AND person_id::text = $2 AND grants_access(tokens)"""
     if person_id and not await connection.fetchval(query, change.ranch_id, person_id):
         raise InvalidInputError(f"person_id {person_id!r} has no access to ranch {change.ranch_id!r}")
     await connection.execute(
         f"""
         UPDATE destinations SET language = coalesce($3, language), event_types = coalesce($4, event_types),
-            person_id = CASE WHEN $5 THEN $6 ELSE person_id END
+            person_id = CASE WHEN $5 THEN $6 ELSE person_id END,
+            unassigned_since = CASE WHEN NOT $5 THEN unassigned_since END
         WHERE {_IS_SELECTED}
         """,
         change.ranch_id,

@@ -2,7 +2,8 @@
 
 Each recipient has a cursor in its ranch's log. Any node may lease a recipient whose cursor is behind, and
 sends it one message. The cursor advances only after the recipient has accepted that, so another node repeats
-the message when the lease of a failed node expires.
+the message when the lease of a failed node expires. While a destination's events are withheld, that cursor
+stays where it is, and a second one follows the announcements that replace them.
 """
 
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from typing import Any
 
 from cuesta.event_types import EventType
 from cuesta.storage.connection.database import Database
+from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import read_ranch
@@ -22,9 +24,8 @@ MAX_RETRY_DELAY = timedelta(minutes=5)
 MAX_EVENTS_PER_MESSAGE = 1000
 PERMANENT_FAILURE_COUNT = 10  # These attempts take about four minutes, and try every size twice.
 
-# This tests whether the destination `d` belongs to the ranch, or to a person who still has access to it.
-HAS_ACCESS = """(d.person_id IS NULL
-    OR EXISTS (SELECT FROM tokens WHERE person_id = d.person_id AND grants_access(tokens)))"""
+_CURSOR = f"""CASE WHEN announced_sequence > delivered_sequence AND {IS_WITHHELD}
+    THEN announced_sequence ELSE delivered_sequence END"""
 _IS_LEASED_RECIPIENT = "(ranch_id, destination_id, recipient_key) = ($1, $2, $3)"
 
 
@@ -40,10 +41,15 @@ class Lease:
     language: str
     event_types: list[EventType]
     has_access: bool
+    is_withheld: bool
     is_test_pending: bool
     size_limit: int | None
-    delivered_sequence: int
+    cursor: int
     last_sequence: int
+
+    @property
+    def cursor_column(self) -> str:
+        return "announced_sequence" if self.is_withheld else "delivered_sequence"
 
 
 async def lease_recipients(database: Database, limit: int) -> list[Lease]:
@@ -53,11 +59,12 @@ async def lease_recipients(database: Database, limit: int) -> list[Lease]:
             f"""
             WITH due AS (
                 SELECT ranch_id, destination_id, recipient_key, url, webhook_secret, language, event_types,
-                    {HAS_ACCESS} AS has_access, coalesce(last_sequence, 0) AS last_sequence
+                    {HAS_ACCESS} AS has_access, {IS_WITHHELD} AS is_withheld, {_CURSOR} AS cursor,
+                    coalesce(last_sequence, 0) AS last_sequence
                 FROM recipients r JOIN destinations d USING (ranch_id, destination_id)
                 LEFT JOIN event_counters USING (ranch_id)
                 WHERE next_attempt_at <= now() AND url IS NOT NULL AND NOT is_suspended
-                    AND (is_test_pending OR last_sequence > delivered_sequence OR recipient_key = '')
+                    AND (is_test_pending OR last_sequence > {_CURSOR} OR recipient_key = '')
                     AND ({HAS_ACCESS}
                         OR NOT EXISTS (SELECT FROM tokens t WHERE person_id = d.person_id AND t.is_suspended))
                 ORDER BY failure_count, next_attempt_at LIMIT $1 FOR UPDATE OF r SKIP LOCKED
@@ -67,7 +74,7 @@ async def lease_recipients(database: Database, limit: int) -> list[Lease]:
             WHERE (r.ranch_id, r.destination_id, r.recipient_key)
                 = (due.ranch_id, due.destination_id, due.recipient_key)
             RETURNING r.ranch_id, r.destination_id, r.recipient_key, name, time_zone, url, webhook_secret,
-                language, event_types, has_access, is_test_pending, size_limit, delivered_sequence,
+                language, event_types, has_access, is_withheld, is_test_pending, size_limit, due.cursor,
                 due.last_sequence
             """,
             limit,
@@ -88,7 +95,7 @@ async def read_undelivered_events(
         ORDER BY sequence LIMIT $5
         """,
         lease.ranch_id,
-        lease.delivered_sequence,
+        lease.cursor,
         lease.last_sequence,
         lease.event_types,
         MAX_EVENTS_PER_MESSAGE,
@@ -108,7 +115,7 @@ async def record_delivery(database: Database, lease: Lease, cursor: int) -> None
     await _update_recipient(
         database,
         lease,
-        """delivered_sequence = greatest(delivered_sequence, $4),
+        f"""{lease.cursor_column} = greatest({lease.cursor_column}, $4),
         is_test_pending = is_test_pending AND NOT $5, next_attempt_at = now() + $6, size_limit = $7,
         last_delivered_at = now(), failure_count = 0, failing_since = NULL, last_error = NULL""",
         cursor,
@@ -120,7 +127,7 @@ async def record_delivery(database: Database, lease: Lease, cursor: int) -> None
 
 async def skip_events(database: Database, lease: Lease, cursor: int) -> None:
     """Advance over events that needed no message. That says nothing about whether the recipient works."""
-    assignments = """delivered_sequence = greatest(delivered_sequence, $4),
+    assignments = f"""{lease.cursor_column} = greatest({lease.cursor_column}, $4),
         is_test_pending = is_test_pending AND NOT $5, next_attempt_at = now()"""
     await _update_recipient(database, lease, assignments, cursor, lease.is_test_pending)
 

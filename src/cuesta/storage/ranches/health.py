@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.progress import fetch_assignment_groups
-from cuesta.storage.notifications.outbox import HAS_ACCESS
+from cuesta.storage.notifications.entitlement import HAS_ACCESS, IS_WITHHELD
 from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.ranches.event_log import NewEvent, append_events
 from cuesta.storage.ranches.transactions import RanchSnapshot, read_ranch
@@ -27,7 +27,7 @@ _SELECT_BLOCKED_COLLARS = """
 """
 
 _COUNT_NOTIFICATION_PROBLEMS = f"""
-    SELECT count(*) FILTER (WHERE failure_count > 0 AND NOT is_suspended AND {HAS_ACCESS}),
+    SELECT count(*) FILTER (WHERE (failure_count > 0 OR {IS_WITHHELD}) AND NOT is_suspended AND {HAS_ACCESS}),
         count(DISTINCT destination_id) FILTER (WHERE is_suspended)
     FROM destinations d LEFT JOIN recipients USING (ranch_id, destination_id)
     WHERE ranch_id = $1 AND url IS NOT NULL

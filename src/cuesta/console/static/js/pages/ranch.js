@@ -70,7 +70,8 @@ function renderHeader(context) {
 }
 
 function createFailureBanner({ destinationPoller, buildLink }) {
-  const ids = (destinationPoller?.data ?? []).filter((each) => each.is_failing).map((each) => each.id);
+  const destinations = destinationPoller?.data ?? [];
+  const ids = destinations.filter((each) => each.is_failing || each.is_withheld).map((each) => each.id);
   const text = translate("Notifications are not arriving: {names}", { names: formatNames(ids) });
   return ids.length > 0 && createElement("a.banner", { href: buildLink("notifications") }, text);
 }

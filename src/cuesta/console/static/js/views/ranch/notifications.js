@@ -25,9 +25,8 @@ const SHARED_VALUE = "ranch";
 const LANGUAGE_NAMES = { en: "English", es: "Español" };
 
 export function createNotificationsView(viewContext) {
-  const loadPeople = async () =>
-    hasRole(viewContext.session.identity, "owner") ? viewContext.api.listAll(["people"]) : null;
-  const context = { ...viewContext, peoplePoller: viewContext.startPoller(loadPeople, PEOPLE_INTERVAL_MS) };
+  const peoplePoller = viewContext.startPoller(() => loadPeople(viewContext), PEOPLE_INTERVAL_MS);
+  const context = { ...viewContext, peoplePoller };
   const poller = context.startPoller(() => context.api.listAll(["destinations"]));
   const isManager = hasRole(context.session.identity, "manager");
   const content = createStack();
@@ -49,20 +48,33 @@ export function createNotificationsView(viewContext) {
   return { element, update };
 }
 
+/** Returns the people whom this user can assign a destination to, or null. */
+async function loadPeople({ api, session }) {
+  if (!hasRole(session.identity, "owner")) return null;
+  const staff = hasRole(session.identity, "manager") ? await session.api.listAll(["staff", "people"]) : [];
+  return [...(await api.listAll(["people"])), ...staff];
+}
+
+function describeHolder(destination) {
+  if (destination.is_unassigned) return translate("Not assigned yet");
+  return destination.person_name ?? translate("The whole ranch");
+}
+
 function createDestinationCard(context, destination) {
   const { identity } = context.session;
   const isOwn = context.canEdit && destination.person_id === identity.person_id;
   const labels = destination.event_types.map((type) => EVENT_TYPES[type]?.label);
-  const holder = destination.person_name ?? translate("The whole ranch");
   return createElement(
     "article.card",
     {},
     createCardHeader(destination.id, joinDetails(destination.service, LANGUAGE_NAMES[destination.language])),
-    createFacts([translate("Belongs to"), holder]),
+    createFacts([translate("Belongs to"), describeHolder(destination)]),
     createDeliveryNotice(destination, context.store.state.ranch),
     createHint(joinDetails(...labels) || translate("No events are selected.")),
     (isOwn || hasRole(identity, "owner")) &&
       createButtonRow(
+        destination.is_unassigned &&
+          createButton(translate("Assign"), () => promptForHolder(context, destination), "primary"),
         createButton(translate("Choose events"), () => promptForSubscription(context, destination)),
         destination.has_access &&
           createButton(translate("Send a test"), () => sendTestMessage(context, destination)),
@@ -86,6 +98,13 @@ function createDeliveryNotice(destination, ranch) {
   if (!destination.has_access) {
     return createNotice("neutral", translate("Ended with the access of {person_name}", destination));
   }
+  if (destination.is_withheld) {
+    return createNotice(
+      "bad",
+      translate("Alerts are sent without details"),
+      translate("This address may belong to someone who has left. Assign it, or delete it."),
+    );
+  }
   if (destination.failure_count) {
     return createNotice(
       "bad",
@@ -106,6 +125,20 @@ function createDeliveryNotice(destination, ranch) {
 function sendTestMessage({ api, refreshData }, destination) {
   const showError = (error) => showErrorDialog(translate("Send a test"), error);
   api.send("POST", ["destinations", destination.id, "test"]).then(refreshData, showError);
+}
+
+function promptForHolder({ api, refreshData, peoplePoller }, { id }) {
+  const title = translate("Whose address is {id}?", { id });
+
+  async function saveHolder(formData, saveOnce) {
+    await saveOnce(api, { method: "PATCH", path: ["destinations", id], body: readPerson(formData) }, title);
+    await refreshData();
+  }
+
+  confirmAction(
+    { title, submitLabel: translate("Save"), variant: "primary", onConfirm: saveHolder },
+    createPersonField(peoplePoller.data),
+  );
 }
 
 function promptForSubscription({ api, refreshData, peoplePoller }, destination) {
@@ -133,19 +166,22 @@ function promptForSubscription({ api, refreshData, peoplePoller }, destination) 
     { title, submitLabel: translate("Save"), variant: "primary", onConfirm: saveSubscription },
     createElement("div", {}, choices),
     createLanguageField(destination.language),
-    createPersonField(peoplePoller.data, destination.person_id ?? SHARED_VALUE),
+    !destination.is_unassigned && createPersonField(peoplePoller.data, destination),
   );
 }
 
 /** Only an owner has the list of `people`, and with it this field. */
-function createPersonField(people, selectedValue) {
+function createPersonField(people, destination) {
   if (!people) return null;
-  const options = [
+  const options = new Map([
     ["", ""],
     ...people.map((person) => [person.id, describeIdentity(person)]),
     [SHARED_VALUE, translate("The whole ranch")],
-  ];
-  const select = createSelect({ name: "person", required: true }, options, selectedValue);
+  ]);
+  const selectedValue = destination ? (destination.person_id ?? SHARED_VALUE) : "";
+  // An owner's list has neither the staff nor the people who have left.
+  if (!options.has(selectedValue)) options.set(selectedValue, destination.person_name);
+  const select = createSelect({ name: "person", required: true }, [...options], selectedValue);
   return createField(translate("Belongs to"), select);
 }
 
