@@ -70,7 +70,7 @@ def test_checksum_of_a_started_transfer_follows_the_predecessor_of_a_member(herd
 
 
 def test_untrusted_key_sends_no_frame_while_its_retirement_is_unsaved(herd, monkeypatch):
-    monkeypatch.setattr(Formation, "plan_regrouping", lambda *_: None)
+    monkeypatch.setattr(Formation, "plan_regrouping", lambda *_: ())
     frames = []
     monkeypatch.setattr(herd.run.cell, "send_multicast_frame", lambda frame: frames.append(frame) or True)
     assign_fence(herd)
@@ -139,5 +139,22 @@ def test_large_herd_is_grouped_in_several_passes(herd, monkeypatch):
     records = ()
     for expected_count in (COLLAR_COUNT // 2, COLLAR_COUNT):
         groups.update_groups(RanchGroups(records, 0))
-        records += groups.plan_regrouping(EPOCH, random).new_records
+        *_, regrouping = groups.plan_regrouping(EPOCH, random)
+        records += regrouping.new_records
         assert len({dev_eui for record in records for dev_eui in record.dev_euis}) == expected_count
+
+
+def test_uplinks_between_the_steps_of_a_regrouping_leave_it_valid(herd):
+    groups = herd.reconciler.groups
+    spreading_factors = [collar.spreading_factor for collar in herd.collars]
+    groups.update_groups(RanchGroups((), 0))
+    *steps, expected = groups.plan_regrouping(EPOCH, Random(1))
+    iterator = groups.plan_regrouping(EPOCH, Random(1))
+    for _ in steps:
+        assert next(iterator) is None
+    assert 12 not in spreading_factors
+    for collar in herd.collars:
+        collar.spreading_factor = 12
+        collar.receptions = ()
+    assert list(iterator) == [expected]
+    assert expected.new_records

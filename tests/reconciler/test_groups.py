@@ -153,7 +153,7 @@ def test_group_is_replaced_before_its_key_runs_out_of_versions():
     herd = Herd()
     herd.run.advance(SETTLED_S)
     herd.reload_groups(last_version=5500)
-    regrouping = herd.reconciler.groups.plan_regrouping(EPOCH, Random(1))
+    *_, regrouping = herd.reconciler.groups.plan_regrouping(EPOCH, Random(1))
     assert sum(len(record.dev_euis) for record in regrouping.new_records) == COLLAR_COUNT
     assert {record.group.max_version for record in regrouping.new_records} == {11_500}
 

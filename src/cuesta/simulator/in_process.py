@@ -140,7 +140,8 @@ class CellRun:
         groups = reconciler.groups
         now = EPOCH + self.cell.time_s
         if groups.take_maintenance(now):
-            if regrouping := groups.plan_regrouping(now, self._random):
+            *_, regrouping = groups.plan_regrouping(now, self._random)
+            if regrouping:
                 kept_records = (
                     state.record
                     for address, state in groups.roster.groups.items()

@@ -5,7 +5,7 @@ maintenance pass saves the result of `plan_regrouping`, and creates and deletes 
 """
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from math import inf
 from random import Random
 
@@ -145,15 +145,19 @@ class GroupCoordinator:
         self._maintenance_at = now + _RETRY_INTERVAL_S
         return True
 
-    def plan_regrouping(self, now: float, random: Random) -> Regrouping | None:
-        """The caller saves the result, and then calls `update_groups`."""
+    def plan_regrouping(self, now: float, random: Random) -> Iterator[Regrouping | None]:
+        """Yield None after each short step, and last the result, which the caller saves and then loads.
+
+        Between steps the caller may handle events. It must stop iterating if the ranch's records change.
+        """
         is_formation_due = now >= self._formation_at
-        regrouping = self._formation.plan_regrouping(now, random, is_formation_due and self.can_send(now))
+        may_form = is_formation_due and self.can_send(now)
+        regrouping = yield from self._formation.plan_regrouping(now, random, may_form)
         if regrouping is None:
             review_at = now + _REVIEW_INTERVAL_S if self.roster.groups else inf
             self._formation_at = review_at if is_formation_due else min(self._formation_at, review_at)
             self._maintenance_at = inf
-        return regrouping
+        yield regrouping
 
     def record_refusal(self, now: float) -> None:
         """Leave all deliveries to unicast for a while, because the network does not send group frames."""

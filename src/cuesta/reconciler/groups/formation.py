@@ -1,10 +1,11 @@
 """Decides which groups a ranch retires, and which it forms from the collars that have none."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from itertools import islice
 from math import ceil
 from random import Random
+from typing import TypeVar
 
 from cuesta.protocol.fence import MAX_VERSION
 from cuesta.protocol.group import LABEL_BITS, Group
@@ -25,9 +26,8 @@ from cuesta.reconciler.settings import DeliverySettings
 
 WINDOW_TOLERANCE_MS = 20
 
-# These two limits bound the time for which one regrouping blocks the event loop.
-_MAX_NEW_GROUP_COUNT = 16
-_MAX_BATCH_COLLAR_COUNT = 1024
+_MAX_NEW_GROUP_COUNT = 16  # This applies to one regrouping.
+_MAX_BATCH_COLLAR_COUNT = 1024  # This bounds the duration of one step.
 _MIN_VERSION_HEADROOM = 1000
 # Replacing a group costs a downlink per member. A group that still works is kept for at least this time.
 _MIN_LIFETIME_S = 6 * 3600.0
@@ -35,6 +35,10 @@ _MIN_LIFETIME_S = 6 * 3600.0
 _MIN_FITTING_FRACTION = 0.75
 _SMALL_MEMBER_COUNT = 8
 _MAX_SMALL_GROUP_COUNT = 2  # A herd with more small groups has them merged.
+
+_Result = TypeVar("_Result")
+# This is a computation that yields after each short step. Uplinks may be handled between its steps.
+_Steps = Generator[None, None, _Result]
 
 
 class Formation:
@@ -55,20 +59,24 @@ class Formation:
             and is_covered(self._window, collar)
         )
 
-    def plan_regrouping(self, now: float, random: Random, may_form: bool) -> Regrouping | None:
+    def plan_regrouping(self, now: float, random: Random, may_form: bool) -> _Steps[Regrouping | None]:
         """Without `may_form`, groups are only retired."""
-        states = list(self._roster.groups.values())
-        retired = {state for state in states if not self._is_usable(state) or self._is_abandoned(state)}
+        states = []
+        retired_addresses = set()
+        for state in list(self._roster.groups.values()):
+            if not self._is_usable(state) or self._is_abandoned(state):
+                retired_addresses.add(state.group.address)
+            elif not self._roster.is_replaced(state):
+                states.append(state)
+            yield
         new_records: list[GroupRecord] = []
         if may_form:
-            states = [state for state in states if not (state in retired or self._roster.is_replaced(state))]
-            outgrown = self._list_outgrown(states, now)
+            outgrown = set((yield from self._list_outgrown(states, now)))
             kept_records = [state.record for state in states if state not in outgrown]
-            new_records = list(islice(self._form_groups(kept_records, now, random), _MAX_NEW_GROUP_COUNT))
-        if not (retired or new_records):
+            new_records = yield from self._form_groups(kept_records, now, random)
+        if not (retired_addresses or new_records):
             return None
-        retired_addresses = frozenset(state.group.address for state in retired)
-        return Regrouping(frozenset(self._roster.groups), retired_addresses, tuple(new_records))
+        return Regrouping(frozenset(self._roster.groups), frozenset(retired_addresses), tuple(new_records))
 
     def _list_collars(self, record: GroupRecord) -> list[CollarState]:
         """List the members that are still in one of the ranch's herds."""
@@ -84,12 +92,13 @@ class Formation:
             member.has_joined(collar) for member, collar in self._roster.iterate_collars(state)
         )
 
-    def _list_outgrown(self, states: list[GroupState], now: float) -> list[GroupState]:
+    def _list_outgrown(self, states: list[GroupState], now: float) -> _Steps[list[GroupState]]:
         """List the groups to replace. Each stays in use until its members have joined their new groups."""
         needed_version = min(self._roster.last_version + _MIN_VERSION_HEADROOM, MAX_VERSION)
         outgrown = []
         small_by_herd = defaultdict(list)
         for state in states:
+            yield
             collars = self._list_collars(state.record)
             min_count = _MIN_FITTING_FRACTION * len(collars)
             [(herd_id, herd_count)] = Counter(collar.record.herd_id for collar in collars).most_common(1)
@@ -115,30 +124,52 @@ class Formation:
 
     def _form_groups(
         self, kept_records: list[GroupRecord], now: float, random: Random
-    ) -> Iterator[GroupRecord]:
-        grouped_dev_euis = {dev_eui for record in kept_records for dev_eui in record.dev_euis}
-        ungrouped_by_herd = defaultdict(list)
-        for dev_eui, collar in self._roster.collars.items():
-            if dev_eui not in grouped_dev_euis:
-                ungrouped_by_herd[collar.record.herd_id].append(collar)
+    ) -> _Steps[list[GroupRecord]]:
+        ungrouped_by_herd = yield from self._collect_ungrouped(kept_records)
         if not ungrouped_by_herd:
-            return
-        records = list(kept_records)
-        gateway_ids = self._collect_gateway_ids()
+            return []
+        gateway_ids = yield from self._collect_gateway_ids()
+        new_records: list[GroupRecord] = []
         for herd_collars in ungrouped_by_herd.values():
+            yield
             if len(herd_collars) > _MAX_BATCH_COLLAR_COUNT:  # The collars of a batch should share gateways.
                 herd_collars.sort(key=lambda each: each.receptions[0].gateway_id if each.receptions else "")
             batch = list(islice(filter(self.can_join, herd_collars), _MAX_BATCH_COLLAR_COUNT))
-            for collars in self._partition_herd(batch):
+            # A later uplink can change a spreading factor, on which the size of its partition depends.
+            partitions = [(collars, collars[0].spreading_factor) for collars in self._partition_herd(batch)]
+            for collars, spreading_factor in partitions:
+                yield
+                other_records = kept_records + new_records
                 record = GroupRecord(
-                    group=self._create_group(collars, records, gateway_ids, random),
+                    group=self._create_group(collars, spreading_factor, other_records, gateway_ids, random),
                     dev_euis=tuple(collar.record.dev_eui for collar in collars),
                     member_key_digest=compute_member_key_digest(collar.record.key for collar in collars),
                     queue_address=self.queue_address,
                     created_at=now,
                 )
-                records.append(record)
-                yield record
+                new_records.append(record)
+                if len(new_records) == _MAX_NEW_GROUP_COUNT:
+                    return new_records
+        return new_records
+
+    def _list_collar_batches(self) -> list[list[CollarState]]:
+        collars = list(self._roster.collars.values())
+        starts = range(0, len(collars), _MAX_BATCH_COLLAR_COUNT)
+        return [collars[start : start + _MAX_BATCH_COLLAR_COUNT] for start in starts]
+
+    def _collect_ungrouped(self, records: list[GroupRecord]) -> _Steps[dict[str, list[CollarState]]]:
+        """Return the collars that are in none of `records`, by herd id."""
+        grouped_dev_euis: set[str] = set()
+        for record in records:
+            grouped_dev_euis.update(record.dev_euis)
+            yield
+        ungrouped_by_herd = defaultdict(list)
+        for collars in self._list_collar_batches():
+            for collar in collars:
+                if collar.record.dev_eui not in grouped_dev_euis:
+                    ungrouped_by_herd[collar.record.herd_id].append(collar)
+            yield
+        return ungrouped_by_herd
 
     def _partition_herd(self, collars: list[CollarState]) -> Iterator[list[CollarState]]:
         """Yield the fewest groups of similar size that each share a gateway. The slowest member is first."""
@@ -154,16 +185,19 @@ class Formation:
                 yield covered[:member_count]
                 covered = covered[member_count:]
 
-    def _collect_gateway_ids(self) -> dict[str, set[str]]:
+    def _collect_gateway_ids(self) -> _Steps[dict[str, set[str]]]:
         """Return the gateways that hear each herd, by herd id."""
         gateway_ids: dict[str, set[str]] = defaultdict(set)
-        for collar in self._roster.collars.values():
-            gateway_ids[collar.record.herd_id].update(reception.gateway_id for reception in collar.receptions)
+        for collars in self._list_collar_batches():
+            for collar in collars:
+                gateway_ids[collar.record.herd_id].update(each.gateway_id for each in collar.receptions)
+            yield
         return gateway_ids
 
     def _create_group(
         self,
         collars: list[CollarState],
+        spreading_factor: int,
         other_records: list[GroupRecord],
         gateway_ids: dict[str, set[str]],
         random: Random,
@@ -176,7 +210,7 @@ class Formation:
                 neighbour_schedules.append(record.group.schedule)
             if other_herd_id == herd_id:
                 herd_schedules.append(record.group.schedule)
-        schedule = self._layout.build_schedule(collars[0].spreading_factor, len(collars))
+        schedule = self._layout.build_schedule(spreading_factor, len(collars))
         schedule = self._layout.place_burst(schedule, neighbour_schedules, herd_schedules, random)
         return Group(
             label=self._choose_label(collars, random),

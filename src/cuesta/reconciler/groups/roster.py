@@ -65,16 +65,14 @@ class Roster:
     def update_groups(self, ranch_groups: RanchGroups) -> None:
         """Replace the groups. Those that remain keep their state."""
         self.last_version = ranch_groups.last_version
+        previous_addresses = list(self.groups)
         self.groups = {
             record.group.address: self.groups.get(record.group.address) or self._create_state(record)
             for record in ranch_groups.records
             if not record.is_retired
         }
-        self.members = {}
-        for state in self.groups.values():
-            for member in state.members:
-                member.predecessor = self.members.get(member.dev_eui)
-                self.members[member.dev_eui] = member
+        if list(self.groups) != previous_addresses:
+            self._index_members()
         self.retired_sessions = [
             self._build_session(record) for record in ranch_groups.records if record.is_retired
         ]
@@ -105,6 +103,13 @@ class Roster:
         for member in state.members:
             if collar := self.collars.get(member.dev_eui):
                 yield member, collar
+
+    def _index_members(self) -> None:
+        self.members = {}
+        for state in self.groups.values():
+            for member in state.members:
+                member.predecessor = self.members.get(member.dev_eui)
+                self.members[member.dev_eui] = member
 
     def _create_state(self, record: GroupRecord) -> GroupState:
         members = [

@@ -12,10 +12,12 @@ from cuesta.domain.clock import Clock, Timer
 from cuesta.integrations.errors import NetworkServerError
 from cuesta.integrations.multicast_client import MulticastClient
 from cuesta.protocol.bursts import SENDER_COUNT
+from cuesta.protocol.group_records import Regrouping
 from cuesta.server.observability.logs import ThrottledWarning
 from cuesta.server.ranches.registry import LoadedRanch, Ranches
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.downlinks import QueueWriters
+from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.groups import delete_retired_group, save_regrouping
@@ -84,7 +86,7 @@ class GroupRunner:
         groups.is_supported = self._multicast.get_unsupported_reason(ranch.ranch_id) is None
         self._maintained_ranch_ids.add(ranch.ranch_id)
         try:
-            if regrouping := groups.plan_regrouping(now, SystemRandom()):
+            if regrouping := await _plan_regrouping(ranch, now):
                 await save_regrouping(self._database, ranch.ranch_id, regrouping, now)
                 await self._ranches.start_load(ranch)
             if groups.is_supported:
@@ -106,3 +108,15 @@ class GroupRunner:
             session = roster.retired_sessions.pop()
             await self._multicast.delete_session(ranch.ranch_id, session)
             await delete_retired_group(self._database, session.address)
+
+
+async def _plan_regrouping(ranch: LoadedRanch, now: float) -> Regrouping | None:
+    """Plan between webhooks. If a change of the ranch interrupts that, leave it to the next pass."""
+    reconciler = ranch.reconciler
+    revision = ranch.revision
+    async for regrouping in iterate_with_pauses(reconciler.groups.plan_regrouping(now, SystemRandom())):
+        if ranch.reconciler is not reconciler or ranch.revision != revision or not ranch.can_deliver:
+            break
+        if regrouping:
+            return regrouping
+    return None

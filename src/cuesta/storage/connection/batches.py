@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import TypeVar
 
 BATCH_SIZE = 1000  # One query handles this many rows.
@@ -13,11 +13,17 @@ _PAUSE_S = 0.001  # A request takes several loop iterations, and sleep(0) would 
 Item = TypeVar("Item")
 
 
-async def iterate_batches(items: Sequence[Item]) -> AsyncIterator[list[Item]]:
-    """Yield `items` in order, and run the event loop whenever the caller has blocked it for a few ms."""
+async def iterate_with_pauses(items: Iterable[Item]) -> AsyncIterator[Item]:
+    """Yield `items` in order, and first run the event loop whenever it has been blocked for a few ms."""
     pause_at = time.monotonic() + _MAX_BLOCKING_TIME_S
-    for start in range(0, len(items), _SLICE_SIZE):
+    for item in items:
         if time.monotonic() > pause_at:
             await asyncio.sleep(_PAUSE_S)
             pause_at = time.monotonic() + _MAX_BLOCKING_TIME_S
-        yield list(items[start : start + _SLICE_SIZE])
+        yield item
+
+
+def iterate_batches(items: Sequence[Item]) -> AsyncIterator[list[Item]]:
+    """Apply `iterate_with_pauses` to consecutive slices of `items`."""
+    starts = range(0, len(items), _SLICE_SIZE)
+    return iterate_with_pauses(list(items[start : start + _SLICE_SIZE]) for start in starts)
