@@ -27,7 +27,7 @@ def _get_levels(rssi_dbm: float, snr_db: float) -> tuple[float, float, float]:
     return float(rssi_dbm), float(snr_db), rssi_dbm + min(correction_db, 0.0)
 
 
-class Reception(Struct, gc=False):
+class Reception(Struct, gc=False, array_like=True):
     """One gateway's copy of an uplink."""
 
     gateway_id: str
@@ -43,7 +43,7 @@ class Reception(Struct, gc=False):
         self.rssi_dbm, self.snr_db, self.signal_dbm = _get_levels(self.rssi_dbm, self.snr_db)
 
 
-class Uplink(Struct, frozen=True, gc=False, tag=True):
+class Uplink(Struct, frozen=True, gc=False, tag=True, array_like=True):
     dev_eui: str
     queue_address: str  # This identifies the device to the queue API. Only the adapter interprets it.
     received_at: float
@@ -57,7 +57,7 @@ class Uplink(Struct, frozen=True, gc=False, tag=True):
     session_id: str = ""  # The id changes with each join. Sessions have no order.
 
 
-class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, kw_only=True):
+class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, array_like=True, kw_only=True):
     """Other services share a device's queue. One server names the item's port, and the other its id."""
 
     port: int | None = None
@@ -97,7 +97,7 @@ class DownlinkFailed(_DownlinkEvent, frozen=True):
     kind: FailureKind = FailureKind.ITEM
 
 
-class Join(Struct, frozen=True, gc=False, tag=True):
+class Join(Struct, frozen=True, gc=False, tag=True, array_like=True):
     """The device has a new session. Its queue may have been flushed."""
 
     dev_eui: str
