@@ -20,6 +20,7 @@ from cuesta.integrations.errors import (
 )
 from cuesta.integrations.queue_client import FAILURE_THRESHOLD, QueueClient
 from cuesta.lorawan.events import QueueUpdate
+from cuesta.lorawan.server_records import DownlinkCounters
 from tests.support.network_servers import API_KEY, FakeChirpStack, FakeTts
 
 ADDRESS = "collars/collar-17"
@@ -209,19 +210,18 @@ def test_invalid_url_is_refused_at_start(url):
 
 async def test_stalled_counter_reads_do_not_delay_an_enqueue(chirpstack):
     async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
-        reads = asyncio.gather(*(client.fetch_counters("north", DEV_EUI) for _ in range(300)))
+        reads = asyncio.create_task(client.fetch_counters("north", [DEV_EUI] * 8))
         await asyncio.sleep(0.1)
         await client.update_queue("north", QueueUpdate(DEV_EUI, 10, b"\x01"))
-        request_count = len(chirpstack.requests)
+        assert not reads.done()
         chirpstack.answers_reads.set()
-        await reads
-    assert request_count <= 9
+        assert [type(each) for each in await reads] == [DownlinkCounters] * 8
 
 
-async def test_counter_reads_stop_while_the_server_is_failing(chirpstack):
+async def test_failing_server_gets_one_counter_read_of_each_batch(chirpstack):
     chirpstack.queue_code = grpc.StatusCode.UNAVAILABLE
     async with open_client(chirpstack.url, Dialect.CHIRPSTACK) as client:
-        await asyncio.gather(
-            *(client.fetch_counters("north", DEV_EUI) for _ in range(300)), return_exceptions=True
-        )
+        for _ in range(40):
+            with pytest.raises(NetworkServerUnavailableError):
+                await client.fetch_counters("north", [DEV_EUI] * 8)
     assert len(chirpstack.requests) < 100

@@ -6,6 +6,7 @@ from enum import StrEnum
 from typing import NamedTuple, Protocol
 from urllib.parse import urlsplit
 
+from cuesta.integrations.errors import NetworkServerError
 from cuesta.lorawan.events import NetworkEvent, QueueUpdate
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 
@@ -35,7 +36,8 @@ class QueueApi(Protocol):
 class RecordsApi(Protocol):
     """Only ChirpStack's adapter has this API. The Things Stack enforces the duty cycle itself."""
 
-    async def fetch_counters(self, dev_eui: str) -> DownlinkCounters: ...
+    async def fetch_counters(self, dev_euis: list[str]) -> list[DownlinkCounters | NetworkServerError]:
+        """Read the counters of `dev_euis` concurrently."""
 
     async def fetch_frame_log(self, dev_eui: str) -> FrameLog: ...
 

@@ -4,12 +4,10 @@ An update is never retried: its receive window closes within seconds, and the co
 newer one. The destination comes from configuration alone, never from a webhook.
 """
 
-import asyncio
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
-from typing import cast
+from typing import TypeVar, cast
 
 from cuesta.integrations.dialect import (
     Dialect,
@@ -35,7 +33,9 @@ FAILURE_THRESHOLD = 5
 # These bound the sockets that a slow server can hold. At 2 s per update, one node then sends 2,000 a second.
 MAX_UPDATES_PER_SERVER = 4096
 MAX_UPDATES_PER_APPLICATION = 2048
-MAX_COUNTER_READS_PER_SERVER = 8  # By default, ChirpStack has 10 database connections for all of its work.
+
+_Argument = TypeVar("_Argument")
+_Result = TypeVar("_Result")
 
 
 @dataclass(slots=True)
@@ -63,8 +63,16 @@ class _Server:
         self._breaker = _CircuitBreaker(MAX_UPDATES_PER_SERVER)
         self._application_breakers: defaultdict[str, _CircuitBreaker] = defaultdict(_CircuitBreaker)
 
-    @contextmanager
-    def admit_request(self, application_id: str) -> Iterator[None]:
+    def is_failing(self, application_id: str) -> bool:
+        application = self._application_breakers[application_id]
+        return max(self._breaker.failure_count, application.failure_count) >= FAILURE_THRESHOLD
+
+    async def call_api(
+        self,
+        application_id: str,
+        send_request: Callable[[_Argument], Awaitable[_Result]],
+        argument: _Argument,
+    ) -> _Result:
         server = self._breaker
         application = self._application_breakers[application_id]
         server.check_capacity(ServiceRefusedError)
@@ -72,8 +80,9 @@ class _Server:
         server.in_flight_count += 1
         application.in_flight_count += 1
         try:
-            yield
+            result = await send_request(argument)
             server.failure_count = application.failure_count = 0
+            return result
         except RateLimitedError:
             server.failure_count = 0
             application.failure_count += 1
@@ -107,35 +116,39 @@ class QueueClient:
         self._key = validate_api_key(key) if url or ranch_urls else key
         self._timeout_s = timeout_s
         self._servers: dict[tuple[str, str], _Server] = {}  # The key is the URL and the purpose.
-        self._read_slots: defaultdict[_Server, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_COUNTER_READS_PER_SERVER)
-        )
 
     async def update_queue(self, ranch_id: str, update: QueueUpdate) -> None:
         """Send the one request of `update`, or raise NetworkServerError."""
         server = self._get_server(ranch_id)
-        with server.admit_request(server.api.get_application_id(update.queue_address) or ranch_id):
-            await (server.api.clear_queue if update.payload is None else server.api.enqueue_item)(update)
+        api = server.api
+        application_id = api.get_application_id(update.queue_address) or ranch_id
+        send_update = api.clear_queue if update.payload is None else api.enqueue_item
+        await server.call_api(application_id, send_update, update)
 
-    async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters:
-        """Reads are few at a time, on their own connection and circuit breaker, so no enqueue waits."""
+    def get_url(self, ranch_id: str) -> str | None:
+        return self._urls.get_url(ranch_id)
+
+    async def fetch_counters(
+        self, ranch_id: str, dev_euis: list[str]
+    ) -> list[DownlinkCounters | NetworkServerError]:
+        """Read `dev_euis` from the server of `ranch_id`, or only the first of them while it is failing.
+
+        Reads have their own connection and circuit breaker, so that no enqueue waits for one.
+        """
         server = self._get_server(ranch_id, purpose="counters")
-        slots = self._read_slots[server]
-        try:
-            async with asyncio.timeout(self._timeout_s):
-                await slots.acquire()
-        except TimeoutError:
-            raise ServiceRefusedError(f"counter read not sent within {self._timeout_s} s") from None
-        try:
-            with server.admit_request(ranch_id):
-                return await cast(RecordsApi, server.api).fetch_counters(dev_eui)
-        finally:
-            slots.release()
+
+        async def fetch_batch(batch: list[str]) -> list[DownlinkCounters | NetworkServerError]:
+            results = await cast(RecordsApi, server.api).fetch_counters(batch)
+            errors = [each for each in results if isinstance(each, NetworkServerError)]
+            if len(errors) == len(results):
+                raise errors[0]
+            return results
+
+        return await server.call_api("", fetch_batch, dev_euis[:1] if server.is_failing("") else dev_euis)
 
     async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
         server = self._get_server(ranch_id, purpose="records")
-        with server.admit_request(ranch_id):
-            return await cast(RecordsApi, server.api).fetch_frame_log(dev_eui)
+        return await server.call_api(ranch_id, cast(RecordsApi, server.api).fetch_frame_log, dev_eui)
 
     async def fetch_gateway_hours(
         self, ranch_id: str, gateway_id: str, start: float, end: float

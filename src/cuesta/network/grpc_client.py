@@ -64,18 +64,18 @@ class GrpcClient:
         self._connect_task: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 
-    async def call(self, method_path: str, message: bytes) -> bytes:
-        """Return the response message. Raise GrpcError for its status, or OSError if there is none."""
-        future: asyncio.Future[None] = asyncio.Future()
+    def call(self, method_path: str, message: bytes) -> asyncio.Future[bytes]:
+        """Return the future response message. It raises GrpcError for its status, or OSError without one."""
+        future: asyncio.Future[bytes] = asyncio.Future()
         body = len(message).to_bytes(_MESSAGE_PREFIX_BYTES) + message
-        exchange = Exchange(self._get_headers(method_path), body, time.monotonic() + self._timeout_s, future)
+        deadline = time.monotonic() + self._timeout_s
+        exchange = Exchange(self._get_headers(method_path), body, deadline, future, _read_response)
         if not self._waiting:
             future.get_loop().call_soon(self._send_waiting, [])
         if self._timer is None:
             self._timer = future.get_loop().call_later(DEADLINE_CHECK_INTERVAL_S, self._check_deadlines)
         self._waiting.append(exchange)
-        await future
-        return _read_response(exchange)
+        return future
 
     def close(self) -> None:
         self._fail_waiting(ConnectionError("the client was closed"))

@@ -28,12 +28,13 @@ _MAX_STREAM_ID = 2**31 - 1
 
 @dataclass(slots=True, eq=False)
 class Exchange:
-    """A request and its response. `future` completes with the response, or raises an OSError."""
+    """A request and its response. `future` gets the outcome of `read_response`, or raises an OSError."""
 
     request_headers: bytes
     request_body: bytes
     deadline: float
-    future: "asyncio.Future[None]"
+    future: "asyncio.Future[bytes]"
+    read_response: Callable[["Exchange"], bytes]
     header_blocks: list[bytes] = field(default_factory=list)
     body: bytes = b""
     sent_at: float = 0.0
@@ -44,8 +45,11 @@ class Exchange:
             return
         if error:
             self.future.set_exception(error)
-        else:
-            self.future.set_result(None)
+            return
+        try:
+            self.future.set_result(self.read_response(self))
+        except Exception as read_error:
+            self.future.set_exception(read_error)
 
 
 def _encode_frame(frame_type: int, flags: int, stream_id: int, payload: bytes) -> bytes:
@@ -117,7 +121,7 @@ class Http2Connection(asyncio.Protocol):
         start = 0
         while (payload_start := start + _FRAME_HEAD.size) <= len(data):
             length_and_type, flags, stream_id = _FRAME_HEAD.unpack_from(data, start)
-            length, frame_type = divmod(length_and_type, 256)
+            length, frame_type = length_and_type >> 8, length_and_type & 0xFF
             if length > _MAX_FRAME_BYTES:  # This happens, for example, at the start of an HTTP/1.1 response.
                 self.transport.abort()
                 return

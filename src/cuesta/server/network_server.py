@@ -79,12 +79,19 @@ class NetworkServer:
             await self.multicast.send_frame(ranch_id, frame)
         self._sent_frame_counter.inc()
 
-    async def fetch_counters(self, ranch_id: str, dev_eui: str) -> DownlinkCounters | None:
+    def get_url(self, ranch_id: str) -> str | None:
+        return self._queues.get_url(ranch_id)
+
+    async def fetch_counters(self, ranch_id: str, dev_euis: list[str]) -> list[DownlinkCounters | None]:
+        """Return the counters of a prefix of `dev_euis`, from the server of `ranch_id`. None is a failure."""
         try:
-            return await self._queues.fetch_counters(ranch_id, dev_eui)
+            results = await self._queues.fetch_counters(ranch_id, dev_euis)
         except NetworkServerError as error:
-            self._tasks.record_failure("fetch_counters", error, ranch_id=ranch_id)
-            return None
+            results = [error]
+        for result in results:
+            if isinstance(result, NetworkServerError):
+                self._tasks.record_failure("fetch_counters", result)
+        return [None if isinstance(result, NetworkServerError) else result for result in results]
 
     async def fetch_frame_log(self, ranch_id: str, dev_eui: str) -> FrameLog:
         try:

@@ -1,5 +1,6 @@
 """Keeps at most one item of the backend in each ChirpStack device queue."""
 
+import asyncio
 from contextlib import suppress
 from functools import cache, partial
 from typing import Any
@@ -16,6 +17,7 @@ from cuesta.lorawan.events import QueueUpdate
 from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHour
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
+_ACTIVATION_PATH = "/api.DeviceService/GetActivation"
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 
 
@@ -34,14 +36,12 @@ class ChirpStackQueueApi:
             request = api.DeleteDeviceQueueItemRequest(dev_eui=dev_eui, id=get_item_id(dev_eui))
             await self._send_request("/api.DeviceService/DeleteQueueItem", request)
 
-    async def fetch_counters(self, dev_eui: str) -> DownlinkCounters:
-        request = api.GetDeviceActivationRequest(dev_eui=dev_eui.lower())
-        content = await self._send_request("/api.DeviceService/GetActivation", request)
-        try:
-            activation = api.GetDeviceActivationResponse.FromString(content).device_activation
-        except DecodeError:
-            raise NetworkServerError(f"{self._url} returned an invalid activation of {dev_eui}") from None
-        return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down)
+    async def fetch_counters(self, dev_euis: list[str]) -> list[DownlinkCounters | NetworkServerError]:
+        requests = [api.GetDeviceActivationRequest(dev_eui=dev_eui.lower()) for dev_eui in dev_euis]
+        calls = [self._client.call(_ACTIVATION_PATH, request.SerializeToString()) for request in requests]
+        return list(
+            map(self._decode_counters, requests, await asyncio.gather(*calls, return_exceptions=True))
+        )
 
     async def fetch_frame_log(self, dev_eui: str) -> FrameLog:
         return await records.fetch_frame_log(self._open_records_api(), dev_eui)
@@ -71,8 +71,25 @@ class ChirpStackQueueApi:
     async def _send_request(self, method_path: str, request: Any) -> bytes:
         try:
             return await self._client.call(method_path, request.SerializeToString())
-        except GrpcError as error:
+        except (GrpcError, OSError) as error:
+            raise self._convert_error(method_path, request, error) from None
+
+    def _decode_counters(
+        self, request: Any, response: bytes | BaseException
+    ) -> DownlinkCounters | NetworkServerError:
+        if isinstance(response, BaseException):
+            return self._convert_error(_ACTIVATION_PATH, request, response)
+        try:
+            activation = api.GetDeviceActivationResponse.FromString(response).device_activation
+        except DecodeError:
+            return NetworkServerError(f"{self._url} returned an invalid activation of {request.dev_eui}")
+        return DownlinkCounters(activation.n_f_cnt_down, activation.a_f_cnt_down)
+
+    def _convert_error(self, method_path: str, request: Any, error: BaseException) -> NetworkServerError:
+        """Raise `error` itself unless it is one that `GrpcClient.call` specifies."""
+        if isinstance(error, GrpcError):
             code = _STATUS_CODES.get(error.code, grpc.StatusCode.UNKNOWN)
-            raise convert_status(self._url, request, code, str(error)) from None
-        except OSError as error:
-            raise convert_os_error(f"{self._url}{method_path}", error) from error
+            return convert_status(self._url, request, code, str(error))
+        if isinstance(error, OSError):
+            return convert_os_error(f"{self._url}{method_path}", error)
+        raise error

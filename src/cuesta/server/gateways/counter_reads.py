@@ -4,16 +4,25 @@ A read is not retried. Its uplink stays charged until the read that follows the 
 """
 
 import asyncio
+from functools import partial
 from math import ceil
+from zlib import crc32
 
 from cuesta.domain.clock import Clock
 from cuesta.lorawan.events import NetworkEvent, Uplink
-from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
+from cuesta.lorawan.server_records import DownlinkCounters
+from cuesta.reconciler.airtime.other_downlinks import CounterRead, OtherDownlinks
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.network_server import NetworkServer
 from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
+
+# A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
+MAX_BATCH_SIZE = 8
+_MIN_BATCH_INTERVAL_S = 0.002
+_PHASE_COUNT = 64  # A power of two makes the fractions of a second exact.
 
 
 class CounterReads:
@@ -30,6 +39,7 @@ class CounterReads:
         self._server = server
         self._tasks = tasks
         self._clock = clock
+        self._batchers: dict[str | None, Batcher[str, DownlinkCounters]] = {}  # The key is the server's URL.
         self._running: set[OtherDownlinks] = set()
         self._unknown_devices: dict[str, OtherDownlinks] = {}  # The key is the ranch in the webhook's URL.
 
@@ -50,28 +60,49 @@ class CounterReads:
         self.start_reads(ranch_id, downlinks)
 
     def start_reads(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
-        while downlinks.new_dev_euis:
+        if downlinks.new_dev_euis:
             now = self._clock.get_time(ranch_id)
-            self._tasks.start(self._read_counters(ranch_id, downlinks, downlinks.new_dev_euis.pop(), now))
+            self._tasks.start(self._read_counters(ranch_id, downlinks, downlinks.new_dev_euis.copy(), now))
+            downlinks.new_dev_euis.clear()
         if downlinks.due_reads and downlinks not in self._running:
             self._running.add(downlinks)
             self._tasks.start(self._read_due_counters(ranch_id, downlinks))
 
     async def _read_due_counters(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
-        """All ranches read on whole seconds, so that their requests share system calls."""
+        """Read once a second. Each ranch has its own phase, so that no enqueue meets a burst of reads."""
+        phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT
         try:
             while downlinks.due_reads:
-                due_at = ceil(downlinks.due_reads[0][0])
-                async with await self._clock.start_timer(ranch_id, due_at), asyncio.TaskGroup() as reads:
+                due_at = ceil(downlinks.due_reads[0][0] - phase_s) + phase_s
+                async with await self._clock.start_timer(ranch_id, due_at):
                     now = max(due_at, self._clock.get_time(ranch_id))
-                    for dev_eui in downlinks.pop_due_reads(now):
-                        reads.create_task(self._read_counters(ranch_id, downlinks, dev_eui, now))
+                    await self._read_counters(ranch_id, downlinks, downlinks.pop_due_reads(now), now)
         finally:
             self._running.remove(downlinks)
 
     async def _read_counters(
-        self, ranch_id: str, downlinks: OtherDownlinks, dev_eui: str, now: float
+        self, ranch_id: str, downlinks: OtherDownlinks, dev_euis: list[str], now: float
     ) -> None:
-        counters = await self._server.fetch_counters(ranch_id, dev_eui)
-        if counters and (read := downlinks.record_counters(dev_eui, counters, now)):
+        async def charge_frames(dev_eui: str, read: CounterRead) -> None:
             downlinks.charge_frames(read, await self._server.fetch_frame_log(ranch_id, dev_eui), now)
+
+        batcher = self._get_batcher(ranch_id)
+        # Each key is unique, because the result of a read that is already in flight would be too old.
+        results = [batcher.submit(object(), dev_eui) for dev_eui in dev_euis]
+        log_reads = []
+        for dev_eui, result in zip(dev_euis, results, strict=True):
+            # The batcher must still be able to resolve `result` if this task is cancelled.
+            counters = await asyncio.shield(result)
+            if counters and (read := downlinks.record_counters(dev_eui, counters, now)):
+                log_reads.append(self._tasks.start(charge_frames(dev_eui, read)))
+        if log_reads:
+            await asyncio.wait(log_reads)
+
+    def _get_batcher(self, ranch_id: str) -> Batcher[str, DownlinkCounters]:
+        url = self._server.get_url(ranch_id)
+        if url not in self._batchers:
+            fetch_batch = partial(self._server.fetch_counters, ranch_id)
+            self._batchers[url] = Batcher(
+                fetch_batch, self._tasks, _MIN_BATCH_INTERVAL_S, max_batch_size=MAX_BATCH_SIZE
+            )
+        return self._batchers[url]

@@ -35,8 +35,10 @@ class Batcher(Generic[Item, Result]):
         tasks: BackgroundTasks,
         min_interval_s: float,
         max_pause_s: float = 0.0,
+        max_batch_size: int = MAX_BATCH_SIZE,
     ) -> None:
         self._process_batch = process_batch
+        self._max_batch_size = max_batch_size
         self._tasks = tasks
         self._min_interval_s = min_interval_s
         self._max_pause_s = max_pause_s
@@ -62,7 +64,7 @@ class Batcher(Generic[Item, Result]):
     async def _run_batch(self) -> None:
         await asyncio.sleep(self._next_start_time - time.monotonic())
         started_at = time.monotonic()
-        keys = list(islice(self._queue, MAX_BATCH_SIZE))
+        keys = list(islice(self._queue, self._max_batch_size))
         results: Sequence[Result | asyncio.Future[Result | None] | None] = ()
         try:
             results = await self._process_batch([self._queue[key][0] for key in keys])
