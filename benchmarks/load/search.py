@@ -41,12 +41,12 @@ def draw_case(stream):
     return Case(rates + [PEAK_RATE] * QUIET_PHASE_COUNT, PHASE_DURATION_S, tuple(schedule)), max(ends_s)
 
 
-def run_seed(seed):
+def run_seed(seed, prints_timeline):
     """Print the result of one run, and return whether it has passed."""
     stream = Random(seed)
     dialect = stream.choice(list(Dialect))
     case, end_s = draw_case(stream)
-    report = run_case(case, dialect, seed)
+    report = run_case(case, dialect, seed, prints_timeline)
     recovery_s = disturbances.measure_recovery_s(report.timeline, end_s)
     late_failure_count = sum(second.failure_count for second in report.timeline[end_s + MAX_RECOVERY_S :])
     causes = [f"{disturb.__name__} {start_s}+{duration_s}" for disturb, start_s, duration_s in case.schedule]
@@ -63,8 +63,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
     parser.add_argument("run_count", type=int)
+    parser.add_argument("--timeline", action="store_true", help="Also print a line for each second.")
     arguments = parser.parse_args()
-    results = [run_seed(arguments.first_seed + index) for index in range(arguments.run_count)]
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.run_count)
+    results = [run_seed(seed, arguments.timeline) for seed in seeds]
     sys.exit(not all(results))
 
 

@@ -19,6 +19,7 @@ import uvloop
 
 from benchmarks.checkouts import use_checkout
 from benchmarks.load import disturbances
+from benchmarks.load.timeline import Timeline
 from cuesta.bench.plan import LoadPlan, Traffic
 from cuesta.bench.run import BenchOptions, LocalSetup, run_bench
 from cuesta.integrations.dialect import Dialect
@@ -65,8 +66,12 @@ CASES = {
 }
 
 
-def run_case(case, dialect, seed=1):
+def run_case(case, dialect, seed=1, prints_timeline=False):
     cpus = os.sched_getaffinity(0)
+    timeline = Timeline()
+    schedule = case.schedule
+    if prints_timeline:
+        schedule += ((timeline.record_usage, 0, len(case.rates) * case.phase_duration_s),)
     traffic = Traffic(dialect=dialect, is_deduplicated=case.is_deduplicated)
     options = BenchOptions(
         collar_count=case.collar_count,
@@ -80,15 +85,18 @@ def run_case(case, dialect, seed=1):
             core_count=case.core_count,
             kill_node_at_s=None,
             is_encrypted=True,
-            disturb_cluster=partial(disturbances.run_schedule, case.schedule),
+            disturb_cluster=partial(disturbances.run_schedule, schedule),
         ),
         large_ranch_size=case.large_ranch_size,
         warms_up=case.collar_count > Case.collar_count,
     )
     try:
-        return uvloop.run(run_bench(options, lambda description, elapsed_s: None))
+        report = uvloop.run(run_bench(options, lambda description, elapsed_s: None))
     finally:
         os.sched_setaffinity(0, cpus)
+    if prints_timeline:
+        timeline.print_seconds(report)
+    return report
 
 
 def list_recoveries(case, report):
@@ -128,6 +136,7 @@ def main():
     parser.add_argument("--dialect", type=Dialect, default=Dialect.TTS)
     parser.add_argument("--nodes", type=int, help="Overrides the case's number of nodes.")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--timeline", action="store_true", help="Also print a line for each second.")
     parser.add_argument("--library-clients", action="store_true", help="Run library_node.py.")
     parser.add_argument("cases", nargs="+", choices=CASES)
     arguments = parser.parse_args()
@@ -137,7 +146,7 @@ def main():
     for name in arguments.cases:
         case = replace(CASES[name], node_count=arguments.nodes or CASES[name].node_count)
         print(name, arguments.dialect, flush=True)
-        report = run_case(case, arguments.dialect, arguments.seed)
+        report = run_case(case, arguments.dialect, arguments.seed, arguments.timeline)
         for phase in report.phases:
             print_phase(phase, case.phase_duration_s)
         print(

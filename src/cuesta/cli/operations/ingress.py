@@ -1,5 +1,6 @@
 """`cuesta ingress`: runs the webhook ingress. Each option can also be given as a `CUESTA_*` variable."""
 
+import math
 import os
 import re
 import ssl
@@ -17,7 +18,7 @@ from cuesta.server.ingress.runner import IngressSettings, bind_sockets, run_ingr
 from cuesta.server.observability.logs import LogLevel, configure_logging
 from cuesta.server.settings import NODE_ADDRESS_PATTERN, AcceptedTokens, format_address, validate_token
 
-_CPUS_PER_WORKER = 3  # More processes survive a larger flood, but send smaller batches.
+_CPUS_PER_WORKER = 4  # More processes survive a larger flood, but send smaller batches.
 _MAX_DEFAULT_WORKER_COUNT = 8
 
 
@@ -32,7 +33,7 @@ def serve_ingress(
     port: Annotated[int, build_option("INGRESS_PORT", "The port to listen on.", min=1, max=65535)] = 8480,
     workers: Annotated[
         int | None,
-        build_option("INGRESS_WORKERS", "Processes; default: 1 + CPUs / 3, up to 8.", min=1, max=64),
+        build_option("INGRESS_WORKERS", "Processes; default: one per 4 CPUs, up to 8.", min=1, max=64),
     ] = None,
     node_authority: Annotated[
         Path | None, build_option("NODE_AUTHORITY", "The nodes' authority.crt, if they use TLS.")
@@ -76,4 +77,4 @@ def serve_ingress(
 
 
 def _compute_default_worker_count() -> int:
-    return min(1 + len(os.sched_getaffinity(0)) // _CPUS_PER_WORKER, _MAX_DEFAULT_WORKER_COUNT)
+    return min(math.ceil(len(os.sched_getaffinity(0)) / _CPUS_PER_WORKER), _MAX_DEFAULT_WORKER_COUNT)

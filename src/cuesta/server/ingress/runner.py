@@ -14,9 +14,9 @@ import uvloop
 from cuesta.integrations.dialect import Dialect
 from cuesta.server.connections.outbound import ConnectionSettings
 from cuesta.server.http.listening import bind_socket
-from cuesta.server.ingress.batching import RequestBatcher
 from cuesta.server.ingress.http_server import HttpServer
 from cuesta.server.ingress.router import IngressRouter
+from cuesta.server.ingress.routes import IngressRoutes
 from cuesta.server.settings import AcceptedTokens
 from cuesta.server.webhooks.endpoint import WebhookEndpoint
 from cuesta.server.webhooks.outcomes import OutcomeCounts
@@ -94,5 +94,6 @@ async def _serve_webhooks(settings: IngressSettings, classifier: Classifier, lis
         settings.dialect, settings.webhook_tokens, classifier, router.route_webhook, outcomes
     )
     router.start_connections()
-    await HttpServer(RequestBatcher(endpoint, router).add_request).serve_until(listener, should_exit)
+    server = HttpServer(listener, IngressRoutes(endpoint, router).handle_request, router.get_batch_interval)
+    await server.serve_until(should_exit)
     await router.tasks.aclose()

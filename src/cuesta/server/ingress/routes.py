@@ -1,7 +1,5 @@
-"""Collects an ingress's requests for as long as the nodes ask, and then parses and routes them together."""
+"""The routes of an ingress: webhooks, `/healthz` and `/readyz`."""
 
-import asyncio
-import time
 from http import HTTPStatus
 from urllib.parse import unquote
 
@@ -9,44 +7,17 @@ import msgspec
 
 from cuesta.server.connections.outbound import build_unavailable_error
 from cuesta.server.http.asgi import HttpError
-from cuesta.server.ingress.http_server import HttpConnection
+from cuesta.server.ingress.http_connection import HttpConnection, HttpRequest
 from cuesta.server.ingress.router import IngressRouter
-from cuesta.server.observability.logs import logger
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
 
-# This limit applies per iteration of the event loop, so that the nodes' responses and credit are read during
-# a flood.
-_MAX_BATCH_SIZE = 256
 
-
-class RequestBatcher:
+class IngressRoutes:
     def __init__(self, endpoint: WebhookEndpoint, router: IngressRouter) -> None:
         self._endpoint = endpoint
         self._router = router
-        self._waiting: list[HttpConnection] = []
 
-    def add_request(self, connection: HttpConnection) -> None:
-        if not self._waiting:
-            # All processes of an ingress send at the same instants, so a node gets one batch.
-            interval_s = self._router.get_batch_interval()
-            delay_s = -time.monotonic() % interval_s if interval_s else 0.0
-            asyncio.get_running_loop().call_later(delay_s, self._run_batch)
-        self._waiting.append(connection)
-
-    def _run_batch(self) -> None:
-        batch = self._waiting[:_MAX_BATCH_SIZE]
-        self._waiting = self._waiting[_MAX_BATCH_SIZE:]
-        if self._waiting:
-            asyncio.get_running_loop().call_soon(self._run_batch)
-        for connection in batch:
-            try:
-                self._handle_request(connection)
-            except Exception:
-                logger.exception("webhook_failed")
-                connection.transport.abort()
-
-    def _handle_request(self, connection: HttpConnection) -> None:
-        request = connection.requests[0]
+    def handle_request(self, request: HttpRequest, connection: HttpConnection) -> None:
         encoded_path, _, query = request.target.partition(b"?")
         path = unquote(encoded_path.decode("latin-1"))
         if not path.startswith(WEBHOOK_PREFIX):
