@@ -91,7 +91,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
         warms_up=case.collar_count > Case.collar_count,
     )
     try:
-        report = uvloop.run(run_bench(options, lambda description, elapsed_s: None))
+        report = uvloop.run(run_bench(options, timeline.record_step))
     finally:
         os.sched_setaffinity(0, cpus)
     if prints_timeline:

@@ -28,6 +28,10 @@ def measure_cpu_times(cluster):
 class Timeline:
     def __init__(self):
         self._samples = []
+        self._step_start_times = {}
+
+    def record_step(self, description, elapsed_s):
+        self._step_start_times.setdefault(description.split()[0], time.monotonic())
 
     async def record_usage(self, cluster, generators, duration_s):
         """Take one sample a second. This has the signature of a disturbance."""
@@ -37,6 +41,8 @@ class Timeline:
             self._samples.append(await asyncio.to_thread(measure_cpu_times, cluster))
 
     def print_seconds(self, report):
+        steps = pairwise([*self._step_start_times.items(), ("", time.monotonic())])
+        print(*(f"{name} {ended_at - started_at:.0f} s;" for (name, started_at), (_, ended_at) in steps))
         print("second answered failed p50 p99 enqueues p99", *COLUMNS)
         rows = zip(report.timeline, report.enqueue_timeline, pairwise(self._samples), strict=True)
         for second, (webhooks, enqueues, (before, after)) in enumerate(rows):

@@ -182,7 +182,9 @@ async def _measure_cluster(
     async with contextlib.aclosing(Operator(target, options.seed)) as operator, asyncio.TaskGroup() as tasks:
         await operator.create_release_ranch()
         if not options.traffic.group_fraction:  # Otherwise the warm-up has announced them.
+            show_progress("Warming up", 0)
             await pool.call_all(Generator.send_first_reports, options.warms_up)
+        show_progress("Waiting for the placement", 0)
         await operator.wait_for_placement()
         started_at = time.monotonic() + START_DELAY_S
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))
