@@ -10,13 +10,10 @@ import pytest
 
 from cuesta.cli.common.errors import CommandError
 from cuesta.cli.operations import after_restore
+from cuesta.domain.airtime import LEASE_DURATION_S
 from cuesta.lorawan.regions import EU868
 from cuesta.lorawan.server_records import GatewayHour
-from cuesta.reconciler.airtime.ledger import (
-    LEASE_CHARGE_DURATION_S,
-    LEASE_DURATION_S,
-    AirtimeAccount,
-)
+from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.reconciler.settings import DeliverySettings
 from cuesta.server.gateways.restored_airtime import measure_lost_airtime
@@ -26,6 +23,7 @@ from cuesta.storage.maintenance.restored_airtime import backdate_airtime_loss
 from tests.support.storage import FLEET_KEY
 
 FRAME_S = 0.37
+SF7_FRAGMENT_S = 0.118
 
 
 class Process:
@@ -174,6 +172,26 @@ async def test_restore_loses_no_lease_where_the_network_enforces_the_duty_cycle(
     assert process.account.get_used_s(0) == 0
 
 
+async def measure_and_send(process, now, hour, large_fragments=False):
+    """Return the number of frames that `process` sends `now` seconds after the restore."""
+    await backdate_airtime_loss(process.database, datetime.now(UTC) - timedelta(seconds=now))
+    await process.renew_lease(now)
+    ranches = Mock(gateways={"north": Mock(account_use_times={process.account: now})})
+    server = Mock(fetch_gateway_hours=AsyncMock(return_value=[hour]))
+    settings = DeliverySettings("chirpstack", large_fragments=large_fragments)
+    await measure_lost_airtime(settings, process.database, ranches, server, Mock(get_time=lambda _: now))
+    sent_count = 0
+    for _ in range(20):
+        await process.renew_lease(now + 1)
+        sent_count += process.send_frames(now + 1, 100)
+    return sent_count
+
+
+def build_sf7_hour(downlink_count):
+    frequency_hz = EU868.sub_bands[0].min_frequency_hz + 100_000
+    return GatewayHour(1800, 500, downlink_count, {frequency_hz: downlink_count}, {5: downlink_count})
+
+
 @pytest.mark.parametrize(
     ("uplink_count", "downlink_count", "expected_count"), [(500, 0, 65), (500, 5, 27), (500, 9, 0), (0, 0, 0)]
 )
@@ -184,8 +202,6 @@ async def test_gateway_statistics_free_the_airtime_that_a_restore_has_lost(
     process = Process(database)
     await process.renew_lease(0)
     assert not process.account.needs_measurement  # The statistics can lack the last frames before the loss.
-    await backdate_airtime_loss(database, datetime.now(UTC) - timedelta(seconds=90))
-    await process.renew_lease(90)
     counts_by_frequency = {
         process.account.sub_band.min_frequency_hz + 100_000: downlink_count,
         869_525_000: 40,
@@ -193,11 +209,23 @@ async def test_gateway_statistics_free_the_airtime_that_a_restore_has_lost(
     hour = GatewayHour(
         600, uplink_count, downlink_count + 40, counts_by_frequency, {0: downlink_count, 3: 40}
     )
-    ranches = Mock(gateways={"north": Mock(account_use_times={process.account: 90})})
-    server = Mock(fetch_gateway_hours=AsyncMock(return_value=[hour]))
-    await measure_lost_airtime(DeliverySettings("chirpstack"), ranches, server, Mock(get_time=lambda _: 90))
-    sent_count = 0
-    for _ in range(20):
-        await process.renew_lease(91)
-        sent_count += process.send_frames(91, 100)
-    assert sent_count == expected_count
+    assert await measure_and_send(process, 90, hour) == expected_count
+
+
+@pytest.mark.parametrize("archived_count", [0, 150])
+async def test_gateway_that_has_just_served_a_rollout_delivers_after_a_restore(database, archived_count):
+    former = Process(database)
+    former.account.charge_frames(-600, archived_count * SF7_FRAGMENT_S)
+    await former.renew_lease(-600, is_in_use=False)
+    await finish_archive_restore(database)
+    assert await measure_and_send(Process(database), 90, build_sf7_hour(150), large_fragments=True) == 0
+    assert await measure_and_send(Process(database), 90, build_sf7_hour(150)) == 8
+
+
+async def test_airtime_for_lost_leases_is_freed_once_they_have_expired(database):
+    await finish_archive_restore(database)
+    process = Process(database)
+    assert await measure_and_send(process, 90, build_sf7_hour(190)) == 0
+    assert await measure_and_send(process, LEASE_DURATION_S, build_sf7_hour(200)) == 0
+    sent_count = await measure_and_send(process, 740, build_sf7_hour(210))
+    assert 0.8 * 36 < 210 * SF7_FRAGMENT_S + sent_count * FRAME_S < 36

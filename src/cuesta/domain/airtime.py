@@ -6,9 +6,12 @@ from msgspec import Struct
 
 Charge = tuple[float, float]  # A charge is the time until which it counts, and its airtime in seconds.
 
+LEASE_DURATION_S = 600.0
 STATISTICS_DELAY_S = 60.0  # A gateway reports its statistics every 30 s.
-# This fraction of the limit is reserved for frames that the statistics do not show yet, which are those of
-# two nodes that still hold a lost lease.
+# From this long after a restore, the statistics show every frame that a lost lease has paid for. A group
+# frame is paid for up to 70 s before it is sent.
+_FINAL_MEASUREMENT_DELAY_S = LEASE_DURATION_S + 70 + STATISTICS_DELAY_S
+# Until then, this fraction of the limit is reserved for two nodes that still hold a lost lease.
 _UNMEASURED_FRACTION = 0.3
 
 
@@ -16,6 +19,7 @@ class MeasuredAirtime(Struct, frozen=True):
     """An upper bound on all that a gateway had sent in a sub-band, from the network server's statistics."""
 
     measured_at: float
+    covered_until: float  # A recorded charge that expires by this time is for a frame that `charges` include.
     charges: list[Charge]
 
 
@@ -37,24 +41,36 @@ class AirtimeReport(Struct, frozen=True):
 class AirtimeGrant(Struct, frozen=True):
     lease_s: float  # The lease includes `held_lease_s`.
     other_charges: list[Charge]  # These are the charges of all other nodes, including their leases.
-    needs_measurement: bool = False  # A restore has lost charges, so the whole limit counts as spent.
+    needs_measurement: bool = False  # A new measurement would bound the charges that a restore has lost.
 
 
 def grant_lease(report: AirtimeReport, other_charges: list[Charge], loss_age_s: float = inf) -> AirtimeGrant:
     """A restore has lost the charges and leases that are older than `loss_age_s`."""
-    lost_until = report.lease_charged_until - loss_age_s
-    measured = report.measured
     needs_measurement = False
-    if report.is_leased and lost_until > report.now:
-        if measured and measured.measured_at >= report.now - loss_age_s:
-            lost_charges = [(min(until, lost_until), airtime_s) for until, airtime_s in measured.charges]
-            lost_charges.append((lost_until, _UNMEASURED_FRACTION * report.limit_s))
-        else:
-            lost_charges = [(lost_until, report.limit_s)]
-            needs_measurement = loss_age_s >= STATISTICS_DELAY_S
-        other_charges = other_charges + lost_charges
+    if report.is_leased and report.lease_charged_until - loss_age_s > report.now:
+        lost_s, needs_measurement = _bound_lost_airtime(report, report.charges + other_charges, loss_age_s)
+        other_charges = [*other_charges, (report.lease_charged_until - loss_age_s, lost_s)]
     other_charges = [charge for charge in other_charges if charge[0] > report.now]
     free_s = report.limit_s - sum(airtime_s for _, airtime_s in report.charges + other_charges)
     return AirtimeGrant(
         max(report.held_lease_s, min(report.requested_lease_s, free_s)), other_charges, needs_measurement
     )
+
+
+def _bound_lost_airtime(
+    report: AirtimeReport, recorded_charges: list[Charge], loss_age_s: float
+) -> tuple[float, bool]:
+    """Return the most airtime that `recorded_charges` can lack, and whether a measurement is due."""
+    measured = report.measured
+    now = report.now
+    lost_at = now - loss_age_s
+    if measured is None or measured.measured_at < lost_at:
+        return report.limit_s, loss_age_s >= STATISTICS_DELAY_S
+    measured_s = sum(airtime_s for until, airtime_s in measured.charges if now < until)
+    recorded_s = sum(
+        airtime_s for until, airtime_s in recorded_charges if now < until <= measured.covered_until
+    )
+    unrecorded_s = max(measured_s - recorded_s, 0.0)
+    if measured.measured_at >= lost_at + _FINAL_MEASUREMENT_DELAY_S:
+        return unrecorded_s, False
+    return unrecorded_s + _UNMEASURED_FRACTION * report.limit_s, loss_age_s >= _FINAL_MEASUREMENT_DELAY_S

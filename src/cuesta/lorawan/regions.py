@@ -18,6 +18,7 @@ JOIN_ACCEPT_DELAY_S = 5.0  # This is the RX1 delay of a join accept, in every re
 UPLINK_CHANNEL_SPACING_HZ = 200_000
 # This is the lowest limit of any data rate in any region, that of SF10 under the dwell time limit.
 MIN_PAYLOAD_LIMIT_BYTES = 11
+MAX_MAC_COMMAND_BYTES = 15  # MAC commands take up to this much of a frame that also has a payload.
 
 
 class SubBand(NamedTuple):

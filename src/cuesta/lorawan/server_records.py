@@ -53,7 +53,7 @@ class GatewayHour(Struct, frozen=True):
     counts_by_frequency: dict[int, int]  # This counts downlinks by frequency.
     counts_by_data_rate: dict[int, int]  # This counts downlinks by the region's data rate index.
 
-    def compute_max_airtime_s(self, region: Region, sub_band: SubBand) -> float:
+    def compute_max_airtime_s(self, region: Region, sub_band: SubBand, max_payload_bytes: int) -> float:
         """Assume that the downlinks in `sub_band` were the slowest of all, and as long as possible."""
         other_count = sum(
             count
@@ -62,8 +62,11 @@ class GatewayHour(Struct, frozen=True):
         )
         total_count = max(self.downlink_count, sum(self.counts_by_frequency.values()))
         max_airtimes_s = {
-            encode_downlink_data_rate(data_rate): compute_downlink_airtime_s(payload_limit, data_rate)
+            encode_downlink_data_rate(data_rate): compute_downlink_airtime_s(
+                min(payload_limit, max_payload_bytes), data_rate
+            )
             for data_rate, payload_limit in region.downlink_payload_limits.items()
+            if data_rate.bandwidth_hz == region.downlink_bandwidth_hz
         }
         airtimes_s = []
         for index, airtime_s in max_airtimes_s.items():

@@ -332,7 +332,7 @@ class Node:
 
     async def _measure_lost_airtime(self) -> None:
         await restored_airtime.measure_lost_airtime(
-            self.settings.delivery, self.ranches, self.network_server, self.clock
+            self.settings.delivery, self.database, self.ranches, self.network_server, self.clock
         )
 
     async def _poll_standbys(self) -> None:

@@ -192,8 +192,9 @@ def _print_airtime_wait(database_url: str) -> bool:
     """Return whether deliveries wait."""
     if end := _fetch_airtime_wait_end(database_url):
         print(
-            "The gateways' recent airtime is unknown. Unless the network enforces the duty cycle, a "
-            f"gateway that was busy or reports no statistics delivers no fence until {end:%Y-%m-%d %H:%M %Z}."
+            "The gateways' recent airtime is unknown. Unless the network enforces the duty cycle, each "
+            "gateway delivers with the airtime that its statistics show to be free. One that reports no "
+            f"statistics delivers no fence until {end:%Y-%m-%d %H:%M %Z}."
         )
     else:
         print("No airtime is unknown. Waiting deliveries resume within a minute.")

@@ -10,7 +10,7 @@ spent, so a node that fails, or that cannot report, never makes them exceed the 
 from collections.abc import Iterable
 from math import ceil, inf
 
-from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge, MeasuredAirtime
+from cuesta.domain.airtime import LEASE_DURATION_S, AirtimeGrant, AirtimeReport, Charge, MeasuredAirtime
 from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.lorawan.regions import SubBand
 
@@ -19,7 +19,6 @@ RESERVE_FRACTION = 0.045
 # These are fractions of the allowance. A failed node's lease is lost for an hour, so it grows only with what
 # the node has spent.
 MIN_LEASE_FRACTION, MAX_LEASE_FRACTION = 0.02, 0.15
-LEASE_DURATION_S = 600.0
 MAX_ITEM_LIFETIME_S = 700.0  # This spans two idle intervals with their jitter.
 # This covers the time from the last read of a queue to the end of the frame, with any RX1 delay.
 TRANSMIT_DELAY_S = 20.0

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from cuesta.delivery_states import WaitingReason
 from cuesta.lorawan.events import Reception, Uplink
+from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
 from cuesta.reconciler.airtime.gateways import RanchGateways
@@ -28,8 +29,6 @@ _SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
     SchedulerName.WINDOW: WindowScheduler,
 }
 
-# MAC commands take up to this much of a frame, and the server then defers an item that no longer fits.
-_MAX_MAC_COMMAND_BYTES = 15
 _RATE_SAMPLE_LIMIT = 30
 
 
@@ -130,7 +129,7 @@ class Dispatcher:
         if profile.can_delete_items and not self._tracker.get_queue(collar.record.dev_eui).is_displaced:
             return limit
         frame_limit = max(window.payload_limit for window in windows) if profile.selects_window else limit
-        return min(limit, frame_limit - _MAX_MAC_COMMAND_BYTES)
+        return min(limit, frame_limit - MAX_MAC_COMMAND_BYTES)
 
     def _prepare_answer(
         self, collar: CollarState, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float

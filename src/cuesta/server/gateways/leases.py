@@ -6,13 +6,9 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from uuid import uuid4
 
+from cuesta.domain.airtime import LEASE_DURATION_S
 from cuesta.domain.clock import Clock
-from cuesta.reconciler.airtime.ledger import (
-    LEASE_CHARGE_DURATION_S,
-    LEASE_DURATION_S,
-    RESERVE_FRACTION,
-    AirtimeAccount,
-)
+from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, RESERVE_FRACTION, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.batching import Batcher

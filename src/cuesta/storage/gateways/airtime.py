@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from uuid import UUID
 
 from cuesta.domain.airtime import AirtimeGrant, AirtimeReport, Charge, grant_lease
+from cuesta.protocol.capabilities import MIN_DOWNLINK_BYTES, Capabilities
 from cuesta.storage.connection.database import Database
 
 _LOCK_CLASS = int.from_bytes(b"air")
@@ -80,6 +81,13 @@ async def renew_reserve(
             charge_duration_s,
         )
     return fraction
+
+
+async def fetch_max_downlink_bytes(database: Database) -> int:
+    """Return the longest downlink that any collar has announced that it accepts."""
+    async with database.read() as connection:
+        rows = await connection.fetch("SELECT DISTINCT capabilities FROM contacts WHERE capabilities NOTNULL")
+    return max((Capabilities.from_int(row[0]).max_downlink_bytes for row in rows), default=MIN_DOWNLINK_BYTES)
 
 
 async def release_reserve(database: Database, process_id: UUID) -> None:
