@@ -1,6 +1,7 @@
 """The frames that a gateway has recently sent, or that are reserved on it."""
 
-from bisect import bisect_left, bisect_right, insort
+from array import array
+from bisect import bisect_left, bisect_right
 from math import inf
 from typing import NamedTuple
 
@@ -23,38 +24,41 @@ class Frame(NamedTuple):
 class TransmitSchedule:
     def __init__(self, has_off_times: bool) -> None:
         self._frames: list[Frame] = []  # The list is sorted.
+        self._starts = array("d")  # A search in this copy of the start times has few cache misses.
         self._history_s = HOUR_S if has_off_times else _RATE_INTERVAL_S
 
     def add_frame(self, frame: Frame) -> None:
-        insort(self._frames, frame)
-        del self._frames[: self._count_until(frame.start - self._history_s)]
+        index = self._find_index(frame)
+        self._frames.insert(index, frame)
+        self._starts.insert(index, frame.start)
+        expired_count = bisect_right(self._starts, frame.start - self._history_s)
+        del self._frames[:expired_count], self._starts[:expired_count]
 
     def remove_frame(self, frame: Frame) -> None:
-        index = bisect_left(self._frames, frame)
+        index = self._find_index(frame)
         if self._frames[index : index + 1] == [frame]:
-            del self._frames[index]
+            del self._frames[index], self._starts[index]
 
     def count_busiest_minute(self, time: float) -> int:
         """Count the frames of the busiest minute that contains `time`. The frames in RX2 count as present."""
-        end_index = self._count_until(time + RX2_OFFSET_S)
-        count = end_index - self._count_until(time - MINUTE_S)
-        for index, frame in enumerate(self._frames[end_index:], start=end_index + 1):
-            if frame.start < time + MINUTE_S:
-                count = max(count, index - self._count_until(frame.start - MINUTE_S))
+        starts = self._starts
+        index = bisect_right(starts, time + RX2_OFFSET_S)
+        count = index - bisect_right(starts, time - MINUTE_S)
+        while index < len(starts) and (start := starts[index]) < time + MINUTE_S:
+            index += 1
+            count = max(count, index - bisect_right(starts, start - MINUTE_S))
         return count
 
     def get_next_start(self, after: float) -> float:
-        index = self._count_until(after)
-        return self._frames[index].start if index < len(self._frames) else inf
+        index = bisect_right(self._starts, after)
+        return self._starts[index] if index < len(self._starts) else inf
 
     def find_overlap(
         self, start: float, airtime_s: float, channel: tuple[int, int] | None = None
     ) -> Frame | None:
         """With `channel`, only frames with that frequency and spreading factor count."""
-        for frame in reversed(self._frames):
+        for frame in reversed(self._frames[bisect_left(self._starts, start - _MAX_AIRTIME_S) :]):
             offset_s = frame.start - start
-            if offset_s < -_MAX_AIRTIME_S:
-                break
             if -frame.airtime_s - _TRANSMIT_GAP_S < offset_s < airtime_s + _TRANSMIT_GAP_S and (
                 channel is None or channel == frame.channel
             ):
@@ -70,7 +74,8 @@ class TransmitSchedule:
         )
 
     def compute_frames_per_minute(self, now: float) -> float:
-        return (len(self._frames) - self._count_until(now - _RATE_INTERVAL_S)) * MINUTE_S / _RATE_INTERVAL_S
+        frame_count = len(self._starts) - bisect_right(self._starts, now - _RATE_INTERVAL_S)
+        return frame_count * MINUTE_S / _RATE_INTERVAL_S
 
-    def _count_until(self, time: float) -> int:
-        return bisect_right(self._frames, (time, inf))
+    def _find_index(self, frame: Frame) -> int:
+        return bisect_left(self._frames, frame, bisect_left(self._starts, frame.start))

@@ -6,6 +6,7 @@ from itertools import islice
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from cuesta.lorawan.events import Reception
 from cuesta.reconciler.collars.state import CollarState
 
 _MAX_LOSS_RUN = 20  # A longer run is an outage, or the animal has left the gateway's range.
@@ -49,6 +50,13 @@ class _Link(Struct, gc=False):
     loss_run: int = 0
 
 
+def _find_reception(collar: CollarState, gateway_id: str) -> Reception | None:
+    for reception in collar.receptions:
+        if reception.gateway_id == gateway_id:
+            return reception
+    return None
+
+
 class LinkSurvey:
     def __init__(self) -> None:
         self._sample_size = _INITIAL_SAMPLE_SIZE
@@ -66,7 +74,7 @@ class LinkSurvey:
         if link is None:
             self.frequencies_hz.add(collar.frequency_hz)
         elif 0 < frame_gap <= _MAX_LOSS_RUN - link.loss_run:
-            reception = next((each for each in collar.receptions if each.gateway_id == link.gateway_id), None)
+            reception = _find_reception(collar, link.gateway_id)
             if lost_count := frame_gap - (reception is not None):
                 self.counts.lost_count += lost_count
                 self.counts.burst_count += not link.loss_run

@@ -1,15 +1,13 @@
 """The uplinks that a gateway expects from collars that wait for it."""
 
-from bisect import bisect_left, insort
-from operator import attrgetter
+from array import array
+from bisect import bisect_left, bisect_right
 
 from msgspec import Struct
 
 IDLE_INTERVAL_S = 300.0
 TRANSFER_INTERVAL_S = 30.0
 INTERVAL_JITTER = 0.1
-
-_get_earliest_time = attrgetter("earliest_at")
 
 
 class ExpectedUplink(Struct, gc=False):
@@ -28,15 +26,22 @@ class ExpectedUplink(Struct, gc=False):
 class ExpectedUplinks:
     def __init__(self) -> None:
         self._uplinks: list[ExpectedUplink] = []  # The list is sorted by `earliest_at`.
+        self._earliest_times = array("d")  # A search in this copy of those times has few cache misses.
 
     def add_uplink(self, uplink: ExpectedUplink, now: float) -> None:
         """To withdraw `uplink`, set its `latest_at` to 0."""
-        while self._uplinks and self._uplinks[0].latest_at <= now:
-            del self._uplinks[0]
-        insort(self._uplinks, uplink, key=_get_earliest_time)
+        times = self._earliest_times
+        if times and times[0] < now - IDLE_INTERVAL_S:
+            self.list_uplinks(now, now)
+        index = bisect_right(times, uplink.earliest_at)
+        self._uplinks.insert(index, uplink)
+        times.insert(index, uplink.earliest_at)
 
     def list_uplinks(self, now: float, until: float) -> list[ExpectedUplink]:
-        """List those that can come between `now` and `until`."""
-        count = bisect_left(self._uplinks, until, key=_get_earliest_time)
-        self._uplinks[:count] = uplinks = [item for item in self._uplinks[:count] if item.latest_at > now]
+        """List those that can come between `now` and `until`, and remove the earlier ones."""
+        count = bisect_left(self._earliest_times, until)
+        uplinks = [item for item in self._uplinks[:count] if item.latest_at > now]
+        if len(uplinks) < count:
+            self._uplinks[:count] = uplinks
+            self._earliest_times[:count] = array("d", [item.earliest_at for item in uplinks])
         return uplinks
