@@ -159,6 +159,37 @@ def test_collar_that_is_rolled_back_to_protocol_1_gets_fence_bodies(ranch):
     assert (ranch.run_transfer(collar), collar.flash.stored_moves) == (2, (plan[0].remove_handover(),))
 
 
+def test_collar_that_is_rolled_back_during_small_reports_gets_its_fence(ranch, collar):
+    rolled_back = Collar(collar.dev_eui, KEY)
+    rolled_back.flash = collar.flash
+    ranch.max_report_bytes = 11
+    move = Assignment(100, PADDOCKS[0], previous_fingerprint=PADDOCKS[-1].fingerprint)
+    ranch.update_record(collar, assignments=(move,))
+    for _ in range(60):
+        ranch.exchange_frames(rolled_back, after_s=300)
+    assert rolled_back.flash.active == move.remove_handover()
+
+
+def test_mistyped_key_does_not_cost_a_collar_with_small_reports_its_handover(ranch, collar):
+    ranch.max_report_bytes = 11
+    move = Assignment(100, PADDOCKS[0], previous_fingerprint=PADDOCKS[-1].fingerprint)
+    for key in (KEY[::-1], KEY):
+        ranch.update_record(collar, assignments=(move,), key=key)
+        for _ in range(8):
+            ranch.exchange_frames(collar)
+    assert collar.flash.active == move
+
+
+def test_stored_move_names_the_latest_joining_fence_of_a_straggler(ranch, collar):
+    first, second = create_plan(2)
+    predecessor_set = PADDOCKS[30].fingerprint, first.fence.fingerprint
+    third = Assignment(103, PADDOCKS[2], second.activate_at + DAY_S, predecessor_set=predecessor_set)
+    ranch.update_record(collar, assignments=(first, second, third))
+    ranch.run_transfer(collar)
+    collar.advance_time(third.activate_at)
+    assert [each.fence for each in collar.flash.open_fences] == [second.fence, first.fence, PADDOCKS[-1]]
+
+
 def test_due_notice_never_activates_another_databases_move_of_the_same_version(ranch, collar):
     [lost] = create_plan(1)
     for payload in build_payloads(lost, dev_eui=collar.dev_eui):

@@ -71,9 +71,10 @@ def test_lost_storage_is_reported_until_it_is_resolved(ranch):
     ranch.run_transfer(collar)
     ranch.update_record(collar)  # This record was read before the receipt.
     collar.erase_storage()
-    assert len(ranch.exchange_frames(collar)) == 5  # This downlink is the probe.
+    assert len(ranch.exchange_frames(collar)) == 10  # This downlink is the challenge.
     commands = ranch.handle_event(ranch.build_uplink(collar))
-    assert (commands.storage_loss, commands.queue_update) == (StorageLoss(collar.dev_eui, 1, ranch.now), None)
+    assert commands.storage_loss == StorageLoss(collar.dev_eui, 1, ranch.now, spent_version=1)
+    assert commands.queue_update is None
     ranch.reconciler.resolve_storage_loss(commands.storage_loss)
     assert ranch.handle_event(ranch.build_uplink(collar)) == NO_COMMANDS
 

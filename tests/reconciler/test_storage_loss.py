@@ -1,4 +1,4 @@
-"""A collar that has lost its fences is detected even if it ignores the probe, and a healthy one never is."""
+"""A collar that has lost its fences is detected whichever versions it ignores, and a healthy one never is."""
 
 import pytest
 from msgspec import structs
@@ -6,7 +6,7 @@ from msgspec import structs
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.report import TransferState, decode_report
-from cuesta.reconciler.collars.storage_loss import MIN_REISSUE_INTERVAL_S
+from cuesta.reconciler.collars.challenges import MIN_REISSUE_INTERVAL_S
 from tests.reconciler.harness import START, Ranch
 from tests.support.fences import build_payloads, create_paddock
 

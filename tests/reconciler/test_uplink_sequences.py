@@ -122,12 +122,12 @@ def test_late_receipt_between_short_reports_is_no_storage_loss(ranch):
     assert [claim.version for claim in commands.claims] == [MOVES[0].version]
 
 
-def test_unanswered_probe_backs_off_and_flags_the_collar(ranch):
+def test_unanswered_challenge_backs_off_and_flags_the_collar(ranch):
     collar = ranch.add_collar(FIRST)
     ranch.run_transfer(collar)
     collar.erase_storage()
-    probe_count = sum(bool(ranch.exchange_frames(collar, is_lost=True, after_s=300)) for _ in range(288))
-    assert 7 < probe_count < 80
+    challenge_count = sum(bool(ranch.exchange_frames(collar, is_lost=True, after_s=300)) for _ in range(288))
+    assert 7 < challenge_count < 80
     assert ranch.reconciler.drain_contacts()[0].condition is Condition.NOT_RECEIVING
 
 

@@ -39,7 +39,7 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
             await harness.wait_for_metric(node, ("cuesta_peer_up", owner.endpoint.address), 0)
         await collar.confirm_new_edit(other.url)
 
-        async def has_latest_contact():  # Without it, the delayed uplink is new, and gets a storage probe.
+        async def has_latest_contact():  # Without it, the delayed uplink is new, and gets a challenge.
             return (await peer_ranch.get_collar(collar.dev_eui)).containment not in (None, "no_fence")
 
         async with CuestaClient(other.url, harness.cluster.secrets.admin_token) as client:

@@ -229,14 +229,46 @@ async def test_a_return_before_a_takeover_separates_two_escapes(collar, arrival_
     assert await collar.get_escape_state() == ("escaped", 2)
 
 
-async def test_a_replayed_return_before_a_counter_reset_does_not_split_an_escape(collar):
+async def test_a_return_that_can_be_a_replay_separates_two_escapes_as_uncertain(collar):
     old_uplinks = await collar.send_reports(count=2)
     collar.frame_counter = 1000
     await collar.send_reports("escaped", count=17)
     await collar.replay_uplinks(old_uplinks)
     collar.frame_counter = old_uplinks[-1].frame_counter
     await collar.send_reports("escaped", count=3)
+    assert await collar.get_escape_state() == ("escaped", 2)
+    assert (await collar.list_incidents())[0].is_uncertain
+
+
+@pytest.mark.parametrize("arrival_order", [(0, 1), (1, 0)])
+async def test_a_return_that_a_crash_loses_still_separates_two_escapes(collar, arrival_order):
+    escape_uplinks = [collar.build_uplink("escaped")]
+    collar.reconciler.handle_event(collar.build_uplink(), collar.ranch.now)
+    await collar.start_node()
+    escape_uplinks.append(collar.build_uplink("escaped"))
+    for index in arrival_order:
+        await collar.deliver_uplink(escape_uplinks[index])
+    assert await collar.get_escape_state() == ("escaped", 2)
+    first, second = await collar.list_incidents()
+    assert (first.is_uncertain, first.ended_at, first.end_containment) == (True, second.started_at, None)
+
+
+async def test_an_escape_that_outlasts_the_loaded_history_stays_one(collar):
+    late_uplink = collar.build_uplink("escaped")
+    await collar.start_node()
+    collar.ranch.now += 60
+    await collar.deliver_uplink(late_uplink)
+    await collar.send_reports("escaped", count=8, after_s=1500)
     assert await collar.get_escape_state() == ("escaped", 1)
+
+
+async def test_a_return_ends_an_escape_that_another_owner_has_recorded(collar):
+    former_owner = collar.reconciler
+    await collar.start_node()
+    await collar.send_reports("escaped")
+    collar.reconciler = former_owner
+    await collar.send_reports(count=2)
+    assert await collar.get_escape_state() == ("contained", 1)
 
 
 async def test_a_possible_return_with_a_lower_version_does_not_end_a_late_escape(collar):
@@ -385,6 +417,45 @@ async def test_a_duplicate_from_before_a_restore_confirms_nothing(
     await collar.send_reports(count=1 if is_replaced or receives_downlinks else 2, after_s=300)
     assert (await collar.get_status()).has_due_fence
     assert "unrecorded" in [incident.kind for incident in await collar.list_incidents()]
+
+
+async def test_an_escape_after_a_restore_is_separate_from_that_of_the_backup(collar, tmp_path):
+    await collar.send_reports("escaped", count=2)
+    await write_backup(collar.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await collar.send_reports()
+    await restore_backup(collar.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+    await collar.start_node()
+    await collar.send_reports("escaped", count=2)
+    assert await collar.get_escape_state() == ("escaped", 2)
+
+
+async def test_the_fence_is_unknown_from_a_backup_until_a_confirmation_after_its_restore(collar, tmp_path):
+    await collar.ranch.run(retire_collar, COW_1)
+    started_at = time.time()
+    await write_backup(collar.ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+    await restore_backup(collar.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+    collar.ranch.now = restored_at = time.time()
+    await collar.ranch.register(cows=[COW_1])
+    for expected_end in (math.inf, restored_at + 1, restored_at + 1):
+        [incident] = [each for each in await collar.list_incidents() if each.kind == "unknown_fence"]
+        assert started_at < incident.started_at < restored_at < incident.ended_at == expected_end
+        await collar.confirm_fence()
+
+
+async def test_an_escape_counts_if_a_reset_repeats_the_latest_frame_counter(collar):
+    collar.frame_counter -= 1
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
+@pytest.mark.parametrize("clock_error_s", [-600, -DAY_S])
+async def test_escapes_are_shown_after_a_rejoin_while_the_clock_has_stepped_back(collar, clock_error_s):
+    collar.session_id = "rejoined"
+    collar.clock_error_s = clock_error_s
+    for expected_count in (1, 2):
+        await collar.send_reports("escaped")
+        assert await collar.get_escape_state() == ("escaped", expected_count)
+        await collar.send_reports()
 
 
 async def test_incidents_hold_escapes_and_unfenced_and_silent_periods(collar):

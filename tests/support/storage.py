@@ -52,7 +52,7 @@ def build_contact(dev_eui, seen_at, **values):
         digest=frame_counter * len(Containment) + contact.containment,
         session=0,
         frame_counter=frame_counter,
-        may_be_replay=False,
+        is_time_estimated=False,
         reported_at=seen_at,
         version=contact.reported_version or 0,
         containment=Containment(contact.containment),

@@ -121,7 +121,7 @@ def list_flags(facts: CollarFacts) -> list[CollarFlag]:
 
 
 def get_collar_readiness(facts: CollarFacts, due_version: int) -> Readiness:
-    # A collar that does not answer the storage probe cannot prove its loss.
+    # A collar that does not answer the storage challenge cannot prove its loss.
     may_have_lost_fence = facts.reports_older_version and facts.is_unreachable
     is_uncertain = facts.unknown_version or may_have_lost_fence or facts.awaits_report
     if facts.confirmed_version == due_version and not (is_uncertain or facts.is_contradicted):

@@ -3,8 +3,7 @@
 Times are Unix seconds on the backend's clock.
 """
 
-from enum import Enum
-from typing import ClassVar
+from enum import Enum, IntEnum
 
 from msgspec import Struct
 
@@ -12,6 +11,9 @@ from cuesta.protocol.capabilities import Capabilities
 from cuesta.protocol.fence import Assignment, Fence, Point
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.protocol.tags import ReceiptKind
+
+# After a counter reset, an uplink continues another only if its counter is at most this much higher.
+MAX_FRAME_GAP = 32
 
 
 class CollarRecord(Struct, frozen=True, gc=False):
@@ -94,30 +96,33 @@ class Condition(Enum):
     IMPLAUSIBLE_POSITION = "implausible_position"
 
 
+class Arrival(IntEnum):
+    """What the owner knew of a report's order when it arrived."""
+
+    HIGHEST = 0  # It had the highest frame counter of the live session.
+    ANSWER = 1  # It answered a challenge, so it was sent after every escaped report that was known.
+    LATEST = 2  # It was the latest of a sequence that is either a counter reset or a replay.
+    LATE = 3  # Its frame counter and its timestamp both showed that it preceded the latest uplink.
+    UNORDERED = 4  # Only its timestamp suggested an order.
+
+
 class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     """A report of an escape, or an *inside report*: one of a contained animal or of a removed fence.
 
     It is stored as JSON, so add fields only at the end.
     """
 
-    # After a counter reset, an uplink continues another only if its counter is at most this much higher.
-    MAX_FRAME_GAP: ClassVar[int] = 32
-
     digest: int  # The digest is equal for all copies and replays of the uplink.
     session: int
     frame_counter: int
-    # This is false if the uplink is from the live session, and its frame counter shows its order.
-    may_be_replay: bool
+    is_time_estimated: bool  # The report can be an old one, and `reported_at` is not its timestamp.
     reported_at: float
     version: int
     containment: Containment
     position: Point | None
-    # For an escaped report that arrived late, this is the counter of the first inside report after it, if
-    # known.
-    return_counter: int | None = None
-    is_late: bool = False  # It was not the collar's latest uplink when it arrived.
-    # The collar certainly sent this report after its latest known escaped report.
-    answers_challenge: bool = False
+    arrival: Arrival = Arrival.HIGHEST
+    # An inside report after this one can have been accepted earlier, and have been forgotten since.
+    may_precede_lost_return: bool = False
 
     @property
     def is_escaped(self) -> bool:
@@ -148,7 +153,9 @@ class Contact(Struct, frozen=True, gc=False):
     handover: HandoverState | None = None
     late_activation_s: int = 0  # This is the span of the reports that have shown a due move as not active.
     reported_at: float | None = None  # The collar had `reported_version` active at this time or later.
-    # Only these reports start or end an escape. They count even if the contact is not the latest.
+    # These reports must be added to the collar's log, even if the contact is not the latest.
     containment_reports: tuple[ContainmentReport, ...] = ()
+    # These are added too, but only with `containment_reports` or during an escape.
+    inside_reports: tuple[ContainmentReport, ...] = ()
     ranch_id: str = ""  # This is the ranch that handled the uplink. The server sets it before a write.
     uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.

@@ -20,13 +20,12 @@ from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptC
 from cuesta.protocol.report import Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
-from cuesta.reconciler.collars.liveness import build_liveness_challenge
+from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
 from cuesta.reconciler.collars.observing import (
     observe_earlier_report,
     observe_latest_report,
 )
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
-from cuesta.reconciler.collars.storage_loss import detect_storage_loss
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
@@ -225,7 +224,8 @@ class RanchReconciler:
         claims = collar.list_claims(uplink, report, received_at)
         if transfer := report.progress.transfer if report.progress else transfer:
             delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
-            storage_loss = detect_storage_loss(collar, delivery, transfer, report, received_at)
+            is_ignoring = delivery is not None and delivery.is_ignored
+            storage_loss = detect_storage_loss(collar, is_ignoring, transfer, report, received_at)
         contact = None
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)

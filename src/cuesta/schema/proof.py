@@ -104,7 +104,7 @@ class ProofIncident(ResponseModel):
 
     dev_eui: str
     animal_id: str | None
-    kind: Literal["escaped", "unfenced", "silent", "unrecorded"]
+    kind: Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
     started_at: dt.datetime
     ended_at: dt.datetime | None
     version: int | None = Field(description="The active version at its start.")
@@ -112,6 +112,9 @@ class ProofIncident(ResponseModel):
     end_position: tuple[int, int] | None
     ended_as: Literal["no_fence", "contained", "escaped"] | None = Field(
         description="The containment in the report that ended an escape or an unfenced period."
+    )
+    is_uncertain: bool = Field(
+        default=False, description="The escape can have had other times, or be a part of an adjacent one."
     )
 
 

@@ -120,6 +120,8 @@ def _describe_escape(escape: ProofIncident) -> str:
     if escape.position:
         longitude, latitude = convert_to_degrees(escape.position)
         text += f" ({Position(longitude=longitude, latitude=latitude)})"
+    if escape.is_uncertain:
+        text += " according to reports of uncertain order"
     if escape.ended_as is None:
         return f"{text}, and no return was reported."
     outcome = "returned" if escape.ended_as == "contained" else "its fence was removed"
@@ -137,7 +139,7 @@ def _print_statement(statement: Statement, tag_count: int | None) -> None:
         if incident.kind == "escaped":
             print(_describe_escape(incident))
     for kind, count in Counter(each.kind for each in statement.incidents if each.kind != "escaped").items():
-        print(f"{kind.capitalize()} periods: {count}.")
+        print(f"{kind.replace('_', ' ').capitalize()} periods: {count}.")
     for period in statement.periods:
         if period.ended_at is not None:
             print(f"Collar {period.dev_eui} was {period.end_reason} at {period.ended_at:%Y-%m-%d %H:%M %Z}.")

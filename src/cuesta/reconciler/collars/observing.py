@@ -1,7 +1,7 @@
-"""Decides what a report may change in a collar's observation.
+"""Decides what a report may change in a collar's observation, and whether its log needs the report.
 
-Uplink order selects only what is shown. A report of an escape is saved whenever it arrives, and the database
-recognises a duplicate. docs/reference/time.md states the rules.
+Uplink order selects only what is shown. The log gets every escaped report, and every inside report that can
+end an escape. `cuesta.domain.escapes` derives the escapes from it. docs/reference/time.md states the rules.
 """
 
 import math
@@ -9,127 +9,128 @@ from zlib import crc32
 
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
-from cuesta.protocol.records import ContainmentReport
-from cuesta.protocol.report import Containment, Report
-from cuesta.reconciler.collars.liveness import has_answered_challenge, may_precede_restore
+from cuesta.protocol.records import Arrival, ContainmentReport
+from cuesta.protocol.report import ActiveSection, Containment, Report
+from cuesta.reconciler.collars.challenges import has_proven_liveness, may_precede_restore
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_DELAY_S, MAX_WEBHOOK_LATENCY_S
 
 # Distances are in grid units, of at most 1.1 m each.
 _MAX_FIX_DISTANCE = 450_000  # This is 4.5 degrees, which is beyond the range of any gateway.
 _NULL_FIX_RADIUS = 1000  # A receiver without a solution can report 0,0, where there is no land.
+_MAX_POSSIBLE_RETURN_COUNT = 8
+_MIN_REPORT_INTERVAL_S = 25.0
 
 
 def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
     """Apply the report of an uplink that `collar.order` has just accepted."""
-    observation = collar.observation
-    order = collar.order
-    active = report.active
+    observation, order, active = collar.observation, collar.order, report.active
+    timestamp = uplink.received_at
+    order.reported_at = order.choose_next_time(timestamp, now)
+    order.clock_offset_s = order.reported_at - timestamp
+    if not observation.first_arrived_at:
+        observation.first_arrived_at = now
+        observation.first_frame_counter = uplink.frame_counter
+    earliest_time = timestamp if timestamp < now else now
+    delay_s = now - earliest_time
+    # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
+    if delay_s > MAX_WEBHOOK_DELAY_S and abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S:
+        earliest_time = now
+    observation.delay_s = delay_s
+
     position = _resolve_position(collar, report)
     is_plausible = position is None or _is_plausible(collar, position)
-    earliest_time = reported_at = uplink.received_at if uplink.received_at < now else now
-    delay_s = now - reported_at
-    if delay_s > MAX_WEBHOOK_DELAY_S:
-        reported_at = now
-        # The timestamps of a wrong clock all have the same delay. An old duplicate has its own.
-        if abs(delay_s - observation.delay_s) <= MAX_WEBHOOK_LATENCY_S:
-            earliest_time = now
-    observation.delay_s = delay_s
-    observation.reported_at = max(observation.reported_at, reported_at)
-    observation.clock_offset_s = observation.reported_at - uplink.received_at
-    observation.first_arrived_at = observation.first_arrived_at or now
-
-    may_be_replay = order.may_be_replay
-    answers_challenge = may_be_replay and has_answered_challenge(collar)
-    if not may_be_replay or answers_challenge or _accept_after_reset(collar, report, now):
-        if may_be_replay and active and active.receipt.version < collar.record.confirmed_version:
+    arrival = Arrival.HIGHEST
+    if order.may_be_replay:
+        arrival = Arrival.ANSWER if has_proven_liveness(collar) else Arrival.LATEST
+        if active and active.receipt.version < collar.record.confirmed_version:
             earliest_time = 0.0  # It can be from before the receipt, and then contradicts nothing.
-        elif may_precede_restore(collar, now):
-            earliest_time = 0.0
-        observation.apply_report(report, is_plausible, earliest_time)
-        if position:
-            observation.count_fix(position, is_plausible)
-            if is_plausible:
-                observation.position = position
-                observation.position_at = collar.last_seen_at
-
-    if (
-        active
-        and active.receipt.version
-        and is_plausible
-        and active.containment is not Containment.NOT_ENTERED
-    ):
-        latest = ContainmentReport(
-            digest=_compute_digest(uplink, order.session),
-            session=order.session,
-            frame_counter=uplink.frame_counter,
-            may_be_replay=may_be_replay,
-            reported_at=observation.reported_at,
-            version=active.receipt.version,
-            containment=active.containment,
-            position=position,
-            answers_challenge=answers_challenge,
+    if arrival is not Arrival.LATEST or _accept_after_reset(collar, report, now):
+        observation.apply_report(
+            report, is_plausible, 0.0 if may_precede_restore(collar, now) else earliest_time
         )
-        is_escaped = latest.is_escaped
-        if is_escaped or collar.record.is_escaped or observation.unsaved_reports:
-            observation.add_unsaved_report(latest)
-        if is_escaped:
-            order.escape_timestamp = uplink.received_at
-        else:
-            order.expire_possible_returns(now)
-            if not observation.is_next_inside(latest):
-                order.add_possible_return(latest)
-            observation.set_last_inside(latest)
+        if position:
+            observation.apply_fix(position, is_plausible, collar.last_seen_at)
+
+    if active and is_plausible:
+        is_escaping = active.containment is Containment.ESCAPED or collar.record.is_escaped
+        if is_escaping or observation.unsaved_reports or now >= order.next_return_at:
+            _log_report(collar, uplink, active, position, arrival, order.reported_at, now)
 
 
 def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, now: float) -> None:
-    """Keep a report that `collar.order` has not accepted, if it shows an escape or can separate two."""
-    active = report.active
-    order = collar.order
-    if not (active and active.containment is not Containment.NOT_ENTERED and active.receipt.version):
-        return
-    observation = collar.observation
+    """Log a report that `collar.order` has not accepted. It is old only if there is evidence for that."""
     position = _resolve_position(collar, report)
-    if position and not _is_plausible(collar, position):
+    if not report.active or (position and not _is_plausible(collar, position)):
         return
+    order, timestamp = collar.order, uplink.received_at
     session = crc32(uplink.session_id.encode())
-    is_escaped = active.containment is Containment.ESCAPED
-    reported_at = min(uplink.received_at + observation.clock_offset_s, now)
-    may_be_live = order.is_new_session(session) and active.receipt.version >= collar.active_version
-    if is_escaped and may_be_live and now - reported_at > MAX_WEBHOOK_DELAY_S:
-        reported_at = now  # The collar can have rejoined after the network server's clock stepped back.
-    late_report = ContainmentReport(
-        digest=_compute_digest(uplink, session),
+    is_duplicate = order.is_duplicate(uplink, session)
+    if is_duplicate and report.active.containment is not Containment.ESCAPED:
+        return
+    if is_duplicate or (order.precedes_latest(timestamp) and not order.is_new_session(session)):
+        arrival = Arrival.UNORDERED if order.may_be_replay else Arrival.LATE
+        reported_at = min(timestamp + order.clock_offset_s, order.reported_at)
+    else:
+        arrival = Arrival.UNORDERED
+        reported_at = order.choose_next_time(timestamp, now)
+        if reported_at != timestamp:
+            order.reported_at = reported_at  # The next report must follow it, whatever its timestamp.
+    _log_report(collar, uplink, report.active, position, arrival, reported_at, now)
+
+
+def _log_report(
+    collar: CollarState,
+    uplink: Uplink,
+    active: ActiveSection,
+    position: Point | None,
+    arrival: Arrival,
+    reported_at: float,
+    now: float,
+) -> None:
+    """Make the report durable if an escape can depend on it, and else keep it as a possible return."""
+    if not active.receipt.version or active.containment is Containment.NOT_ENTERED:
+        return
+    order, observation = collar.order, collar.observation
+    session = crc32(uplink.session_id.encode())
+    has_other_time = abs(reported_at - uplink.received_at) > MAX_WEBHOOK_LATENCY_S
+    report = ContainmentReport(
+        digest=crc32(uplink.payload, session) << 31 ^ uplink.frame_counter,
         session=session,
         frame_counter=uplink.frame_counter,
-        # A return in the live session follows every report of the earlier sessions.
-        may_be_replay=is_escaped or order.may_be_replay or session != order.session,
+        is_time_estimated=has_other_time and arrival in (Arrival.LATEST, Arrival.UNORDERED),
         reported_at=reported_at,
         version=active.receipt.version,
         containment=active.containment,
         position=position,
-        return_counter=observation.find_return_counter(session, uplink.frame_counter),
-        is_late=True,
+        arrival=arrival,
+        may_precede_lost_return=_may_precede_lost_return(collar, uplink, reported_at, now),
     )
-    if is_escaped:
-        order.escape_timestamp = max(order.escape_timestamp, uplink.received_at)
-        for each in order.possible_returns:
-            may_follow = each.reported_at >= late_report.reported_at and each.version >= late_report.version
-            if may_follow and late_report.digest != observation.saved_digest:
-                observation.add_unsaved_report(each)
-    elif not observation.record_late_inside(session, uplink.frame_counter):
+    is_latest = arrival not in (Arrival.LATE, Arrival.UNORDERED)
+    is_near_escape = not is_latest and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
+    if report.is_escaped:
+        order.escaped_at = max(order.escaped_at, reported_at)
+        order.next_return_at = 0
+    if report.is_escaped or is_near_escape or collar.record.is_escaped or observation.unsaved_reports:
+        observation.add_unsaved_report(report)
         return
-    elif uplink.received_at > order.escape_timestamp + MAX_WEBHOOK_DELAY_S:
-        # Without a `return_counter`, the report is outside the bitmap, and so it can be a duplicate.
-        if late_report.return_counter is not None:
-            order.add_possible_return(late_report)
-        return
-    observation.add_unsaved_report(late_report)
+    if is_latest:
+        order.next_return_at = int(now + MAX_WEBHOOK_DELAY_S)
+    reports = {each.digest: each for each in (report, *order.possible_returns)}.values()
+    recent_reports = [each for each in reports if each.reported_at > now - MAX_WEBHOOK_DELAY_S]
+    recent_reports.sort(key=lambda each: each.reported_at)
+    order.possible_returns = tuple(recent_reports[-_MAX_POSSIBLE_RETURN_COUNT:])
 
 
-def _compute_digest(uplink: Uplink, session: int) -> int:
-    """Return a 63-bit integer that is equal for all copies and replays of `uplink`."""
-    return crc32(uplink.payload, session) << 31 ^ uplink.frame_counter
+def _may_precede_lost_return(collar: CollarState, uplink: Uplink, reported_at: float, now: float) -> bool:
+    """A possible return is lost if it expires, if others displace it, or if its node crashes."""
+    returns, observation = collar.order.possible_returns, collar.observation
+    is_displaced = len(returns) == _MAX_POSSIBLE_RETURN_COUNT and reported_at < returns[0].reported_at
+    precedes_takeover = (
+        reported_at + _MIN_REPORT_INTERVAL_S < (observation.first_arrived_at or now)
+        and uplink.frame_counter + 1 != observation.first_frame_counter
+    )
+    return is_displaced or precedes_takeover or reported_at < now - MAX_WEBHOOK_DELAY_S
 
 
 def _is_plausible(collar: CollarState, position: Point) -> bool:

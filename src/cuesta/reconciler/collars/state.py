@@ -21,6 +21,7 @@ from cuesta.protocol.report import (
     TransferSection,
     TransferState,
 )
+from cuesta.protocol.reporter import FULL_REPORT_INTERVAL_S
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.reconciler.collars.observations import Observation
 from cuesta.reconciler.collars.uplink_order import UplinkOrder, decode_order, encode_order
@@ -28,6 +29,9 @@ from cuesta.reconciler.links.uplink_loss import LinkHistory
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _NO_COUNTERS = range(0)
+# A protocol 2 collar announces its capabilities three times in this duration of idle reports.
+_ROLLBACK_DURATION_S = 3 * FULL_REPORT_INTERVAL_S
+_MAX_REPORT_INTERVAL_S = 300.0
 _get_gateway_id = attrgetter("gateway_id")
 _get_preference = attrgetter("rank", "signal_dbm")
 
@@ -60,6 +64,7 @@ class CollarState(Struct, gc=False):
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     announced_capabilities: Capabilities | None = None
+    duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
@@ -134,6 +139,8 @@ class CollarState(Struct, gc=False):
     def apply_uplink(self, uplink: Uplink, report: Report | None, received_at: float) -> None:
         """Apply an uplink that `order` has accepted. `report` is None if it has none."""
         self.last_seen_at = max(received_at, self.last_seen_at + _MIN_CONTACT_INTERVAL_S)
+        if not ((report and report.status) or self.progress.bitmap):
+            self.duration_without_status_s += min(received_at - self.uplink_at, _MAX_REPORT_INTERVAL_S)
         self.uplink_at = received_at
         self.uplink_timestamp = uplink.received_at
         self.receptions = _sort_receptions(self._normalize_receptions(uplink))
@@ -176,11 +183,14 @@ class CollarState(Struct, gc=False):
         if status := report.status:
             self.status = status
             self.is_status_outdated = False
+            self.duration_without_status_s = 0.0
             self.announced_capabilities = status.capabilities or self.announced_capabilities
         elif report.is_whole_protocol_1 or (
-            report.progress and report.progress.state is TransferState.CHECKSUM_FAILED
+            report.progress
+            and report.progress.state is TransferState.CHECKSUM_FAILED
+            and self.duration_without_status_s > _ROLLBACK_DURATION_S
         ):
-            self.status = self.announced_capabilities = None  # The firmware can have been rolled back.
+            self.status = self.announced_capabilities = None  # The firmware was rolled back to protocol 1.
         elif report.active and report.active.receipt.version != self.active_version:
             self.is_status_outdated = True
         if report.active and not (self.active and _is_repeated(report.active.receipt, self.active.receipt)):
@@ -287,7 +297,8 @@ class CollarState(Struct, gc=False):
             containment=observation.containment,
             reported_version=observation.version,
             reported_at=observation.version_reported_at,
-            containment_reports=observation.list_reports(),
+            containment_reports=observation.unsaved_reports,
+            inside_reports=self.order.possible_returns,
             reported_stored_version=self.stored.version if self.stored else None,
             gateway_id=reception.gateway_id if reception else None,
             rssi_dbm=reception.rssi_dbm if reception else None,

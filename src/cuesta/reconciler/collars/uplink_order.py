@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from cuesta.lorawan.events import Uplink
-from cuesta.protocol.records import ContainmentReport
+from cuesta.protocol.records import MAX_FRAME_GAP, ContainmentReport
 
 MAX_WEBHOOK_LATENCY_S = 5.0  # This includes the skew of synchronised clocks.
 RESTART_UPLINK_COUNT = 3
@@ -22,7 +22,7 @@ MAX_WEBHOOK_DELAY_S = 3600.0  # A live uplink with an older timestamp shows a wr
 _ENDED_SESSION_COUNT = 16
 _FINGERPRINT_BYTES = 4
 _FINGERPRINT_COUNT = 16
-_MAX_POSSIBLE_RETURN_COUNT = 8
+_MIN_TIME_INCREMENT_S = 0.001
 
 
 class _Candidate(Struct, frozen=True, gc=False, array_like=True):
@@ -55,9 +55,13 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     # These are the highest counters of `ended_sessions`. Release 0.2.0 stored none, so the last ones can be
     # missing.
     ended_frame_counters: tuple[int, ...] = ()
-    escape_timestamp: float = 0.0  # This is the network server's timestamp of the latest escaped report.
-    # These inside reports do not directly follow another one, so each can end an escape that arrives late.
+    # This is the time of the latest report on the backend's clock. It rises with every report.
+    reported_at: float = 0.0
+    clock_offset_s: float = 0.0  # This is the latest report's time minus its timestamp.
+    escaped_at: float = 0.0  # This is the highest time of an escaped report.
+    # These are the recent inside reports that can be the first after an escape which has yet to arrive.
     possible_returns: tuple[ContainmentReport, ...] = ()
+    next_return_at: int = 0  # The first inside report from this time on is added to `possible_returns`.
 
     @property
     def may_be_replay(self) -> bool:
@@ -70,28 +74,46 @@ class UplinkOrder(Struct, gc=False, array_like=True):
 
     def is_latest(self, uplink: Uplink) -> bool:
         """Return whether `uplink` is a copy or a duplicate of the latest accepted one."""
-        return (
-            uplink.frame_counter == self.frame_counter and crc32(uplink.session_id.encode()) == self.session
+        return uplink.frame_counter == self.frame_counter and self.fingerprints.startswith(
+            _compute_fingerprint(uplink, crc32(uplink.session_id.encode()))
         )
 
     def is_new_session(self, session: int) -> bool:
         return session != self.session and session not in self.ended_sessions
 
+    def is_duplicate(self, uplink: Uplink, session: int) -> bool:
+        return _compute_fingerprint(uplink, session) in self.fingerprints
+
+    def precedes_latest(self, timestamp: float) -> bool:
+        return timestamp + self.clock_offset_s < self.reported_at
+
+    def choose_next_time(self, timestamp: float, now: float) -> float:
+        """Return a time after `reported_at`: the `timestamp` if that is plausible, else `now`."""
+        if self.reported_at < timestamp <= now < timestamp + MAX_WEBHOOK_DELAY_S:
+            return timestamp
+        return max(now, self.reported_at + _MIN_TIME_INCREMENT_S)
+
     def accept_uplink(self, uplink: Uplink, now: float) -> int | None:
         """Return the increase of the frame counter, 0 after a restart, or None if `uplink` is old."""
         session = crc32(uplink.session_id.encode())
         counter = uplink.frame_counter
-        fingerprint = crc32(uplink.payload, session ^ counter).to_bytes(_FINGERPRINT_BYTES)
+        fingerprint = _compute_fingerprint(uplink, session)
         frame_gap = max(counter - self.frame_counter, 0) if session == self.session else 0
         max_counter = self.max_frame_counter if session == self.session else self._get_ended_counter(session)
         is_unseen = counter > max_counter
         # The live session continues at once after a replay of another session has displaced it.
         if is_unseen and (frame_gap or (self.may_be_replay and session in self.ended_sessions)):
             self.candidate = None
+            # A delayed uplink from before a counter reset also has the highest counter.
+            timestamp = uplink.received_at
+            if timestamp > now - MAX_WEBHOOK_LATENCY_S or not self.precedes_latest(timestamp):
+                self.provisional_until = 0
         elif fingerprint in self.fingerprints or not self._detect_restart(uplink, session, frame_gap, now):
             return None
-        if is_unseen:
+        elif is_unseen:
             self.provisional_until = 0
+        if frame_gap != 1:
+            self.next_return_at = 0
         if session != self.session:
             self.ended_sessions = (self.session, *self.ended_sessions)[:_ENDED_SESSION_COUNT]
             ended_counters = self.max_frame_counter, *self.ended_frame_counters
@@ -102,15 +124,6 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         self.max_timestamp = max(self.max_timestamp, uplink.received_at)
         self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
         return frame_gap
-
-    def add_possible_return(self, report: ContainmentReport) -> None:
-        if all(each.digest != report.digest for each in self.possible_returns):
-            self.possible_returns = (*self.possible_returns, report)[-_MAX_POSSIBLE_RETURN_COUNT:]
-
-    def expire_possible_returns(self, now: float) -> None:
-        """Remove the leading `possible_returns` that are older than `MAX_WEBHOOK_DELAY_S`."""
-        while self.possible_returns and now - self.possible_returns[0].reported_at > MAX_WEBHOOK_DELAY_S:
-            self.possible_returns = self.possible_returns[1:]
 
     def _get_ended_counter(self, session: int) -> int:
         """Return the highest counter of an earlier `session`, or -1 if that session is unknown."""
@@ -124,7 +137,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         timestamp = uplink.received_at
         is_recent = timestamp > self.max_timestamp or abs(timestamp - now) <= MAX_WEBHOOK_LATENCY_S
         is_new_session = self.is_new_session(session)
-        if is_recent and (is_new_session or 0 < frame_gap <= ContainmentReport.MAX_FRAME_GAP):
+        if is_recent and (is_new_session or 0 < frame_gap <= MAX_FRAME_GAP):
             self.candidate = None
             if is_new_session:
                 self.provisional_until = 0
@@ -149,6 +162,10 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             return False
         self.provisional_until = int(first_arrived_at + MIN_RESTART_DURATION_S - MAX_WEBHOOK_LATENCY_S)
         return True
+
+
+def _compute_fingerprint(uplink: Uplink, session: int) -> bytes:
+    return crc32(uplink.payload, session ^ uplink.frame_counter).to_bytes(_FINGERPRINT_BYTES)
 
 
 encode_order = msgspec.msgpack.Encoder().encode

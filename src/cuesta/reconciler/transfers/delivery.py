@@ -20,11 +20,12 @@ from cuesta.protocol.fragment import (
 from cuesta.protocol.records import Condition
 from cuesta.protocol.report import NO_TRANSFER, TransferSection, TransferState
 from cuesta.reconciler.airtime.gateways import Gateway
+from cuesta.reconciler.collars.challenges import build_storage_challenge, plan_challenge
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.collars.storage_probe import StorageProbe, build_challenge_transfer, plan_challenge
 from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, ExpectedUplink
 from cuesta.reconciler.settings import EncodingName
 from cuesta.reconciler.transfers.handover_forms import needs_active_version
+from cuesta.reconciler.transfers.target_selection import StorageChallenge
 from cuesta.reconciler.transfers.transfer_planning import plan_delivery
 
 # A collar counts as deaf once this many downlinks should have reached it. Counting expected arrivals and not
@@ -68,8 +69,8 @@ class Delivery(Struct, gc=False):
 
     @property
     def plan(self) -> TransferPlan:
-        if self._sends_challenge:
-            return plan_challenge(build_challenge_transfer(self.collar.record))
+        if self._sends_challenge or type(self.assignment) is StorageChallenge:
+            return plan_challenge(build_storage_challenge(self.collar.record))
         if self._plan is None:
             self._plan = self._build_plan()
         return self._plan
@@ -211,7 +212,7 @@ class Delivery(Struct, gc=False):
             collar.reports_without_active > _MAX_REPORTS_WITHOUT_ACTIVE
             and collar.progress.state is not TransferState.RECEIVING
             and self._expected_arrival_count >= _CHALLENGE_ARRIVAL_COUNT
-            and not isinstance(self.assignment, StorageProbe)  # It ends with the answer to the challenge.
+            and not isinstance(self.assignment, StorageChallenge)  # It ends with the answer.
         )
 
     def _update_challenge(self, is_stalled: bool, was_sent: bool) -> None:
@@ -220,7 +221,7 @@ class Delivery(Struct, gc=False):
         if not (is_stalled and collar.may_ignore_versions()):
             self._sends_challenge = False
             self._answer_arrival_count = None
-        elif collar.reported_transfer != build_challenge_transfer(collar.record):
+        elif collar.reported_transfer != build_storage_challenge(collar.record):
             is_needed = self._expected_arrival_count >= _CHALLENGE_ARRIVAL_COUNT
             self._sends_challenge = is_needed and self._sends_challenge != was_sent
             self._answer_arrival_count = None

@@ -3,6 +3,8 @@
 Every form follows from the saved version, so any node can verify the receipt of a form that another one sent.
 """
 
+from collections.abc import Iterator, Sequence
+
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
@@ -10,13 +12,24 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.state import CollarState
 
 
-def choose_due_form(collar: CollarState, move: Assignment) -> Assignment:
-    """Return the form of a `move` that the collar activates as soon as it arrives."""
+def choose_form(collar: CollarState, move: Assignment, preceding_moves: Sequence[Assignment]) -> Assignment:
+    """Return the form of a `move` that the collar activates after `preceding_moves`."""
     if not (move.predecessors and collar.capabilities.handover):
         return move.remove_handover()
+    is_stored = bool(preceding_moves) or not is_due(move.activate_at, collar.plan_time)
+    origins = _iterate_origins(collar, move, preceding_moves)
     if collar.capabilities.corrections:
-        return move
-    return move.name_predecessor(_choose_predecessor(collar, move))
+        fence = next(origins) if is_stored else None
+        return move.name_predecessor(fence.fingerprint) if fence and _is_joined(fence, move) else move
+    for fence in origins:
+        if fence and _is_joined(fence, move):
+            return move.name_predecessor(fence.fingerprint)
+    active_version = collar.active_version
+    is_unknown = active_version and collar.find_fence(active_version) is None
+    may_change = is_stored or collar.newest_version > active_version
+    # Naming a fence that the collar certainly lacks would only risk a further fragment.
+    is_uncertain = is_unknown or may_change or _may_have_open_fences(collar)
+    return move.name_predecessor(move.predecessors[0] if is_uncertain else None)
 
 
 def needs_active_version(collar: CollarState, move: Assignment) -> bool:
@@ -30,16 +43,6 @@ def needs_active_version(collar: CollarState, move: Assignment) -> bool:
         and not capabilities.corrections
         and is_due(move.activate_at, collar.plan_time)
     )
-
-
-def choose_stored_form(collar: CollarState, move: Assignment, preceding_fence: Fence | None) -> Assignment:
-    """Return the form of a `move` that the collar stores, and activates after `preceding_fence`."""
-    if not (move.predecessors and collar.capabilities.handover):
-        return move.remove_handover()
-    if preceding_fence and preceding_fence.fingerprint in move.predecessors:
-        return move.name_predecessor(preceding_fence.fingerprint)
-    # Any other predecessor can still be open for a straggler.
-    return move if collar.capabilities.corrections else move.name_predecessor(move.predecessors[0])
 
 
 def find_missed_step(collar: CollarState, due: Assignment) -> Assignment | None:
@@ -99,46 +102,36 @@ def _list_unconfirmed(collar: CollarState) -> list[Assignment]:
     return sorted((*collar.record.superseded, *collar.record.assignments), key=lambda each: each.version)
 
 
-def _list_former_fences(collar: CollarState, active_version: int) -> list[Fence]:
-    """Return the fences that can be open on the collar, the most probable first.
+def _is_joined(fence: Fence, move: Assignment) -> bool:
+    return fence.fingerprint in move.predecessors
 
-    A fence with a receipt can also be that of a stored move which has never been active, so those come last.
+
+def _may_have_open_fences(collar: CollarState) -> bool:
+    return not collar.status or bool(collar.status.handover) or collar.is_status_outdated
+
+
+def _iterate_origins(
+    collar: CollarState, move: Assignment, preceding_moves: Sequence[Assignment]
+) -> Iterator[Fence | None]:
+    """Yield the fences that can be active or open when `move` activates, the most probable first.
+
+    Open fences close together, so the latest one is open whenever an earlier one is. A move list implies the
+    first without naming it. If that assumption is wrong, the checksum fails, and the collar keeps its fences.
     """
-    record = collar.record
+    record, active_version = collar.record, collar.active_version
+    yield from (each.fence for each in reversed(preceding_moves))
+    yield collar.find_fence(active_version)
     unconfirmed = _list_unconfirmed(collar)
-    passed = [each.fence for each in reversed(unconfirmed) if each.version < active_version]
-    inactive = {each.fence for each in unconfirmed if each.version > active_version}
-    fences = [fence for fence in passed if fence in record.held_fences]
-    if record.confirmed_fence:
-        fences.append(record.confirmed_fence)
-    return fences + passed + sorted(record.held_fences, key=lambda fence: fence in inactive)
-
-
-def _choose_predecessor(collar: CollarState, move: Assignment) -> int | None:
-    """Return the fingerprint that gives a collar without the `corrections` capability its handover.
-
-    The active fence is the best choice, because it stays listed wherever the animal walks. A move list
-    implies it without naming it. If an earlier fragment has changed it meanwhile, the checksum fails, and the
-    collar keeps its fences until the transfer is repeated.
-    """
-    active_version = collar.active_version
-    active_fence = collar.find_fence(active_version)
-    if active_fence and active_fence.fingerprint in move.predecessors:
-        return active_fence.fingerprint
-    unconfirmed = _list_unconfirmed(collar)
-    if is_open := bool(collar.status and (collar.status.handover or collar.is_status_outdated)):
-        former_fences = _list_former_fences(collar, active_version)
-        fences = [each for each in former_fences if each.fingerprint in move.predecessors]
-        if fences:
-            position = collar.observation.position
-            return next(
-                (each for each in fences if position and each.contains(position)), fences[0]
-            ).fingerprint
+    inactive = [each for each in unconfirmed if each.version > active_version]
+    if _may_have_open_fences(collar):
+        passed = [each.fence for each in reversed(unconfirmed) if each.version < active_version]
+        inactive_fences = {each.fence for each in inactive}
+        former = [fence for fence in passed if fence in record.held_fences]
+        former += filter(None, [record.confirmed_fence, *passed])
+        # A fence with a receipt can also be that of a stored move which has never been active.
+        former += sorted(record.held_fences, key=inactive_fences.__contains__)
+        if position := collar.observation.position:
+            yield from (fence for fence in former if _is_joined(fence, move) and fence.contains(position))
+        yield from former
     # A stored move or a fragment in flight can still change the active fence before `move` is complete.
-    for each in unconfirmed:
-        if active_version < each.version < move.version and each.fence.fingerprint in move.predecessors:
-            return each.fence.fingerprint
-    is_unknown = not collar.status or (active_version and active_fence is None)
-    is_uncertain = is_unknown or is_open or collar.newest_version > active_version
-    # Naming a fence that the collar lacks would only risk a further fragment.
-    return move.predecessors[0] if is_uncertain else None
+    yield from (each.fence for each in inactive if each.version < move.version)

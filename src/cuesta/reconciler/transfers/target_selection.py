@@ -3,12 +3,8 @@
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
+from cuesta.reconciler.collars.challenges import build_storage_challenge
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.collars.storage_probe import (
-    StorageProbe,
-    build_challenge_transfer,
-    build_probe_transfer,
-)
 from cuesta.reconciler.transfers.handover_forms import find_missed_step
 
 _ACTIVATION_TOLERANCE_S = 60.0
@@ -18,6 +14,10 @@ _REFILL_FRACTION = 1 / 3
 
 class DueNotice(Assignment):
     """Makes a protocol 2 collar activate a version that it holds, and send the receipt."""
+
+
+class StorageChallenge(Assignment):
+    """Tests a collar that reports a version below its confirmed one."""
 
 
 def select_target(collar: CollarState) -> Assignment | None:
@@ -37,10 +37,9 @@ def select_target(collar: CollarState) -> Assignment | None:
     if due and due.version > newest_version:
         return find_missed_step(collar, due) or due
     if collar.may_have_lost_storage():
-        answers = build_probe_transfer(record.confirmed_version), build_challenge_transfer(record)
-        if collar.reported_transfer in answers:
+        if collar.reported_transfer == build_storage_challenge(record):
             return None  # While the collar acknowledges downlinks, a small report has no active section.
-        return StorageProbe(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
+        return StorageChallenge(record.confirmed_version, NO_FENCE, assigned_at=record.confirmed_at)
     if due and _needs_due_notice(collar, due):
         return DueNotice(due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at)
     return _select_upcoming(collar, upcoming) if may_store else None

@@ -1,15 +1,12 @@
 """Chooses the body that carries a target, from the collar's capabilities and what it is believed to hold."""
 
-from itertools import pairwise
-
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import TransferPlan, plan_due_notice, plan_move_list, plan_transfer
 from cuesta.protocol.move_list import MoveList, list_kept_moves
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.collars.storage_probe import StorageProbe
 from cuesta.reconciler.settings import EncodingName
-from cuesta.reconciler.transfers.handover_forms import choose_due_form, choose_stored_form
+from cuesta.reconciler.transfers.handover_forms import choose_form
 from cuesta.reconciler.transfers.target_selection import DueNotice
 
 
@@ -17,8 +14,6 @@ def plan_delivery(
     collar: CollarState, target: Assignment, encoding: EncodingName, max_payload_bytes: int
 ) -> TransferPlan:
     """Only the DELTA encoding relies on beliefs about the collar, so COMPACT repairs any wrong one."""
-    if isinstance(target, StorageProbe):
-        return target.plan_transfer()
     if isinstance(target, DueNotice):
         return plan_due_notice(target.version)
     capabilities = collar.capabilities
@@ -33,7 +28,7 @@ def plan_delivery(
         and (free_count := capabilities.plan_size - len(kept_moves) - 1) > 0
     ):
         moves += [item for item in collar.record.assignments if item.version > target.version][:free_count]
-    moves = _choose_forms(collar, moves, kept_moves)
+    moves = [choose_form(collar, move, kept_moves + moves[:index]) for index, move in enumerate(moves)]
     is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
     is_marked_due &= is_due(target.activate_at, collar.plan_time)
     library = collar.record.held_fences
@@ -59,23 +54,6 @@ def plan_delivery(
         preceding_fingerprint=preceding_fence.fingerprint if preceding_fence else None,
         max_payload_bytes=max_payload_bytes,
     )
-
-
-def _choose_forms(
-    collar: CollarState, moves: list[Assignment], kept_moves: list[Assignment]
-) -> list[Assignment]:
-    """Return `moves`, each with the handover that suits the fence which the collar has before it."""
-    first = moves[0]
-    if kept_moves:
-        first = choose_stored_form(collar, first, kept_moves[-1].fence)
-    elif not is_due(first.activate_at, collar.plan_time):
-        first = choose_stored_form(collar, first, collar.find_fence(collar.active_version))
-    else:
-        first = choose_due_form(collar, first)
-    return [
-        first,
-        *(choose_stored_form(collar, move, preceding.fence) for preceding, move in pairwise(moves)),
-    ]
 
 
 def _may_follow_lost_move(collar: CollarState, target: Assignment) -> bool:

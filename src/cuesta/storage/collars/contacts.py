@@ -122,15 +122,14 @@ async def write_contacts(
     """
     latest: dict[str, Contact] = {}
     reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
+    reporting_dev_euis = set()
     for contact in sorted(contacts, key=attrgetter("dev_eui", "seen_at")):
         latest[contact.dev_eui] = contact
-        reports[contact.dev_eui] += contact.containment_reports
+        reports[contact.dev_eui] += contact.inside_reports + contact.containment_reports
+        if contact.containment_reports:
+            reporting_dev_euis.add(contact.dev_eui)
     if not latest:
         return set()
-    # An idle contact has one inside report, which matters only if the stored contact has an escape.
-    reporting_dev_euis = [
-        key for key, each in reports.items() if each and (each[1:] or each[0].is_escaped or each[0].is_late)
-    ]
     async with database.write(lock_timeout_s=lock_timeout_s) as connection:
         # This is a separate statement, so that the snapshot of the upsert includes a transfer that held the
         # lock.

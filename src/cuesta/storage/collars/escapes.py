@@ -1,24 +1,35 @@
 """Stores escapes and returns. Only this module sets or ends a contact's containment `escaped`."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
 
-from cuesta.domain.escapes import Escape, update_escapes
+from cuesta.domain.escapes import ContainmentLog, Escape
 from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.records import ContainmentReport
 from cuesta.protocol.report import Containment
 from cuesta.storage.connection.database import Connection
 from cuesta.storage.ranches.event_log import NewEvent
 
+# A late report is compared with the stored reports from this long before its timestamp.
+_HISTORY_DURATION_S = 3600
+
+# Two owners of a ranch can write reports of one collar at once.
+_LOCK_CONTACTS = "SELECT FROM contacts WHERE dev_eui = ANY ($1) ORDER BY dev_eui FOR NO KEY UPDATE"
+
 _INSERT_REPORTS = """
     INSERT INTO containment_reports SELECT * FROM json_populate_recordset(NULL::containment_reports, $1)
     ON CONFLICT DO NOTHING RETURNING dev_eui, digest
 """
 
-# The history starts one stored report before the new ones, which is the one that a late return can follow.
+_UPDATE_REPORT = """
+    UPDATE containment_reports SET (reported_at, report) = ($3, $4) WHERE dev_eui = $1 AND digest = $2
+"""
+
+# The history begins with the last stored report before `start_time`.
 _SELECT_HISTORY = """
     SELECT dev_eui, ARRAY(
         SELECT escape::jsonb || jsonb_build_object('incident_id', incident_id) FROM incidents
@@ -34,11 +45,12 @@ _SELECT_HISTORY = """
 _UPSERT_ESCAPES = """
     INSERT INTO incidents
     SELECT coalesce(incident_id, gen_random_uuid()::text), dev_eui, 'escaped', started_at,
-        coalesce(ended_at, 'Infinity'), version, position, end_position, end_containment, escape
+        coalesce(ended_at, 'Infinity'), version, position, end_position, end_containment, escape, is_uncertain
     FROM json_populate_recordset(NULL::incidents, $1)
     ON CONFLICT (incident_id) DO UPDATE SET started_at = excluded.started_at, ended_at = excluded.ended_at,
         version = excluded.version, position = excluded.position, end_position = excluded.end_position,
-        end_containment = excluded.end_containment, escape = excluded.escape
+        end_containment = excluded.end_containment, escape = excluded.escape,
+        is_uncertain = excluded.is_uncertain
 """
 
 # The report can be one that is not known to be the collar's latest, and whose position no contact has.
@@ -67,25 +79,27 @@ async def record_escapes(
     """
     if not reports:
         return set(), []
-    escaped_reports = await _insert_reports(connection, reports)
-    start_times = [min(each.reported_at for each in collar_reports) for collar_reports in reports.values()]
+    await connection.execute(_LOCK_CONTACTS, list(reports))
+    new_reports = await _insert_reports(connection, reports)
+    start_times = [
+        min((each.reported_at for each in new_reports[dev_eui]), default=math.inf) - _HISTORY_DURATION_S
+        for dev_eui in reports
+    ]
     escapes: dict[str, list[Escape]] = {}
+    rows: list[dict[str, Any]] = []
     states = []
-    for dev_eui, stored_escapes, stored_reports in await connection.fetch(
+    for dev_eui, escape_rows, report_rows in await connection.fetch(
         _SELECT_HISTORY, list(reports), start_times
     ):
-        escapes[dev_eui] = msgspec.convert(stored_escapes, list[Escape])
-        previous = _find_open_escape(escapes[dev_eui])
-        update_escapes(
-            escapes[dev_eui],
-            escaped_reports[dev_eui],
-            msgspec.convert(stored_reports, list[ContainmentReport]),
-        )
-        if current := _find_open_escape(escapes[dev_eui]):
-            states.append(_describe_state(dev_eui, current.last))
-        elif previous and previous.end:
-            states.append(_describe_state(dev_eui, previous.end))
-    rows = [_describe_escape(dev_eui, escape) for dev_eui in escapes for escape in escapes[dev_eui]]
+        stored_escapes = msgspec.convert(escape_rows, list[Escape])
+        log = ContainmentLog(stored_escapes, msgspec.convert(report_rows, list[ContainmentReport]))
+        for report in set(log.add_reports(new_reports[dev_eui])).difference(new_reports[dev_eui]):
+            await connection.execute(_UPDATE_REPORT, dev_eui, report.digest, report.reported_at, report)
+        escapes[dev_eui] = log.list_escapes()
+        rows += (_describe_escape(dev_eui, each) for each in escapes[dev_eui] if each not in stored_escapes)
+        if _is_in_progress(stored_escapes) or _is_in_progress(escapes[dev_eui]):
+            latest = escapes[dev_eui][-1]
+            states.append(_describe_state(dev_eui, latest.end or latest.last))
     await connection.execute(_UPSERT_ESCAPES, rows)
     positions = {
         dev_eui: (longitude, latitude)
@@ -101,7 +115,7 @@ async def record_escapes(
             ranch_ids[dev_eui], "animal_outside", escape.first.reported_at, dev_eui, None, details
         )
 
-    escaped_dev_euis = {dev_eui for dev_eui in escapes if _find_open_escape(escapes[dev_eui])}
+    escaped_dev_euis = {dev_eui for dev_eui in escapes if _is_in_progress(escapes[dev_eui])}
     return escaped_dev_euis, [
         build_event(dev_eui, escape)
         for dev_eui in escapes
@@ -110,10 +124,21 @@ async def record_escapes(
     ]
 
 
+async def record_lost_returns(connection: Connection) -> None:
+    """Record that a restore can have lost the return of each escape in progress."""
+    index = ContainmentReport.__struct_fields__.index("may_precede_lost_return")
+    for name in ("first", "last"):
+        await connection.execute(
+            """UPDATE incidents SET escape = jsonb_set(escape::jsonb, $1, 'true', create_if_missing => false)
+            WHERE ended_at = 'Infinity' AND escape IS NOT NULL""",
+            [name, str(index)],
+        )
+
+
 async def _insert_reports(
     connection: Connection, reports: Mapping[str, Sequence[ContainmentReport]]
 ) -> defaultdict[str, list[ContainmentReport]]:
-    """Return each collar's escaped reports that were not stored before."""
+    """Return each collar's reports that were not stored before."""
     rows = [
         {
             "dev_eui": dev_eui,
@@ -125,16 +150,17 @@ async def _insert_reports(
         for report in reports[dev_eui]
     ]
     inserted_keys = set(map(tuple, await connection.fetch(_INSERT_REPORTS, rows)))
-    escaped_reports = defaultdict(list)
+    new_reports = defaultdict(list)
     for dev_eui in reports:
         for report in reports[dev_eui]:
-            if report.is_escaped and (dev_eui, report.digest) in inserted_keys:
-                escaped_reports[dev_eui].append(report)
-    return escaped_reports
+            if (dev_eui, report.digest) in inserted_keys:
+                inserted_keys.remove((dev_eui, report.digest))
+                new_reports[dev_eui].append(report)
+    return new_reports
 
 
-def _find_open_escape(escapes: Sequence[Escape]) -> Escape | None:
-    return next((escape for escape in escapes if escape.end is None), None)
+def _is_in_progress(escapes: Sequence[Escape]) -> bool:
+    return any(escape.ended_at is None for escape in escapes)
 
 
 def _describe_state(dev_eui: str, report: ContainmentReport) -> dict[str, Any]:
@@ -152,10 +178,12 @@ def _describe_escape(dev_eui: str, escape: Escape) -> dict[str, Any]:
         "incident_id": escape.incident_id,
         "dev_eui": dev_eui,
         "started_at": escape.first.reported_at,
+        "ended_at": escape.ended_at,
         "version": escape.first.version,
         "position": escape.position,
         "escape": escape,
+        "is_uncertain": escape.is_uncertain,
     }
     if end := escape.end:
-        row |= {"ended_at": end.reported_at, "end_position": end.position, "end_containment": end.containment}
+        row |= {"end_position": end.position, "end_containment": end.containment}
     return row

@@ -6,13 +6,15 @@ from typing import Literal, NamedTuple
 from cuesta.domain.history import Period
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.report import Containment
+from cuesta.storage.collars.escapes import record_lost_returns
 from cuesta.storage.connection.database import Connection
 
-IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded"]
+IncidentKind = Literal["escaped", "unfenced", "silent", "unrecorded", "unknown_fence"]
 
 _IS_UNFENCED = f"containment IN ({Containment.NO_FENCE}, {Containment.NOT_ENTERED})"
 # This is true for a row of `contacts` whose unfenced period has started or ended.
 HAS_UNFENCED_CHANGE = f"({_IS_UNFENCED}) = (unfenced_since IS NULL)"
+_NO_DETAILS = "NULL, NULL, NULL, NULL, false"  # These are the fields of `Incident` from `version` on.
 
 _UPDATE_UNFENCED_PERIODS = f"""
     WITH changed AS (
@@ -39,6 +41,7 @@ class Incident(NamedTuple):
     position: list[int] | None
     end_position: list[int] | None
     end_containment: int | None
+    is_uncertain: bool
 
     def clip_to_period(self, period: Period) -> "Incident | None":
         """Return the part within `period`, if any, without the positions that are from outside it."""
@@ -57,9 +60,11 @@ async def update_unfenced_periods(connection: Connection, dev_euis: Collection[s
 
 
 async def record_lost_period(connection: Connection, started_at: float) -> None:
-    """Record for each collar in service that a restore has lost what happened since `started_at`."""
+    """Record that a restore has lost what happened since `started_at`. Set `version_floor` first."""
+    await record_lost_returns(connection)
     await connection.execute(
         """
+        WITH restore AS (INSERT INTO restores SELECT $1, version_floor FROM installation)
         INSERT INTO incidents (dev_eui, kind, started_at, ended_at)
         SELECT dev_eui, 'unrecorded', $1, date_part('epoch', clock_timestamp())
         FROM collars WHERE retired_at IS NULL
@@ -77,8 +82,16 @@ async def fetch_incidents(
         SELECT * FROM (
             SELECT {", ".join(Incident._fields)} FROM incidents WHERE ended_at >= $2
             UNION ALL
-            SELECT dev_eui, 'silent', coalesce(seen_at, registered_at), 'Infinity', NULL, NULL, NULL, NULL
+            SELECT dev_eui, 'silent', coalesce(seen_at, registered_at), 'Infinity', {_NO_DETAILS}
             FROM collars LEFT JOIN contacts USING (dev_eui) WHERE coalesce(seen_at, registered_at) < $4
+            UNION ALL
+            SELECT dev_eui, 'unknown_fence', min(lost_since), known_at, {_NO_DETAILS}
+            FROM collars c, restores, LATERAL coalesce((
+                SELECT received_at FROM receipts
+                WHERE dev_eui = c.dev_eui AND version > version_floor AND kind = 'confirmed'
+                ORDER BY version LIMIT 1
+            ), 'Infinity') AS known_at
+            WHERE known_at > greatest(lost_since, $2) GROUP BY dev_eui, known_at
         ) AS periods WHERE dev_eui = ANY ($1) AND started_at <= $3 ORDER BY started_at, dev_eui, kind LIMIT $5
         """,
         dev_euis,

@@ -26,6 +26,7 @@ const INCIDENT_TITLES = {
   unfenced: translate("No fence was enforced"),
   silent: translate("No reports arrived"),
   unrecorded: translate("Records were lost in a restore"),
+  unknown_fence: translate("Possibly a fence whose record was lost"),
 };
 
 /** `name` is an ear tag or a DevEUI. */
@@ -104,7 +105,10 @@ function listEntries({ edits, incidents, periods }, ranch) {
     time: incident.started_at,
     leading: createToneIcon(incident.kind === "escaped" ? "bad" : "waiting"),
     title: INCIDENT_TITLES[incident.kind],
-    details: [formatPeriod(incident.started_at, incident.ended_at), describePositions(incident)],
+    details: [
+      formatPeriod(incident.started_at, incident.ended_at),
+      joinDetails(incident.is_uncertain && translate("Times are uncertain"), describePositions(incident)),
+    ],
   }));
   return [...incidentEntries, ...fenceEntries, ...periodEntries];
 }

@@ -1,0 +1,225 @@
+"""Sends one collar's reports through a faulty network to a reconciler, and keeps their log in memory."""
+
+from copy import deepcopy
+from random import Random
+from typing import NamedTuple
+
+from msgspec import structs
+
+from cuesta.domain.escapes import ContainmentLog
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.report import decode_report
+from tests.reconciler.harness import Ranch
+from tests.support.fences import CENTER, create_paddock
+
+FAULTS = (
+    "loss",
+    "delay",
+    "duplicate",
+    "restamp",
+    "rejoin",
+    "reset",
+    "clock_step",
+    "takeover",
+    "crash",
+    "restore",
+)
+_FENCE = Assignment(1, create_paddock(1))
+_FRAME_FAULT_PROBABILITY = 0.15
+_STATE_FAULT_PROBABILITY = 0.04
+
+
+class SentReport(NamedTuple):
+    index: int
+    sent_at: float
+    is_escaped: bool
+    run_number: int  # Consecutive reports with equal `is_escaped` have one number.
+
+
+class Store:
+    """The equivalent of `write_contacts`. Each report has a position of its own, which identifies it."""
+
+    def __init__(self):
+        self.contact = None
+        self.reports = {}
+        self.escapes = {}
+        self.accepted_positions = set()
+
+    @property
+    def is_escaped(self):
+        return any(each.ended_at is None for each in self.escapes.values())
+
+    def record_lost_returns(self):
+        for escape in self.escapes.values():
+            if escape.ended_at is None:
+                escape.first = structs.replace(escape.first, may_precede_lost_return=True)
+                escape.last = structs.replace(escape.last, may_precede_lost_return=True)
+
+    def write_contact(self, contact):
+        if not self.contact or contact.seen_at > self.contact.seen_at:
+            self.contact = contact
+        if not (contact.containment_reports or self.is_escaped):
+            return
+        reports = {
+            each.digest: each for each in reversed(contact.inside_reports + contact.containment_reports)
+        }
+        new_reports = [each for digest, each in reports.items() if digest not in self.reports]
+        log = ContainmentLog(self.escapes.values(), self.reports.values())
+        self.reports |= {each.digest: each for each in log.add_reports(new_reports)}
+        escapes = log.list_escapes()
+        assert self.escapes.keys() <= {each.incident_id for each in escapes}
+        for escape in escapes:
+            escape.incident_id = escape.incident_id or str(len(self.escapes))
+            self.escapes[escape.incident_id] = escape
+
+
+class EscapeWorld:
+    def __init__(self, seed, faults):
+        self.store = Store()
+        self.sent_reports = {}  # The key is the position.
+        self.hidden_escapes = []  # Each was the newest accepted report while no escape was shown.
+        self.is_escaped = False
+        self._random = Random(seed)
+        self._faults = faults
+        self._ranch = Ranch()
+        self._collar = self._ranch.add_collar(_FENCE)
+        self._ranch.run_transfer(self._collar)
+        self._frame_counter = self._random.choice([10, 1000])
+        self._session_number = self._clock_error_s = self._run_number = 0
+        self._pending_webhooks = []
+        self._delivered_uplinks = []
+        self._lost_positions = set()  # A restore has lost these reports.
+        self._start_node()
+        self._send_report()
+        self._backup = deepcopy(self.store)
+
+    def run_reports(self, report_count):
+        for _ in range(report_count):
+            self._inject_state_faults()
+            if self._random.random() < 0.3:
+                self.is_escaped = not self.is_escaped
+                self._run_number += 1
+            self._send_report()
+
+    def end_faults(self):
+        """Deliver all delayed webhooks, and then enough reports for a restart and a challenge."""
+        self._faults = ()
+        while self._pending_webhooks:
+            self._send_report()
+        for _ in range(6):
+            self._send_report(interval_s=300)
+
+    def _has_fault(self, name, probability=_STATE_FAULT_PROBABILITY):
+        return name in self._faults and self._random.random() < probability
+
+    def _inject_state_faults(self):
+        if self._has_fault("rejoin"):
+            self._session_number += 1
+            self._frame_counter = 0
+        if self._has_fault("reset"):
+            self._frame_counter = 0
+        if self._has_fault("clock_step"):
+            self._clock_error_s = self._random.choice([0, 0, 600, -600, 86_400, -86_400])
+        if self._has_fault("takeover"):
+            self._start_node()
+        if self._has_fault("restore"):
+            self._backup = deepcopy(self.store)
+        if self._has_fault("restore"):
+            replaced, self.store = self.store, deepcopy(self._backup)
+            self._lost_positions |= replaced.accepted_positions - self.store.accepted_positions
+            self.store.record_lost_returns()
+            if self._random.random() < 0.5:  # This restore keeps the uplink order.
+                self.store.contact = replaced.contact
+            self._start_node()
+
+    def _start_node(self):
+        now = self._ranch.now
+        self._ranch = Ranch()
+        self._ranch.now = now
+        self._ranch.add_collar()
+        contact = self.store.contact
+        self._ranch.update_record(
+            self._collar,
+            confirmed_version=_FENCE.version,
+            is_escaped=self.store.is_escaped,
+            last_seen_at=contact.seen_at if contact else 0.0,
+            uplink_order=contact.uplink_order if contact else b"",
+        )
+
+    def _send_report(self, interval_s=None):
+        sent_at = self._ranch.now + (interval_s or self._random.choice([30, 300]))
+        self._pending_webhooks.sort(key=lambda each: each[0])
+        while self._pending_webhooks and self._pending_webhooks[0][0] < sent_at:
+            self._ranch.now, uplink = self._pending_webhooks.pop(0)
+            self._deliver_uplink(uplink)
+        uplink = self._build_uplink(sent_at)
+        later_time = sent_at + self._random.uniform(1, 900)
+        if self._has_fault("delay", _FRAME_FAULT_PROBABILITY):
+            self._pending_webhooks.append((later_time, uplink))
+        elif not self._has_fault("loss", _FRAME_FAULT_PROBABILITY) and (
+            payload := self._deliver_uplink(uplink)
+        ):
+            self._collar.receive_downlink(payload, sent_at)
+        for name in ("duplicate", "restamp"):
+            if self._delivered_uplinks and self._has_fault(name, _FRAME_FAULT_PROBABILITY):
+                self._schedule_replay(later_time, is_restamped=name == "restamp")
+
+    def _schedule_replay(self, start_time, is_restamped):
+        start_index = self._random.randrange(len(self._delivered_uplinks))
+        for delay_s, uplink in enumerate(
+            self._delivered_uplinks[start_index:][: self._random.choice([1, 4])]
+        ):
+            time = start_time + delay_s
+            timestamp = time + self._clock_error_s if is_restamped else uplink.received_at
+            self._pending_webhooks.append((time, structs.replace(uplink, received_at=timestamp)))
+
+    def _build_uplink(self, sent_at):
+        index = len(self.sent_reports)
+        position = CENTER[0] + 5000 * self.is_escaped + index % 16, CENTER[1] + index // 16
+        self.sent_reports[position] = SentReport(index, sent_at, self.is_escaped, self._run_number)
+        self._ranch.positions[self._collar.dev_eui] = position
+        self._ranch.now = sent_at
+        self._frame_counter += 1
+        return structs.replace(
+            self._ranch.build_uplink(self._collar, after_s=0),
+            session_id=str(self._session_number),
+            frame_counter=self._frame_counter,
+            received_at=sent_at + self._clock_error_s,
+        )
+
+    def _deliver_uplink(self, uplink):
+        """Return the payload that answers `uplink`."""
+        store, reconciler = self.store, self._ranch.reconciler
+        commands = self._ranch.handle_event(uplink)
+        if contact := commands.escape_contact:
+            store.write_contact(contact)
+            reconciler.resolve_escape(contact, store.is_escaped)
+        self._delivered_uplinks.append(uplink)
+        store.accepted_positions.add(decode_report(uplink.payload).telemetry.position)
+        if self._has_fault("crash"):
+            self._start_node()
+        for contact in self._ranch.reconciler.drain_contacts():
+            store.write_contact(contact)
+        newest = max(store.accepted_positions | self._lost_positions, key=self.sent_reports.get)
+        if self.sent_reports[newest].is_escaped and not (store.is_escaped or newest in self._lost_positions):
+            self.hidden_escapes.append(self.sent_reports[newest])
+        return commands.queue_update and commands.queue_update.payload
+
+    def list_accepted_reports(self):
+        return sorted(map(self.sent_reports.get, self.store.accepted_positions - self._lost_positions))
+
+    def find_escape(self, sent_report):
+        """Return the stored escape that holds the escaped `sent_report`."""
+        [report] = [
+            each for each in self.store.reports.values() if self.sent_reports[each.position] == sent_report
+        ]
+        [escape] = [
+            each
+            for each in self.store.escapes.values()
+            if _get_sort_key(each.first) <= _get_sort_key(report) <= _get_sort_key(each.last)
+        ]
+        return escape
+
+
+def _get_sort_key(report):
+    return report.reported_at, report.frame_counter

@@ -1,0 +1,64 @@
+"""Escapes and returns under seeded random faults of the network, the collar and the backend."""
+
+from itertools import combinations, pairwise
+
+import pytest
+
+from tests.reconciler.escape_world import FAULTS, EscapeWorld
+
+SEED_COUNT = 25
+DECIDABLE_FAULTS = ("loss", "delay", "duplicate", "rejoin")
+
+
+def run_worlds(faults):
+    for seed in range(SEED_COUNT):
+        world = EscapeWorld(seed, faults)
+        world.run_reports(40)
+        world.end_faults()
+        yield seed, world
+
+
+def list_errors(world):
+    """Return the name and the escapes of each difference between the stored escapes and the truth."""
+    reports = world.list_accepted_reports()
+    escapes = {each: world.find_escape(each) for each in reports if each.is_escaped}
+    returns = {
+        report: next((each for each in reports if each > report and not each.is_escaped), None)
+        for report in escapes
+    }
+    errors = [
+        ("merged", [escapes[first]])
+        for first, second in combinations(escapes, 2)
+        if escapes[first] is escapes[second] and returns[first] != returns[second]
+    ]
+    errors += (
+        ("divided", [escapes[first], escapes[second]])
+        for first, second in pairwise(escapes)
+        if escapes[first] is not escapes[second] and first.run_number == second.run_number
+    )
+    errors += (
+        ("wrong end", [escape])
+        for report, escape in escapes.items()
+        if (escape.end and world.sent_reports[escape.end.position]) != returns[report]
+    )
+    return errors
+
+
+def test_escapes_are_exact_if_their_order_is_decidable():
+    for seed, world in run_worlds(DECIDABLE_FAULTS):
+        assert (list_errors(world), world.hidden_escapes) == ([], []), seed
+
+
+@pytest.mark.parametrize("fault", [each for each in FAULTS if each not in DECIDABLE_FAULTS])
+def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain(fault):
+    for seed, world in run_worlds(("loss", "delay", "duplicate", fault)):
+        assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
+        for name, escapes in list_errors(world):
+            assert name != "merged", seed
+            assert name != "divided" or any(each.is_uncertain for each in escapes), seed
+
+
+def test_every_escaped_report_is_in_an_escape_and_the_status_converges_under_all_faults():
+    for seed, world in run_worlds(FAULTS):
+        assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)
+        assert world.store.is_escaped == world.is_escaped, seed
