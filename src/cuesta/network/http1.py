@@ -18,6 +18,7 @@ from cuesta.network.origin import DEADLINE_CHECK_INTERVAL_S, Origin
 
 IDLE_TIMEOUT_S = 50.0  # This is below the usual 60 s of proxies, so that this side closes first.
 MAX_RESPONSE_BYTES = 16 * 2**20
+_MIN_FINAL_STATUS = HTTPStatus.OK.value
 
 
 class Response(Struct, gc=False):
@@ -83,7 +84,7 @@ class _Connection(asyncio.Protocol):
         response = Response(self._parser.get_status_code(), self._headers, bytes(self._body))
         self._headers = []
         self._body.clear()
-        if response.status < HTTPStatus.OK:
+        if response.status < _MIN_FINAL_STATUS:
             return
         if self._future and self._parser.should_keep_alive():
             self._idle[self] = time.monotonic() + IDLE_TIMEOUT_S
@@ -105,7 +106,6 @@ class Http1Client:
     def __init__(self, url: str, token: str | None, tls_context: ssl.SSLContext | None = None) -> None:
         self._origin = Origin(url, tls_context)
         self._base_path = quote(urlsplit(url).path, safe="/%").encode()
-        # A node's fast path (server/http/protocol.py) expects these headers, in this order.
         self._headers = f"Host: {self._origin.authority}".encode()
         if token:
             self._headers += f"\r\nAuthorization: Bearer {token}".encode()

@@ -24,6 +24,7 @@ from cuesta.network.http1 import Http1Client
 DOWNLINK_PRIORITY = "HIGH"
 _IDENTIFIER = re.compile(r"[a-z0-9][a-z0-9-]{1,35}")
 _MAX_ERROR_LENGTH = 300
+_MIN_FAILURE_STATUS = HTTPStatus.MULTIPLE_CHOICES.value
 _ERROR_TYPES: dict[int, type[NetworkServerError]] = {
     HTTPStatus.CONFLICT: AlreadyExistsError,
     HTTPStatus.FORBIDDEN: PermissionDeniedError,
@@ -68,7 +69,7 @@ class TtsApi:
         except OSError as error:
             raise convert_os_error(f"{method} {self._url}{target}", error) from error
         status, content = response.status, response.body
-        if status < HTTPStatus.MULTIPLE_CHOICES:
+        if status < _MIN_FAILURE_STATUS:
             return content
         message = f"{method} {self._url}{target} returned {status}: {_get_error_message(content)}"
         if status == HTTPStatus.TOO_MANY_REQUESTS:

@@ -3,9 +3,8 @@
 from importlib.metadata import version
 from typing import Any
 
-from fastapi import Depends, FastAPI
+from fastapi import FastAPI
 from fastapi.responses import RedirectResponse
-from fastapi.security import HTTPBearer
 from pydantic.json_schema import models_json_schema
 
 from cuesta.console.app import create_console_app
@@ -50,10 +49,17 @@ _PROBLEM_RESPONSE = {
 
 class _Application(FastAPI):
     def openapi(self) -> dict[str, Any]:
-        """Add the schema of Problem. FastAPI collects only the models of application/json responses."""
+        """Add the authentication of GuardedRoute, and the schema of Problem.
+
+        FastAPI collects only the models of application/json responses.
+        """
         document = super().openapi()
         _, schema = models_json_schema([(Problem, "serialization")], ref_template=_SCHEMA_REFERENCE)
         document["components"]["schemas"].update(schema["$defs"])
+        document["components"]["securitySchemes"] = {"HTTPBearer": {"type": "http", "scheme": "bearer"}}
+        for operations in document["paths"].values():
+            for operation in operations.values():
+                operation["security"] = [{"HTTPBearer": []}]
         return document
 
 
@@ -96,12 +102,7 @@ def create_app(database: Database, settings: NodeSettings, live_view: LiveView, 
     )
     routers = [*(module.router for module in modules), registration.bulk_router]
     for router in [*routers, *map(create_feature_router, COLLECTION_PATHS)]:
-        app.include_router(
-            router,
-            # This only documents the scheme. GuardedRoute authenticates the requests.
-            dependencies=[Depends(HTTPBearer(auto_error=False))],
-            responses={"4XX": _PROBLEM_RESPONSE, 503: _PROBLEM_RESPONSE},
-        )
+        app.include_router(router, responses={"4XX": _PROBLEM_RESPONSE, 503: _PROBLEM_RESPONSE})
     for path in ("/", "/console"):
         app.add_api_route(path, _redirect_to_console, include_in_schema=False)
     app.mount("/console", create_console_app(settings.tile_url, settings.tile_attribution))

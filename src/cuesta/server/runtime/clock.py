@@ -34,12 +34,12 @@ class SystemClock:
         return self._latest
 
     async def start_timer(self, ranch_id: str, expires_at: float) -> Timer:
-        @asynccontextmanager
-        async def wait_for_expiry() -> AsyncIterator[None]:
-            await asyncio.sleep(expires_at - self.get_time(ranch_id))
-            yield
+        return self._wait_for_expiry(ranch_id, expires_at)
 
-        return wait_for_expiry()
+    @asynccontextmanager
+    async def _wait_for_expiry(self, ranch_id: str, expires_at: float) -> AsyncIterator[None]:
+        await asyncio.sleep(expires_at - self.get_time(ranch_id))
+        yield
 
 
 class VerifiedClock:
@@ -57,7 +57,12 @@ class VerifiedClock:
         self._peer_reports: dict[str, tuple[float, bool]] = {}
 
     def get_time(self, ranch_id: str) -> float:
-        if fault := self.find_fault():
+        # This runs for every webhook. The usual case therefore makes no further call.
+        now = time.monotonic()
+        low_s, high_s = self.offset_bounds_s
+        is_settled = now > self._skewed_until and now > self._outvoted_until
+        is_close = low_s - MAX_SKEW_S <= time.time() - now <= high_s + MAX_SKEW_S
+        if not (is_settled and is_close) and (fault := self.find_fault()):
             raise ClockSkewError(fault)
         return self._source.get_time(ranch_id)
 
