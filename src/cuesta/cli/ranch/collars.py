@@ -38,7 +38,7 @@ _COLLAR_COLUMNS: Columns[Collar] = {
     "DevEUI": lambda collar: collar.dev_eui,
     "Ear tag": lambda collar: collar.animal_id,
     "Herd": lambda collar: collar.herd_id,
-    "Has fence": lambda collar: collar.has_due_fence if collar.due_version else None,
+    "Has due fence": lambda collar: collar.has_due_fence if collar.due_version else None,
     "Penned": lambda collar: collar.is_penned or None,
     "Status": lambda collar: collar.status,
     "Containment": lambda collar: collar.containment,
