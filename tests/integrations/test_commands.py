@@ -104,6 +104,32 @@ async def test_tts_check_reports_a_gateway_without_a_duty_cycle(tts, fields, rig
     assert (findings[-1]["setting"], findings[-1]["status"]) == ("Duty cycle", expected_status)
 
 
+@pytest.mark.parametrize("right", ["RIGHT_APPLICATION_TRAFFIC_READ", "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE"])
+async def test_tts_check_fails_for_a_key_that_cannot_deliver_fences(tts, right):
+    await run_command("tts", tts, *SETUP)
+    tts.application_rights.remove(right)
+    exit_code, findings = await run_command("tts", tts, "check")
+    assert (exit_code, list(get_advice(findings))) == (1, ["API key"])
+    assert findings[0]["value"] == f"the key lacks {right}"
+
+
+async def test_tts_check_accepts_a_key_with_only_the_traffic_rights(tts):
+    await run_command("tts", tts, *SETUP)
+    tts.application_rights.remove("RIGHT_APPLICATION_DEVICES_READ")
+    exit_code, findings = await run_command("tts", tts, "check")
+    assert (exit_code, findings[1]["value"]) == (0, "the key cannot view devices")
+
+
+@pytest.mark.parametrize("dialect", ["tts", "chirpstack"])
+async def test_check_reports_a_webhook_with_another_token(tts, chirpstack, dialect):
+    server = tts if dialect == "tts" else chirpstack
+    await run_command(dialect, server, *SETUP)
+    assert (await run_command(dialect, server, "check", "--webhook-token", "secret"))[0] == 0
+    exit_code, findings = await run_command(dialect, server, "check", "--webhook-token", "secret-2")
+    assert (exit_code, list(get_advice(findings))) == (1, ["Webhook"])
+    assert "secret" not in json.dumps(findings)
+
+
 async def test_tts_check_waits_while_it_is_rate_limited(tts):
     await run_command("tts", tts, *SETUP)
     tts.rate_limited_count = 2

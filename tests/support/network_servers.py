@@ -28,7 +28,11 @@ class FakeTts:
         self.mac_parameters = {"rx1_delay": 5, "rx2_data_rate_index": 3}
         self.webhook = None
         self.gateways = []
-        self.application_rights = ["RIGHT_APPLICATION_DEVICES_READ", "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE"]
+        self.application_rights = [
+            "RIGHT_APPLICATION_DEVICES_READ",
+            "RIGHT_APPLICATION_TRAFFIC_READ",
+            "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE",
+        ]
         self.gateway_rights = ["RIGHT_GATEWAY_INFO"]
 
     def add_device(self, dev_eui, attributes):
@@ -79,7 +83,8 @@ class FakeTts:
             "/api/v3/gateways/tts-mast/rights": {"rights": self.gateway_rights},
         }.get(path):
             return 200, content
-        if path == "/api/v3/applications/collars/devices":
+        can_read_devices = "RIGHT_APPLICATION_DEVICES_READ" in self.application_rights
+        if path == "/api/v3/applications/collars/devices" and can_read_devices:
             limit, page = int(request.query_params["limit"]), int(request.query_params["page"])
             devices = self.devices[(page - 1) * limit : page * limit]
             return 200, {"end_devices": devices} if devices else {}

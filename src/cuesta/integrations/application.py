@@ -31,8 +31,8 @@ class Application(Protocol):
 
     async def list_devices(self) -> list[Device]: ...
 
-    async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
-        """`rx2_spreading_factor` is the value that the backend nodes are configured with."""
+    async def check_settings(self, rx2_spreading_factor: int, webhook_token: str | None) -> list[Finding]:
+        """Both parameters are settings of the backend nodes. `webhook_token` is None if it is unknown."""
 
 
 def read_decoder_script() -> str:

@@ -1,5 +1,6 @@
 """Judges the network server settings that decide rollout speed. The adapters supply values and remedies."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Literal
 
@@ -34,6 +35,15 @@ def describe_group_obstacle(cause: str, remedy: str, *, is_requested: bool = Fal
     """`is_requested` means that the operator has configured something that only group frames use."""
     advice = f"Every collar gets its fences by unicast, which is slower. {remedy}"
     return Finding("Group frames", "change" if is_requested else "optional", cause, advice)
+
+
+def check_webhook_token(url: str, headers: Mapping[str, str], expected_token: str | None) -> Finding:
+    """`url` and `headers` are those of the registered webhook. The finding contains neither token."""
+    if expected_token is None:
+        return Finding("Webhook", "ok", url, "Set CUESTA_WEBHOOK_TOKEN to check its token too.")
+    if not any(expected_token in value.split() for value in headers.values()):
+        return Finding("Webhook", "change", "its token is not CUESTA_WEBHOOK_TOKEN", SETUP_REMEDY)
+    return Finding("Webhook", "ok", url)
 
 
 def check_rx1_delay(delay_s: int, scope: str, remedy: str) -> Finding:

@@ -38,6 +38,7 @@ app = typer.Typer()
 _ApplicationArgument = Annotated[
     str, typer.Argument(metavar="APPLICATION", help="The application's id on the server.")
 ]
+_WEBHOOK_TOKEN_OPTION = typer.Option(envvar="CUESTA_WEBHOOK_TOKEN", help="The nodes' webhook token.")
 _RegionFileOption = Annotated[
     Path | None, typer.Option(help="ChirpStack's region configuration, such as region_eu868.toml.")
 ]
@@ -58,10 +59,8 @@ def set_up_application(
     dialect: DialectOption,
     server_url: ServerUrlOption,
     server_key: ServerKeyOption,
-    cuesta_url: Annotated[str, typer.Option(help="The load balancer's URL, as the server reaches it.")],
-    webhook_token: Annotated[
-        str, typer.Option(envvar="CUESTA_WEBHOOK_TOKEN", help="The nodes' webhook token.")
-    ],
+    cuesta_url: Annotated[str, typer.Option(help="The ingress's URL, as the server reaches it.")],
+    webhook_token: Annotated[str, _WEBHOOK_TOKEN_OPTION],
     ranch: Annotated[
         str | None, typer.Option(help="The ranch of all the application's collars, if there is only one.")
     ] = None,
@@ -81,7 +80,7 @@ def set_up_application(
     region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
     access = parse_access(dialect, server_url, server_key, broker_url)
     findings = asyncio.run(
-        _check_settings(access, application_id, rx2_spreading_factor, (webhook_url, webhook_token))
+        _check_settings(access, application_id, rx2_spreading_factor, webhook_token, webhook_url)
     )
     _report_findings(findings + region_findings, as_json)
 
@@ -92,16 +91,17 @@ def check_application(
     dialect: DialectOption,
     server_url: ServerUrlOption,
     server_key: ServerKeyOption,
+    webhook_token: Annotated[str | None, _WEBHOOK_TOKEN_OPTION] = None,
     rx2_spreading_factor: _Rx2Option = DeliverySettings.rx2_spreading_factor,
     rx_window: _RxWindowOption = DeliverySettings.rx_window,
     region_file: _RegionFileOption = None,
     broker_url: BrokerUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Check the settings that decide rollout speed. Exit status 1 means that one should be changed."""
+    """Check the key, the webhook and the radio settings. Exit status 1 means that one should be changed."""
     region_findings = _check_region_file(dialect, region_file, rx2_spreading_factor, rx_window)
     access = parse_access(dialect, server_url, server_key, broker_url)
-    findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor))
+    findings = asyncio.run(_check_settings(access, application_id, rx2_spreading_factor, webhook_token))
     _report_findings(findings + region_findings, as_json)
 
 
@@ -174,16 +174,17 @@ async def _check_settings(
     access: ServerAccess,
     application_id: str,
     rx2_spreading_factor: int,
-    webhook: tuple[str, str] | None = None,
+    webhook_token: str | None,
+    webhook_url: str | None = None,
 ) -> list[Finding]:
-    """`webhook` is a URL and a token to register first."""
+    """If `webhook_url` is given, register it with `webhook_token` first."""
     with translate_server_errors():
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(wait_for_native_callbacks)
             application = await stack.enter_async_context(open_application(access, application_id))
-            if webhook:
-                await application.register_webhook(*webhook)
-            return await application.check_settings(rx2_spreading_factor)
+            if webhook_url and webhook_token is not None:
+                await application.register_webhook(webhook_url, webhook_token)
+            return await application.check_settings(rx2_spreading_factor, webhook_token)
 
 
 def _check_region_file(

@@ -33,7 +33,8 @@ class ChirpStackApplication:
 
     async def register_webhook(self, url: str, token: str, encoding: str = "json") -> None:
         """An application has one HTTP integration, so another service's is never overwritten."""
-        current_url = await self._fetch_webhook_url()
+        current = await self._fetch_integration()
+        current_url = None if current is None else current.event_endpoint_url
         if current_url is not None and not _OWN_ENDPOINT.fullmatch(current_url):
             raise NetworkServerError(
                 f"application {self._id} already has an HTTP integration for {current_url}, and ChirpStack "
@@ -56,10 +57,10 @@ class ChirpStackApplication:
     async def list_devices(self) -> list[Device]:
         return [Device(device.dev_eui.upper(), dict(device.tags)) for device in await self._fetch_devices()]
 
-    async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
+    async def check_settings(self, rx2_spreading_factor: int, webhook_token: str | None) -> list[Finding]:
         """The API does not show the RX2 data rate; see `region_file`."""
         results = [
-            await self._check_webhook(),
+            await self._check_webhook(webhook_token),
             _VERSION_FINDING,
             await check_gateway_broker(self._broker_url),
         ]
@@ -68,13 +69,13 @@ class ChirpStackApplication:
             results.append(Finding("RX1 delay", "unknown", "no devices", "Check again later."))
         return results + [await self._check_profile(profile_id) for profile_id in profile_ids]
 
-    async def _fetch_webhook_url(self) -> str | None:
+    async def _fetch_integration(self) -> Any | None:
         request = api.GetHttpIntegrationRequest(application_id=self._id)
         try:
             response = await self._send_request(self._applications.GetHttpIntegration, request)
         except NotFoundError:
             return None
-        return str(response.integration.event_endpoint_url)
+        return response.integration
 
     async def _fetch_devices(self) -> list[Any]:
         # With an administrator's key, List reports an unknown application as empty.
@@ -89,11 +90,14 @@ class ChirpStackApplication:
             if len(page) < PAGE_SIZE:
                 return devices
 
-    async def _check_webhook(self) -> Finding:
-        url = await self._fetch_webhook_url()
-        if url is not None and _OWN_ENDPOINT.search(url):
-            return Finding("Webhook", "ok", url)
-        return Finding("Webhook", "change", url or "not registered", findings.SETUP_REMEDY)
+    async def _check_webhook(self, expected_token: str | None) -> Finding:
+        integration = await self._fetch_integration()
+        if integration is None:
+            return Finding("Webhook", "change", "not registered", findings.SETUP_REMEDY)
+        url = integration.event_endpoint_url
+        if not _OWN_ENDPOINT.search(url):
+            return Finding("Webhook", "change", url, findings.SETUP_REMEDY)
+        return findings.check_webhook_token(url, integration.headers, expected_token)
 
     async def _check_profile(self, profile_id: str) -> Finding:
         response = await self._send_request(self._profiles.Get, api.GetDeviceProfileRequest(id=profile_id))

@@ -16,6 +16,7 @@ from cuesta.integrations.tts.webhook import FIELD_MASK_PATHS
 
 _WEBHOOK_ID = "cuesta"
 _MESSAGE_TYPES = ("uplink_message", "join_accept", "downlink_sent", "downlink_failed")
+_TRAFFIC_RIGHTS = ("RIGHT_APPLICATION_TRAFFIC_READ", "RIGHT_APPLICATION_TRAFFIC_DOWN_WRITE")
 _MAX_CHECKED_DEVICES = 200  # Reading the MAC state takes one request per device.
 _RX1_REMEDY = f"Set each device's mac_settings.desired_rx1_delay to {findings.RECOMMENDED_RX1_DELAY_S}."
 _RX2_REMEDY = (
@@ -43,6 +44,14 @@ def _describe_failures(failures: dict[str, Any]) -> str:
     )
 
 
+def _check_multicast_rights(rights: list[str]) -> Finding:
+    if missing_rights := [right for right in REQUIRED_RIGHTS if right not in rights]:
+        return findings.describe_group_obstacle(
+            f"the key lacks {', '.join(missing_rights)}", "Give the nodes' key these rights."
+        )
+    return findings.describe_group_support("the key can create multicast devices")
+
+
 class TtsApplication:
     def __init__(self, api: TtsApi, application_id: str) -> None:
         self._api = api
@@ -67,12 +76,16 @@ class TtsApplication:
             for device in await self._fetch_devices()
         ]
 
-    async def check_settings(self, rx2_spreading_factor: int) -> list[Finding]:
+    async def check_settings(self, rx2_spreading_factor: int, webhook_token: str | None) -> list[Finding]:
+        rights = (await self._api.fetch_json(f"applications/{self._id}/rights")).get("rights", [])
+        if missing_rights := [right for right in _TRAFFIC_RIGHTS if right not in rights]:
+            advice = "The nodes need these rights to deliver fences. Add them to the key, and check again."
+            return [Finding("API key", "change", f"the key lacks {', '.join(missing_rights)}", advice)]
         return [
-            await self._check_webhook(),
+            await self._check_webhook(webhook_token),
             *await self._check_receive_windows(rx2_spreading_factor),
             Finding("Priority", "unknown", f"{DOWNLINK_PRIORITY} is requested", _PRIORITY_ADVICE),
-            await self._check_multicast_rights(),
+            _check_multicast_rights(rights),
             await self._check_duty_cycle(),
         ]
 
@@ -92,14 +105,6 @@ class TtsApplication:
                 break
         return entries
 
-    async def _check_multicast_rights(self) -> Finding:
-        rights = (await self._api.fetch_json(f"applications/{self._id}/rights")).get("rights", ())
-        if missing_rights := [right for right in REQUIRED_RIGHTS if right not in rights]:
-            return findings.describe_group_obstacle(
-                f"the key lacks {', '.join(missing_rights)}", "Give the nodes' key these rights."
-            )
-        return findings.describe_group_support("the key can create multicast devices")
-
     async def _check_duty_cycle(self) -> Finding:
         gateways = []
         with suppress(PermissionDeniedError, NotFoundError):
@@ -117,8 +122,8 @@ class TtsApplication:
                 return Finding("Duty cycle", "change", value, _DUTY_CYCLE_REMEDY)
         return Finding("Duty cycle", "unknown", "the key cannot list and view gateways", _DUTY_CYCLE_REMEDY)
 
-    async def _check_webhook(self) -> Finding:
-        field_mask = ",".join(("base_url", "paused", "health_status", *_MESSAGE_TYPES))
+    async def _check_webhook(self, expected_token: str | None) -> Finding:
+        field_mask = ",".join(("base_url", "headers", "paused", "health_status", *_MESSAGE_TYPES))
         try:
             webhook = await self._api.fetch_json(f"{self._webhook_path}?field_mask={field_mask}")
         except NotFoundError:
@@ -129,10 +134,14 @@ class TtsApplication:
             return Finding("Webhook", "change", f"omits {', '.join(missing_types)}", findings.SETUP_REMEDY)
         if (failures := (webhook.get("health_status") or {}).get("unhealthy")) is not None:
             return Finding("Webhook", "change", _describe_failures(failures), _UNHEALTHY_ADVICE)
-        return Finding("Webhook", "ok", webhook["base_url"])
+        return findings.check_webhook_token(webhook["base_url"], webhook.get("headers") or {}, expected_token)
 
     async def _check_receive_windows(self, rx2_spreading_factor: int) -> list[Finding]:
-        devices = await self._fetch_devices()
+        try:
+            devices = await self._fetch_devices()
+        except PermissionDeniedError:
+            advice = "Check again with a key that can."
+            return [Finding("RX1 delay, RX2 data rate", "unknown", "the key cannot view devices", advice)]
         sample = devices[:: math.ceil(len(devices) / _MAX_CHECKED_DEVICES) or 1]
         states = [
             state
