@@ -59,7 +59,8 @@ class Node:
             lambda ranch: self.writers.start_removals(ranch),
         )
         self.leases = AirtimeLeases(database, ranches, tasks, clock)
-        self.writers = QueueWriters(server, self.leases, clock, tasks, _METRICS)
+        first_contacts = SimpleNamespace(save_contact=self._save_first_contact)
+        self.writers = QueueWriters(server, self.leases, first_contacts, clock, tasks, _METRICS)
         self._ingestion = Ingestion(
             ranches,
             SimpleNamespace(start_commits=self._commit_receipts),
@@ -91,6 +92,10 @@ class Node:
         for claim in commands.claims:
             ranch.reconciler.resolve_claim(claim, ClaimResult.RECORDED)
         return []
+
+    async def _save_first_contact(self, ranch, contact):
+        ranch.reconciler.resolve_first_contact(contact)
+        return True
 
     def _record_failure(self, task_name, error, **fields):
         if not isinstance(error, NetworkServerError | StoreUnavailableError):

@@ -65,6 +65,19 @@ async def test_any_node_delivers_whatever_ranch_the_url_names(harness, collar, s
         await collar.confirm_new_edit(node.url)
 
 
+async def test_first_downlink_waits_for_the_contact_and_for_a_change_in_progress(harness, collar):
+    def has_downlink():
+        return any(each.dev_eui == collar.dev_eui and each.items for each in harness.queue_requests)
+
+    version = await collar.save_edit()
+    async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
+        await connection.execute("SELECT FROM ranches WHERE ranch_id = $1 FOR NO KEY UPDATE", collar.ranch_id)
+        await collar.send_uplink()
+        assert not has_downlink()
+    await collar.receive_version(version)
+    assert (await collar.get_status()).last_contact_at
+
+
 async def test_delivery_resumes_after_timestamps_were_a_year_ahead(collar):
     collar.timestamp += 365 * 86400
     await collar.confirm_new_edit()

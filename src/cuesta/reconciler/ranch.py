@@ -159,6 +159,15 @@ class RanchReconciler:
             collar.observation.remove_saved_reports(contact.containment_reports)
             collar.record = structs.replace(collar.record, is_escaped=is_escaped)
 
+    def find_first_contact(self, dev_eui: str) -> Contact | None:
+        """Return the collar's latest contact, unless one of its contacts is known to be durable."""
+        collar = self._collars.get(dev_eui)
+        return self._build_contact(collar) if collar and not collar.record.last_seen_at else None
+
+    def resolve_first_contact(self, contact: Contact) -> None:
+        if collar := self._collars.get(contact.dev_eui):
+            collar.record = structs.replace(collar.record, last_seen_at=contact.seen_at)
+
     def drain_contacts(self) -> list[Contact]:
         """Return the latest contact of each collar heard since the previous call."""
         contacted = self._contacted

@@ -44,6 +44,7 @@ from cuesta.server.settings import AcceptedTokens, NodeSettings
 from cuesta.server.webhooks.admission import Admission
 from cuesta.server.webhooks.directory import LOOKUP_PROCEDURE, Directory
 from cuesta.server.webhooks.downlinks import QueueWriters
+from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.server.webhooks.endpoint import WebhookEndpoint
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Ingestion
@@ -115,7 +116,12 @@ class Node:
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
-            self.network_server, self._leases, self.clock, tasks, metrics
+            self.network_server,
+            self._leases,
+            FirstContacts(database, ranches, tasks),
+            self.clock,
+            tasks,
+            metrics,
         )
         self._group_runner = GroupRunner(
             database, ranches, self.queue_writers, self.network_server.multicast, self.clock, tasks

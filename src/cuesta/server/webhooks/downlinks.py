@@ -17,6 +17,7 @@ from cuesta.server.network_server import NetworkServer
 from cuesta.server.observability.metrics import Metrics
 from cuesta.server.ranches.registry import LoadedRanch
 from cuesta.server.runtime.tasks import BackgroundTasks
+from cuesta.server.webhooks.first_contacts import FirstContacts
 
 # The limit applies per edit, so that a redraw of a large herd leaves connections for enqueues.
 MAX_CONCURRENT_REMOVALS = 8
@@ -28,12 +29,14 @@ class QueueWriters:
         self,
         server: NetworkServer,
         leases: AirtimeLeases,
+        first_contacts: FirstContacts,
         clock: Clock,
         tasks: BackgroundTasks,
         metrics: Metrics,
     ) -> None:
         self._server = server
         self._leases = leases
+        self._first_contacts = first_contacts
         self._clock = clock
         self._tasks = tasks
         self._metrics = metrics
@@ -88,6 +91,10 @@ class QueueWriters:
                 write = tracker.get_next_write(queue_key, now)
                 if write is None:
                     break
+                if write.request.payload and (contact := ranch.reconciler.find_first_contact(queue_key)):
+                    if not await self._first_contacts.save_contact(ranch, contact):
+                        tracker.record_write(write, Signal.WITHDRAWN, now, "the first contact was not saved")
+                    continue
                 if write.unpaid_reservation:
                     if not await self._leases.pay_reservation(ranch_id, write.unpaid_reservation):
                         tracker.record_write(write, Signal.WITHDRAWN, now, "no airtime could be leased")

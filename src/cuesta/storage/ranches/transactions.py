@@ -1,6 +1,6 @@
 """Transactions on one ranch. Each first records the moves that have become due, so those stay due."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -75,6 +75,15 @@ async def lock_ranch(connection: Connection, ranch_id: str, now: float) -> Locke
 
         await extend_schedules(ranch, herd_keys)
     return ranch
+
+
+async def wait_for_changes(
+    database: Database, ranch_ids: Collection[str], lock_timeout_s: float
+) -> dict[str, int]:
+    """Wait until the changes of `ranch_ids` that are in progress have ended, and return the revisions."""
+    query = "SELECT ranch_id, revision FROM ranches WHERE ranch_id = ANY ($1) ORDER BY ranch_id FOR SHARE"
+    async with database.write(lock_timeout_s=lock_timeout_s) as connection:
+        return {row["ranch_id"]: row["revision"] for row in await connection.fetch(query, ranch_ids)}
 
 
 @asynccontextmanager
