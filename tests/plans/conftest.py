@@ -2,6 +2,7 @@ import pytest
 
 from tests.support.api import create_sample_ranch, run_api_in_thread
 from tests.support.plans import Farmer
+from tests.support.risks import BETWEEN_A_AND_B, deliver_plan
 
 
 @pytest.fixture(scope="module")
@@ -18,6 +19,13 @@ async def farmer(server):
         farmer.first_edit = await farmer.move("A")
         await farmer.deliver(round_count=1)
         yield farmer
+
+
+@pytest.fixture
+async def prepare_ranch(farmer):
+    """Paddock AB joins A and B, and the collars speak protocol 2."""
+    await farmer.send("PUT", "/paddocks/AB", {"name": "AB", "geometry": BETWEEN_A_AND_B})
+    await deliver_plan(farmer)
 
 
 @pytest.fixture

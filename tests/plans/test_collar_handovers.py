@@ -52,9 +52,8 @@ async def test_redraw_in_mid_rollout_holds_every_animal(herd, has_corrections):
     async with read_ranch(herd.ranch.database, herd.ranch.id, herd.ranch.now) as ranch:
         holdings = await fetch_holdings(ranch, herd.ranch.dev_euis)
     for collar in herd.collars:
-        assert holdings[collar.dev_eui].holding.enforced == tuple(
-            each.fence for each in collar.flash.enforced_fences
-        )
+        [holding] = holdings.group_collars(frozenset([collar.dev_eui]))
+        assert holding.enforced == tuple(each.fence for each in collar.flash.enforced_fences)
 
 
 @pytest.mark.parametrize("is_owner_replaced", [False, True])
@@ -184,7 +183,7 @@ async def test_the_open_fence_is_known_although_the_end_of_a_handover_was_not_re
     await herd.send_uplink(collar)
     assert herd.list_enforced()[0] == "Redrawn+B"
     async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:
-        [(holding, _)] = (await fetch_holdings(snapshot, [collar.dev_eui])).values()
+        holding = (await fetch_holdings(snapshot, [collar.dev_eui])).groups[0].holding
     assert FENCES["B"] in holding.open_fences
 
 
@@ -200,7 +199,7 @@ async def test_a_receipt_without_its_contact_hides_no_open_fence(herd):
     claim = ReceiptClaim(collar.dev_eui, ReceiptKind.CONFIRMED, receipt.version, receipt.tag, ranch.now, ())
     await record_claims(ranch.database, [claim], FLEET_KEY)
     async with read_ranch(ranch.database, ranch.id, ranch.now) as snapshot:
-        [(holding, _)] = (await fetch_holdings(snapshot, [collar.dev_eui])).values()
+        holding = (await fetch_holdings(snapshot, [collar.dev_eui])).groups[0].holding
     assert holding.enforced == (FENCES["C"], FENCES["B"], FENCES["A"])
 
 

@@ -2,61 +2,24 @@
 
 import pytest
 
-from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.schema.collars import CollarTransfer
 from cuesta.storage.plans.announcements import list_announced_collars
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.paddock_files import make_geojson
 from tests.support.plans import PADDOCKS
+from tests.support.risks import (
+    BETWEEN_A_AND_B,
+    PLAN_PATH,
+    deliver_plan,
+    list_codes,
+    list_marks,
+    save_plan,
+    save_road,
+)
 from tests.support.shapes import convert_offset, make_polygon, make_rectangle
 
-PLAN_PATH = f"/herds/{HERD_ID}/plan"
-BETWEEN_A_AND_B = make_polygon(make_rectangle(200, 0, 300, 200))
-
-
-@pytest.fixture(autouse=True)
-async def prepare_ranch(farmer):
-    """Paddock AB joins A and B, and the collars speak protocol 2."""
-    await farmer.send("PUT", "/paddocks/AB", {"name": "AB", "geometry": BETWEEN_A_AND_B})
-    await deliver_plan(farmer)
-
-
-async def deliver_plan(
-    farmer, offset_m=(100, 100), handover=HandoverState.NONE, containment=Containment.CONTAINED
-):
-    await farmer.deliver(round_count=1)
-    for dev_eui, device in farmer.devices.items():
-        await farmer.ranch.report_contact(
-            dev_eui,
-            offset_m,
-            capabilities=REFERENCE_CAPABILITIES.to_int(),
-            containment=containment,
-            handover=handover,
-            reported_version=device.active.version,
-            reported_stored_version=device.stored.version,
-        )
-
-
-async def save_road(farmer, start_m, end_m, **query):
-    geometry = {"type": "LineString", "coordinates": [convert_offset(*start_m), convert_offset(*end_m)]}
-    return await farmer.send("PUT", "/hazards/road", {"name": "Road", "geometry": geometry}, **query)
-
-
-async def save_plan(farmer, paddocks, first_day=1):
-    moves = [
-        {"paddock_id": paddock, "activate_at": farmer.get_time(first_day + index).isoformat()}
-        for index, paddock in enumerate(paddocks)
-    ]
-    return await farmer.send("PUT", PLAN_PATH, {"moves": moves})
-
-
-def list_codes(result):
-    return [warning["code"] for warning in result["warnings"]]
-
-
-async def list_marks(farmer):
-    return [list_codes(move) for move in (await farmer.get(PLAN_PATH))["moves"]]
+pytestmark = pytest.mark.usefixtures("prepare_ranch")
 
 
 async def test_moves_between_adjoining_paddocks_have_no_warnings(farmer, collars):
@@ -315,13 +278,13 @@ async def test_road_in_a_fence_that_collars_still_hold_marks_the_herd(farmer, is
 
 
 @pytest.mark.parametrize("is_stored_move", [False, True])
-async def test_road_in_a_fence_that_collars_can_hold_before_their_first_contact(neighbour, is_stored_move):
+async def test_collars_hold_no_fence_before_their_first_contact(neighbour, is_stored_move):
     if is_stored_move:
         await neighbour.cancel(await neighbour.move("A", day=1))
     else:
         await neighbour.move("A")
         await neighbour.move(None)
-    assert list_codes(await save_road(neighbour, (50, -50), (50, 50))) == ["hazard_in_open_fence"]
+    assert list_codes(await save_road(neighbour, (50, -50), (50, 50))) == []
     assert "hazard_in_open_fence" not in list_codes(await neighbour.get_herd())
     await neighbour.ranch.report_contact(neighbour.ranch.dev_euis[0], reported_version=0)
     assert "hazard_in_open_fence" in list_codes(await neighbour.get_herd())

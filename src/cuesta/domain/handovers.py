@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cuesta.domain.errors import InvalidInputError
-from cuesta.domain.holdings import Holding, is_corrected, is_handover_requested
+from cuesta.domain.holdings import Holding, Holdings, is_corrected, is_handover_requested
 from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Route
 from cuesta.domain.openings import MIN_OPENING_WIDTH_M, has_walkable_opening
 from cuesta.protocol.fence import MAX_PREDECESSOR_COUNT, Fence
@@ -61,7 +61,7 @@ def choose_handovers(
     versions: Mapping[int, VersionFence],
     usual_predecessors: Mapping[int, int],
     routes: Sequence[Route],
-    holdings: Mapping[str, Holding],
+    holdings: Holdings,
 ) -> dict[int, Handover]:
     """Return the handover of those keys of `usual_predecessors` that have one.
 
@@ -69,7 +69,11 @@ def choose_handovers(
     """
     origins: defaultdict[int, _Origins] = defaultdict(_Origins)
     for route in routes:
-        holding_counts = Counter(filter(None, map(holdings.get, sorted(route.dev_euis))))
+        holding_counts: Counter[Holding] = Counter()
+        # The order decides ties, and must be the same for a dry run in another process.
+        groups = sorted(holdings.group_collars(route.dev_euis).items(), key=lambda group: min(group[1]))
+        for holding, dev_euis in groups:
+            holding_counts[holding.remove_foreign_fences()] += len(dev_euis)
         for index, version in enumerate(route.versions):
             if version in usual_predecessors:
                 _add_origins(origins[version], route, index, holding_counts, versions)
@@ -93,7 +97,7 @@ def covers_holding(version: VersionFence, holding: Holding) -> bool:
         and is_handover_requested(version.requested_handover, version.urgent, version.kind)
     ):
         return True
-    joining = _select_joining(holding.list_possible_fences(math.inf), version.fence)
+    joining = _select_joining(holding.remove_foreign_fences().list_possible_fences(math.inf), version.fence)
     return set(joining) <= set(version.handover.predecessors)
 
 
@@ -117,7 +121,7 @@ def _add_origins(
     held_until = math.nextafter(ends_at, math.inf) if index == 0 else ends_at
     for holding, collar_count in holding_counts.most_common():
         origins.held += holding.list_possible_fences(held_until)
-        origins.replaced += (fence for time, fence in holding.scheduled if starts_at <= time < ends_at)
+        origins.replaced += (move.fence for move in holding.moves if starts_at <= move.activate_at < ends_at)
         if index == 0 and holding.enforced:
             origins.enforced[holding.enforced[-1]] += collar_count
 

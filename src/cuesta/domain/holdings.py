@@ -1,6 +1,10 @@
 """What a collar holds, and whether it gets a handover into another fence."""
 
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
+from operator import attrgetter
 from typing import NamedTuple
 
 from cuesta.domain.openings import has_walkable_opening, is_redrawing
@@ -9,11 +13,13 @@ from cuesta.protocol.fence import NO_FENCE, Fence, Point
 from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 
 
-class ScheduledFence(NamedTuple):
-    """A move with a future time that the collar can have stored."""
+class Transition(NamedTuple):
+    """A change of a collar's active fence from `origin` to `fence`."""
 
-    activate_at: int
+    activate_at: float  # This is 0 if the time has come.
+    origin: Fence
     fence: Fence
+    requests_handover: bool
 
 
 class Holding(NamedTuple):
@@ -22,15 +28,33 @@ class Holding(NamedTuple):
     # This is the fence of the highest version that the collar has confirmed or reported as active.
     active: Fence = NO_FENCE
     open_fences: tuple[Fence, ...] = ()  # The newest fence is first. A report gives only their number.
-    # These are the fences of higher versions that the collar can have activated since, the newest first.
-    unconfirmed: tuple[Fence, ...] = ()
-    # These are sorted by time, and include dropped moves that the collar may still store.
-    scheduled: tuple[ScheduledFence, ...] = ()
+    # These are the higher versions that the collar can have received, including dropped ones, in ascending
+    # order. The origin of each is the fence that preceded it in the plan for which it was issued.
+    moves: tuple[Transition, ...] = ()
     # This is NO_CAPABILITIES for protocol 1, and None until the collar's first contact is saved.
     capabilities: Capabilities | None = None
     # This is false if `active` is not entered, lost, or replaced by an unknown version.
     has_entered: bool = True
-    is_heard: bool = False  # The collar has a saved contact, or a receipt, which is saved earlier.
+    # If this is false, the collar has received nothing: no downlink precedes the first saved contact, and no
+    # restore can have lost that contact.
+    is_heard: bool = False
+    # These are the fences of a former ranch. No version names them, because its proof would disclose them.
+    foreign_fences: frozenset[Fence] = frozenset()
+
+    @property
+    def unconfirmed(self) -> tuple[Fence, ...]:
+        """Return the fences that the collar can have activated after `active`, the newest first."""
+        return tuple(dict.fromkeys(move.fence for move in reversed(self.moves) if not move.activate_at))
+
+    @property
+    def scheduled(self) -> list[Transition]:
+        """Return the moves with a future time that the collar can have stored, the earliest first."""
+        return sorted((move for move in self.moves if move.activate_at), key=attrgetter("activate_at"))
+
+    @property
+    def present_fences(self) -> tuple[Fence, ...]:
+        """Return the fences in which the animal can be now, the newest first."""
+        return tuple(dict.fromkeys((*self.unconfirmed, self.active, *self.open_fences)))
 
     @property
     def enforced(self) -> tuple[Fence, ...]:
@@ -41,10 +65,25 @@ class Holding(NamedTuple):
     def supports_handover(self) -> bool:
         return self.capabilities is None or self.capabilities.handover
 
+    def can_hand_over(self, origin: Fence, fence: Fence) -> bool:
+        """Return whether a move to `fence` that requests a handover keeps `origin` open on the collar."""
+        if not self.supports_handover or origin in self.foreign_fences:
+            return False
+        return has_walkable_opening(origin, fence)
+
     def list_possible_fences(self, until: float) -> list[Fence]:
         """Return each fence that the collar can have active or open at some time before `until`."""
-        scheduled = (fence for activate_at, fence in self.scheduled if activate_at < until)
+        scheduled = (move.fence for move in self.scheduled if move.activate_at < until)
         return [self.active, *self.open_fences, *self.unconfirmed, *scheduled]
+
+    def remove_foreign_fences(self) -> "Holding":
+        if not (foreign_fences := self.foreign_fences):
+            return self
+        return self._replace(
+            active=NO_FENCE if self.active in foreign_fences else self.active,
+            open_fences=tuple(fence for fence in self.open_fences if fence not in foreign_fences),
+            moves=tuple(move for move in self.moves if move.fence not in foreign_fences),
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -52,7 +91,30 @@ class HoldingGroup:
     """Collars with equal holdings. It is hashed by identity, which is far cheaper than hashing its fences."""
 
     holding: Holding
+    cohort_id: str | None
     dev_euis: frozenset[str]
+
+
+@dataclass(frozen=True)
+class Holdings:
+    """What some collars hold, and where their animals were last seen."""
+
+    groups: Sequence[HoldingGroup]
+    positions: Mapping[str, Point]  # The keys are the DevEUIs of the collars that have reported a position.
+
+    def group_collars(self, dev_euis: frozenset[str]) -> dict[Holding, frozenset[str]]:
+        """Group those of `dev_euis` whose holding is known."""
+        members: defaultdict[Holding, frozenset[str]] = defaultdict(frozenset)
+        for group in filter(None, dict.fromkeys(map(self._groups_by_dev_eui.get, dev_euis))):
+            members[group.holding] |= group.dev_euis & dev_euis
+        return members
+
+    @cached_property
+    def _groups_by_dev_eui(self) -> dict[str, HoldingGroup]:
+        groups: dict[str, HoldingGroup] = {}
+        for group in self.groups:
+            groups |= dict.fromkeys(group.dev_euis, group)
+        return groups
 
 
 def is_handover_requested(handover: bool | None, urgent: bool, kind: str) -> bool:
@@ -82,12 +144,9 @@ def list_open_fences_after(
     """
     if fence == holding.active:
         return holding.open_fences  # The collar changes nothing, whatever the move requests.
-    origins = [each for each in holding.enforced if has_walkable_opening(each, fence)]
+    origins = [each for each in holding.enforced if holding.can_hand_over(each, fence)]
     open_fences = [each for each in holding.enforced if each != fence]
-    if (
-        not (is_requested and holding.supports_handover and origins)
-        or len(open_fences) + bool(holding.unconfirmed) > MAX_OPEN_FENCE_COUNT
-    ):
+    if not (is_requested and origins) or len(open_fences) + bool(holding.unconfirmed) > MAX_OPEN_FENCE_COUNT:
         return ()
     latest = (*holding.unconfirmed, holding.active)[0]
     if position and holding.capabilities and holding.capabilities.corrections and is_corrected(latest, fence):
@@ -101,4 +160,4 @@ def list_open_fences_after(
 def may_lose_handover(holding: Holding, fence: Fence) -> bool:
     """Return whether the animal can enter a fence that does not join `fence` before the move arrives."""
     reachable = (each for each in (*holding.unconfirmed, holding.active) if each.rings and each != fence)
-    return not all(has_walkable_opening(each, fence) for each in reachable)
+    return not all(holding.can_hand_over(each, fence) for each in reachable)

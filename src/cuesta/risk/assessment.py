@@ -4,9 +4,10 @@ from collections.abc import Iterable, Iterator, Sequence, Set
 
 from cuesta.domain.state import PlanState
 from cuesta.geometry.strips import is_strip_of, parse_strip_name
-from cuesta.risk.dropped_moves import find_held_hazards, find_held_moves, find_lost_suspended_moves
+from cuesta.risk.deviations import assess_deviations
 from cuesta.risk.exposures import Exposure, list_exposures, list_new_exposures
 from cuesta.risk.inputs import Circumstances, MapFeature, MoveContent, RanchMap
+from cuesta.risk.releases import find_lost_suspended_moves
 from cuesta.risk.walks import AffectedCollars, WalkAssessor, list_hazard_risks
 from cuesta.risk.warnings import Finding, MoveReference, Risk
 
@@ -19,21 +20,18 @@ def assess_change(
         *_evaluate_exposures(
             list_new_exposures(before, after, circumstances.contents), after.now, ranch_map, circumstances
         ),
-        *find_held_moves(after, circumstances, before),
+        *assess_deviations(after, ranch_map.hazards, circumstances, before),
         *find_lost_suspended_moves(before, after, circumstances),
     ]
 
 
-def assess_plans(
-    plans: PlanState, ranch_map: RanchMap, circumstances: Circumstances, *, include_unheard: bool = False
-) -> list[Finding]:
+def assess_plans(plans: PlanState, ranch_map: RanchMap, circumstances: Circumstances) -> list[Finding]:
     """Return all risks that `plans` have."""
     return [
         *_evaluate_exposures(
             list_exposures(plans, circumstances.contents), plans.now, ranch_map, circumstances
         ),
-        *find_held_moves(plans, circumstances),
-        *find_held_hazards(plans, ranch_map.hazards, circumstances, include_unheard=include_unheard),
+        *assess_deviations(plans, ranch_map.hazards, circumstances),
     ]
 
 
@@ -46,11 +44,9 @@ def assess_features(
     """Return the risks of a change of the map. They do not depend on the features that it leaves alone."""
     ranch_map = RanchMap(saved_features)
     paddock_ids = deleted_paddock_ids | ranch_map.paddocks.keys()
-    # A node answers a first uplink before it saves that contact, so an unheard collar can hold a fence.
-    # A herd's marks are assessed again at each read, but these warnings are given only once.
     return [
         finding
-        for finding in assess_plans(plans, ranch_map, circumstances, include_unheard=True)
+        for finding in assess_plans(plans, ranch_map, circumstances)
         if finding.risk.hazards or dict(finding.risk.details).get("paddock_id") in paddock_ids
     ]
 
@@ -72,10 +68,8 @@ def _evaluate_exposures(
             origin = circumstances.contents[previous_move.edit_id].fence
             affected = walks.assess_pending_move(origin, content, dev_euis)
         elif kind == "straggling":
-            earlier = circumstances.contents[previous_move.edit_id]
-            affected = walks.assess_stragglers(
-                earlier, content.fence, dev_euis, is_due=previous_move.starts_at <= now
-            )
+            earlier = circumstances.contents[previous_move.edit_id].fence
+            affected = walks.assess_stragglers(earlier, content.fence, dev_euis)
         else:
             affected = walks.assess_due_move(content, dev_euis)
         if (

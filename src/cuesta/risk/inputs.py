@@ -1,17 +1,16 @@
 """The inputs of an assessment."""
 
 import json
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from cuesta.domain.holdings import Holding, HoldingGroup
+from cuesta.domain.holdings import Holdings
 from cuesta.domain.timelines import Move
 from cuesta.geometry.geojson import parse_fence
 from cuesta.geometry.hazards import HazardIndex
-from cuesta.protocol.fence import NO_FENCE, Fence, Point
+from cuesta.protocol.fence import NO_FENCE, Fence
 from cuesta.risk.warnings import MoveReference
 
 
@@ -61,35 +60,16 @@ class Circumstances:
     """What is the same before and after an operation."""
 
     contents: Mapping[str, MoveContent]  # The key is the edit id.
-    holding_groups: Sequence[HoldingGroup]
-    positions: Mapping[str, Point]  # The keys are the DevEUIs of the collars that have reported a position.
+    holdings: Holdings
     suspended_moves: Mapping[str, Sequence[Move]]  # The keys are those of the released herds.
     # These collars were never heard, on a ranch where other collars speak protocol 1.
     uncertain_dev_euis: frozenset[str]
-    # This is what the collars that the operation transfers hold from their former ranch.
-    former_holding_groups: Sequence[HoldingGroup] = ()
 
     def refer_to_move(self, move: Move, now: float) -> MoveReference:
         activate_at = move.starts_at if move.starts_at > now else None
         return MoveReference(move.key, activate_at, self.contents[move.edit_id].paddock_name, move.edit_id)
 
-    def group_by_holding(self, dev_euis: frozenset[str]) -> dict[Holding, frozenset[str]]:
-        members: defaultdict[Holding, frozenset[str]] = defaultdict(frozenset)
-        for group in filter(None, dict.fromkeys(map(self._groups_by_dev_eui.get, dev_euis))):
-            members[group.holding] |= group.dev_euis & dev_euis
-        return members
-
     @cached_property
     def paddock_names(self) -> dict[Fence, str | None]:
         """The mapping is built on demand, because the first hash of a fence encodes it."""
         return {content.fence: content.paddock_name for content in self.contents.values()}
-
-    @cached_property
-    def _groups_by_dev_eui(self) -> dict[str, HoldingGroup]:
-        former = {dev_eui: group for group in self.former_holding_groups for dev_eui in group.dev_euis}
-        groups: dict[str, HoldingGroup] = {}
-        for group in self.holding_groups:
-            remaining = HoldingGroup(group.holding, group.dev_euis.difference(former)) if former else group
-            groups |= dict.fromkeys(remaining.dev_euis, remaining)
-            groups |= {dev_eui: former[dev_eui] for dev_eui in group.dev_euis.intersection(former)}
-        return groups

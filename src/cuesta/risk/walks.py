@@ -17,9 +17,9 @@ AffectedCollars = dict[Risk, frozenset[str]]
 _FENCE_REMOVED = Risk("fence_removed", "caution")
 _ANIMALS_OUTSIDE = Risk("animals_outside", "caution")
 _HANDOVER_STAYS_OPEN = Risk("handover_stays_open", "caution")
-_NO_HANDOVER = Risk("no_handover", "danger")
+NO_HANDOVER = Risk("no_handover", "danger")
 _FENCES_DO_NOT_JOIN = Risk("unfenced_walk", "danger", (("reason", "fences_do_not_join"),))
-_HANDOVER_OFF = Risk("unfenced_walk", "danger", (("reason", "handover_off"),))
+HANDOVER_OFF = Risk("unfenced_walk", "danger", (("reason", "handover_off"),))
 
 
 def list_hazard_risks(code: str, severity: Severity, hits: Sequence[HazardHit]) -> list[Risk]:
@@ -42,10 +42,14 @@ class WalkAssessor:
 
     def __init__(self, hazards: HazardIndex, circumstances: Circumstances) -> None:
         self._hazards = hazards
-        self._circumstances = circumstances
-        self._positions = circumstances.positions
+        self._holdings = circumstances.holdings
+        self._positions = circumstances.holdings.positions
         incapable = frozenset[str]().union(
-            *(group.dev_euis for group in circumstances.holding_groups if not group.holding.supports_handover)
+            *(
+                group.dev_euis
+                for group in circumstances.holdings.groups
+                if not group.holding.supports_handover
+            )
         )
         self._select_incapable = cache((incapable | circumstances.uncertain_dev_euis).intersection)
 
@@ -57,7 +61,7 @@ class WalkAssessor:
             return {_FENCE_REMOVED: dev_euis}
         risk = _find_missing_handover(origin, move)
         if risk is None:
-            risk = _NO_HANDOVER
+            risk = NO_HANDOVER
             dev_euis = self._select_incapable(dev_euis)
             if not dev_euis:
                 return {}
@@ -65,20 +69,11 @@ class WalkAssessor:
             return {}
         return dict.fromkeys([risk, *self._list_route_risks(origin, move.fence)], dev_euis)
 
-    def assess_stragglers(
-        self, earlier: MoveContent, fence: Fence, dev_euis: frozenset[str], *, is_due: bool
-    ) -> AffectedCollars:
-        """Assess a pending move to `fence` that has no handover, for animals that lag at `earlier`."""
-        if not is_covered(earlier.fence, fence):
-            return dict.fromkeys([_HANDOVER_OFF, *self._list_route_risks(earlier.fence, fence)], dev_euis)
-        affected: defaultdict[Risk, set[str]] = defaultdict(set)
-        for holding, members in self._circumstances.group_by_holding(dev_euis).items() if is_due else ():
-            if earlier.requests_handover or holding.active == earlier.fence:
-                for origin in _list_origins(holding, earlier.fence):
-                    if not is_covered(origin, fence):
-                        for risk in (_HANDOVER_OFF, *self._list_route_risks(origin, fence)):
-                            affected[risk].update(members)
-        return {risk: frozenset(members) for risk, members in affected.items()}
+    def assess_stragglers(self, earlier: Fence, fence: Fence, dev_euis: frozenset[str]) -> AffectedCollars:
+        """Assess a pending move to `fence` that has no handover, for animals that are still in `earlier`."""
+        if is_covered(earlier, fence):
+            return {}
+        return dict.fromkeys([HANDOVER_OFF, *self._list_route_risks(earlier, fence)], dev_euis)
 
     def assess_due_move(self, move: MoveContent, dev_euis: frozenset[str]) -> AffectedCollars:
         fence = move.fence
@@ -109,7 +104,7 @@ class WalkAssessor:
 
         Each group has its holding, and whether its animals were last seen in `fence`.
         """
-        for holding, members in self._circumstances.group_by_holding(dev_euis).items():
+        for holding, members in self._holdings.group_collars(dev_euis).items():
             if holding.enforced == (fence,) and not holding.unconfirmed:
                 continue  # The move is complete.
             if unlocated := members.difference(self._positions):
@@ -121,7 +116,7 @@ class WalkAssessor:
         self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent, is_inside: bool
     ) -> Iterator[Risk]:
         fence = move.fence
-        origins = _list_origins(holding, fence)
+        origins = [each for each in holding.present_fences if each.rings and each != fence]
         if not origins:
             return
         if not fence.rings:
@@ -130,7 +125,9 @@ class WalkAssessor:
         has_arrived = holding.active == fence and not holding.unconfirmed
         # Open fences close about a minute after they reach an animal that is in the new one.
         if has_arrived or not is_inside:
-            yield from find_open_fence_risks(self._hazards, open_fences, fence)
+            yield from find_open_fence_risks(
+                self._hazards, open_fences or _list_unreported_open_fences(holding, origins, move), fence
+            )
         if has_arrived:
             if open_fences and not move.requests_handover:
                 yield _HANDOVER_STAYS_OPEN
@@ -141,7 +138,7 @@ class WalkAssessor:
             return
         for origin in origins:
             if not is_covered(origin, fence):
-                yield risk or _NO_HANDOVER
+                yield risk or NO_HANDOVER
                 yield from self._list_route_risks(origin, fence)
 
     def _list_route_risks(self, origin: Fence, fence: Fence) -> list[Risk]:
@@ -158,23 +155,22 @@ class WalkAssessor:
         return [_ANIMALS_OUTSIDE, *list_hazard_risks("hazard_on_route", "danger", hits)]
 
 
-def _list_origins(holding: Holding, fence: Fence) -> list[Fence]:
-    """Return the other fences in which the animal can be, the newest first."""
-    possible_fences = (*holding.unconfirmed, holding.active, *holding.open_fences)
-    return [each for each in possible_fences if each.rings and each != fence]
+def _list_unreported_open_fences(holding: Holding, origins: list[Fence], move: MoveContent) -> list[Fence]:
+    """Return those of `origins` that `move` keeps open if the animal has entered them since its report."""
+    if not (holding.is_heard and move.requests_handover):
+        return []
+    return origins if any(holding.can_hand_over(origin, move.fence) for origin in origins) else []
 
 
 def _find_missing_handover(origin: Fence, move: MoveContent) -> Risk | None:
     """Return the reason why no collar gets a handover from `origin`, if there is one."""
     if not has_walkable_opening(origin, move.fence):
         return _FENCES_DO_NOT_JOIN
-    return None if move.requests_handover else _HANDOVER_OFF
+    return None if move.requests_handover else HANDOVER_OFF
 
 
 def _exclude_move(holding: Holding, fence: Fence) -> Holding:
     """Return what the collar holds if the due move to `fence` has not reached it."""
-    unconfirmed = tuple(each for each in holding.unconfirmed if each != fence)
-    if not holding.is_heard:
-        # A collar that was never heard is assessed as if it followed the plan.
-        unconfirmed = unconfirmed[:1]
-    return holding._replace(unconfirmed=unconfirmed)
+    moves = tuple(move for move in holding.moves if not move.activate_at and move.fence != fence)
+    # A collar that was never heard is assessed as if it followed the plan.
+    return holding._replace(moves=moves if holding.is_heard else moves[-1:])

@@ -44,8 +44,8 @@ from cuesta.server.settings import AcceptedTokens, NodeSettings
 from cuesta.server.webhooks.admission import Admission
 from cuesta.server.webhooks.directory import LOOKUP_PROCEDURE, Directory
 from cuesta.server.webhooks.downlinks import QueueWriters
-from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.server.webhooks.endpoint import WebhookEndpoint
+from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.server.webhooks.forwarding import WebhookRouter
 from cuesta.server.webhooks.ingestion import Ingestion
 from cuesta.server.webhooks.outcomes import OutcomeCounts

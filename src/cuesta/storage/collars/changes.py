@@ -25,7 +25,7 @@ from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.groups import fetch_groups
-from cuesta.storage.plans.holdings import fetch_possible_versions
+from cuesta.storage.plans.possible_versions import fetch_possible_versions
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 

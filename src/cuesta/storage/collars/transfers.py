@@ -7,7 +7,6 @@ from cuesta.storage.collars.ear_tags import check_ear_tags, resolve_collar
 from cuesta.storage.collars.rows import Registration, lock_rows, retire_row, upsert_rows
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.plans.change_records import ChangeSummary
-from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.plans.loading import load_collar_plans
 from cuesta.storage.plans.saving import save_change
 from cuesta.storage.plans.submissions import Outcome, Submission, claim_submission, find_outcome
@@ -27,14 +26,12 @@ async def transfer_collar(
     arrived = await find_outcome(new_ranch, submission)
     if departed and arrived:
         return departed, arrived
-    holdings = {}
     if dev_eui := await _find_arrived_collar(ranch, new_ranch, name, herd_id):
         former = await load_collar_plans(ranch, [])
         before = after = await load_collar_plans(new_ranch, [])
     else:
         dev_eui = await resolve_collar(ranch, name, include_retired=True)
         former = await load_collar_plans(ranch, [dev_eui])
-        holdings = await fetch_holdings(ranch, [dev_eui])
         highest_version = await _move_row(ranch, new_ranch, dev_eui, herd_id)
         before = await load_collar_plans(new_ranch, [], [herd_id])
         after = regrouping.add_collars(before, {dev_eui: highest_version})
@@ -47,7 +44,7 @@ async def transfer_collar(
     departure = Submission(submission.author, submission.idempotency_key)
     return (
         await save_change(ranch, departure, "transfer", former, remaining, details),
-        await save_change(new_ranch, submission, "transfer", before, after, details, holdings),
+        await save_change(new_ranch, submission, "transfer", before, after, details),
     )
 
 

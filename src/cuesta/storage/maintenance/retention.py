@@ -34,7 +34,9 @@ _SELECT_THRESHOLDS = """
         ) AS confirmed FROM receipts
         WHERE dev_eui = p.dev_eui AND kind = 'confirmed' AND received_at < $2
     ) r, LATERAL (
-        SELECT max(ended_at) < $2 AS has_left FROM periods WHERE dev_eui = p.dev_eui AND ranch_id || '' = $1
+        -- A transferred collar keeps this ranch's fences until it has confirmed one of its new ranch.
+        SELECT max(ended_at) < $2 AS has_left FROM periods
+        WHERE dev_eui = p.dev_eui AND (ranch_id || '' = $1 OR first_version > confirmed)
     ) l WHERE ranch_id = $1 GROUP BY cohort_id
 """
 

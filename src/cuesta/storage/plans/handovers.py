@@ -1,15 +1,14 @@
 """Issues versions whose handovers follow what collars hold. Tags cover a handover, so it never changes."""
 
-from collections.abc import Collection, Mapping
-from functools import cache
+from collections.abc import Collection
 
 from cuesta.domain.handovers import Handover, choose_handovers, covers_holding
-from cuesta.domain.holdings import Holding
+from cuesta.domain.holdings import Holdings
 from cuesta.domain.issuing import MISSED_MOVE_LIMIT, Issue, issue_versions
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
 from cuesta.storage.connection.threads import compute_in_transaction
-from cuesta.storage.plans.holdings import CollarHolding, fetch_holdings
+from cuesta.storage.plans.holdings import fetch_holdings
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -17,30 +16,20 @@ from cuesta.storage.ranches.transactions import LockedRanch
 async def prepare_issue(ranch: LockedRanch, before: PlanState, after: PlanState) -> Issue:
     """Issue versions. A collar shares those of a herd that it joins only if they give it its handover."""
     issue = issue_versions(before, after, ranch.version_floor)
-    adopted = {
-        dev_eui: tuple(route.versions[: MISSED_MOVE_LIMIT + 1])
-        for route in issue.adopted_routes
-        for dev_eui in route.dev_euis
-    }
-    fences = await fetch_version_fences(
-        ranch, {version for each in set(adopted.values()) for version in each}
-    )
-
-    @cache
-    def is_served(versions: tuple[int, ...], holding: Holding) -> bool:
-        return all(covers_holding(fences[version], holding) for version in versions if version in fences)
-
-    unserved_dev_euis = {
-        dev_eui
-        for dev_eui, each in (await fetch_holdings(ranch, list(adopted))).items()
-        if not is_served(adopted[dev_eui], each.holding)
-    }
+    adopted = {route.dev_euis: route.versions[: MISSED_MOVE_LIMIT + 1] for route in issue.adopted_routes}
+    fences = await fetch_version_fences(ranch, set[int]().union(*adopted.values()))
+    holdings = await fetch_holdings(ranch, set[str]().union(*adopted))
+    unserved_dev_euis: set[str] = set()
+    for dev_euis, versions in adopted.items():
+        for holding, members in holdings.group_collars(dev_euis).items():
+            if not all(covers_holding(fences[version], holding) for version in versions if version in fences):
+                unserved_dev_euis |= members
     return (
         issue_versions(before, after, ranch.version_floor, unserved_dev_euis) if unserved_dev_euis else issue
     )
 
 
-async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> dict[str, CollarHolding]:
+async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> Holdings:
     """Return the holdings of the collars whose versions change. Call this before writing `issue`."""
     return await fetch_holdings(
         ranch, [dev_eui for each in issue.cohorts for dev_eui in each.changed_dev_euis]
@@ -48,7 +37,7 @@ async def fetch_affected_holdings(ranch: LockedRanch, issue: Issue) -> dict[str,
 
 
 async def write_handovers(
-    ranch: LockedRanch, issue: Issue, new_versions: Collection[int], holdings: Mapping[str, Holding]
+    ranch: LockedRanch, issue: Issue, new_versions: Collection[int], holdings: Holdings
 ) -> dict[int, Fence]:
     """Complete `new_versions`, which this transaction has inserted, and return their previous fences."""
     usual_predecessors: dict[int, int] = {}

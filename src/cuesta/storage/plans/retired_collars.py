@@ -79,8 +79,8 @@ async def _find_kept_fences(ranch: LockedRanch, before: PlanState, after: PlanSt
     findings = []
     for cohort in before.cohorts:
         holdings = await fetch_holdings(ranch, cohort.dev_euis.difference(*active_dev_euis))
-        for dev_eui, (holding, _) in holdings.items():
+        for holding, dev_euis in holdings.group_collars(cohort.dev_euis).items():
             if holding.is_heard and any(fence.rings for fence in holding.list_possible_fences(inf)):
                 herd_id = before.get_herd_of(cohort).herd_id
-                findings.append(Finding(Risk("keeps_fence", "caution"), herd_id, None, frozenset([dev_eui])))
+                findings.append(Finding(Risk("keeps_fence", "caution"), herd_id, None, dev_euis))
     return findings

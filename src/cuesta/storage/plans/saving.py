@@ -8,6 +8,7 @@ from typing import get_args
 from msgspec import structs
 
 from cuesta.domain.change_sets import ChangeKind, ChangeSet, UndoableKind, compare_states
+from cuesta.domain.holdings import Holdings
 from cuesta.domain.issuing import Issue
 from cuesta.domain.patches import compute_patch
 from cuesta.domain.reverting import HistoryUnavailableError
@@ -28,7 +29,6 @@ from cuesta.storage.plans.change_records import (
 from cuesta.storage.plans.edit_warnings import attach_warnings, list_draft_findings, list_loss_findings
 from cuesta.storage.plans.handovers import fetch_affected_holdings, prepare_issue
 from cuesta.storage.plans.herd_names import check_new_herd_ids
-from cuesta.storage.plans.holdings import CollarHolding
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.queue import check_queue
 from cuesta.storage.plans.restored_fences import RestoredFenceError, list_reverted_collars
@@ -49,12 +49,8 @@ async def save_change(
     before: PlanState,
     after: PlanState,
     details: ChangeSummary | None = None,
-    former_holdings: Mapping[str, CollarHolding] | None = None,
 ) -> Outcome:
-    """Save `after`, which an operation derived from `before`. `details` has what only the caller knows.
-
-    `former_holdings` has what the collars that a transfer brings hold from their former ranch.
-    """
+    """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
     await check_new_herd_ids(ranch, before, after)
     change_set = compare_states(before, after)
     if submission.expected_digest not in (None, change_set.digest):
@@ -78,7 +74,7 @@ async def save_change(
 
     holdings = await fetch_affected_holdings(ranch, issue)
     findings = [
-        *await assess_operation(ranch, before, after, edits, holdings, former_holdings or {}),
+        *await assess_operation(ranch, before, after, edits, holdings),
         *list_draft_findings(edits),
     ]
     findings += await update_retired_collars(ranch, kind, before, after, edits)
@@ -129,15 +125,13 @@ async def _write_issue(
     before: PlanState,
     issue: Issue,
     edits: list[Edit],
-    holdings: Mapping[str, CollarHolding],
+    holdings: Holdings,
     *,
     is_rate_limited: bool,
 ) -> dict[int, Fence]:
     """Return the previous fence of each new version that has a handover."""
     await insert_edits(ranch, edits)
-    previous_fences = await write_plans(
-        ranch, before, issue, {dev_eui: each.holding for dev_eui, each in holdings.items()}
-    )
+    previous_fences = await write_plans(ranch, before, issue, holdings)
     if issue.last_version > before.last_version:
         await allocate_versions(ranch, issue.last_version, is_rate_limited)
     return previous_fences

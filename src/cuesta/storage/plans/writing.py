@@ -1,8 +1,8 @@
 """Writes the herds, cohorts, versions and collars that an operation has changed."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
-from cuesta.domain.holdings import Holding
+from cuesta.domain.holdings import Holdings
 from cuesta.domain.issuing import Issue, IssuedCohort, NewVersion
 from cuesta.domain.state import PlanState
 from cuesta.domain.timelines import list_pending_moves
@@ -66,7 +66,7 @@ _UPDATE_COLLARS = """
 
 
 async def write_plans(
-    ranch: LockedRanch, before: PlanState, issue: Issue, holdings: Mapping[str, Holding]
+    ranch: LockedRanch, before: PlanState, issue: Issue, holdings: Holdings
 ) -> dict[int, Fence]:
     """Return the handovers that were chosen anew, as the previous fence of each version."""
     await _write_herds(ranch, before, issue)
