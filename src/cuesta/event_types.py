@@ -7,6 +7,7 @@ EventType = Literal[
     "ranch_released",
     "animal_outside",
     "animal_unfenced",
+    "collars_off_plan",
     "gateway_silent",
     "collar_overdue",
     "move_delayed",

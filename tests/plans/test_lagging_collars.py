@@ -3,8 +3,9 @@
 import pytest
 
 from cuesta.protocol.report import Containment, HandoverState
-from cuesta.schema.collars import CollarTransfer
+from cuesta.schema.collars import CollarRegistration, CollarTransfer
 from cuesta.storage.maintenance.retention import prune_history
+from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
 from tests.support.api import HERD_ID
 from tests.support.risks import deliver_plan, list_codes, list_marks, save_plan, save_road
 from tests.support.shapes import make_polygon, make_rectangle
@@ -18,6 +19,29 @@ def list_routes(result):
     """Return the severity and the paddock of each move that has the warning `hazard_on_route`."""
     warnings = [each for each in result["warnings"] if each["code"] == "hazard_on_route"]
     return {(each["severity"], move["paddock_name"]) for each in warnings for move in each["moves"]}
+
+
+async def count_announced_collars(farmer):
+    """Run the periodic check twice, and return the `collar_count` of each event `collars_off_plan`."""
+    ranch = farmer.ranch
+    for _ in range(2):
+        await announce_off_plan_collars(ranch.database, ranch.id, ranch.now)
+    events = (await farmer.get("/events"))["items"]
+    return [event["details"]["collar_count"] for event in events if event["type"] == "collars_off_plan"]
+
+
+@pytest.mark.parametrize(("is_cancelled", "expected"), [(True, [1]), (False, [])])
+async def test_event_precedes_a_dropped_move_that_a_lagging_collar_may_store(
+    farmer, collars, is_cancelled, expected
+):
+    edit = await farmer.move("AB", day=1)
+    if is_cancelled:
+        await farmer.cancel(edit)
+    await farmer.deliver(silent=collars[:1], round_count=1)
+    farmer.set_day(0.9)
+    assert await count_announced_collars(farmer) == []
+    farmer.set_day(0.99)
+    assert await count_announced_collars(farmer) == expected
 
 
 async def test_route_from_a_dropped_move_into_the_next_one_is_assessed(farmer):
@@ -40,7 +64,7 @@ async def test_dropped_move_is_assessed_from_the_pending_move_before_it(farmer):
     await deliver_plan(farmer)
     plan = await save_plan(farmer, ["C", "B"])
     await farmer.cancel(plan["moves"][1])
-    assert list_routes(await save_road(farmer, *ROAD_BETWEEN_B_AND_C)) == {("note", None)}
+    assert list_routes(await save_road(farmer, *ROAD_BETWEEN_B_AND_C)) == {("note", None), ("note", "C")}
 
 
 async def test_herd_is_marked_when_a_lagging_collar_is_about_to_skip_a_move(farmer, collars):
@@ -52,6 +76,7 @@ async def test_herd_is_marked_when_a_lagging_collar_is_about_to_skip_a_move(farm
     warnings = (await farmer.get_herd())["warnings"]
     dangers = {each["code"]: each["dev_euis"] for each in warnings if each["severity"] == "danger"}
     assert dangers == {"hazard_on_route": collars[:1], "no_handover": collars[:1]}
+    assert await count_announced_collars(farmer) == [1]
 
 
 async def test_imminent_moves_between_adjoining_paddocks_have_no_warnings(farmer):
@@ -102,5 +127,7 @@ async def test_returning_collar_is_warned_of_a_road_in_the_fence_that_it_kept(fa
     await farmer.send("DELETE", f"/collars/{collars[0]}")
     await farmer.move("C")
     await save_road(farmer, (50, 50), (50, 150))
-    result = await farmer.post("/imports/collars", f"dev_eui,herd\n{collars[0]},{HERD_ID}\n".encode())
-    assert "hazard_in_open_fence" in list_codes(result)
+    result = await farmer.ranch.admin.register_collars(
+        [CollarRegistration(dev_eui=collars[0], herd_id=HERD_ID)]
+    )
+    assert "hazard_in_open_fence" in [warning.code for warning in result.warnings]

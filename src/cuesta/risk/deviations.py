@@ -1,5 +1,6 @@
 """The risks of the fences and the transitions that collars can have besides those of their plans."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from cuesta.domain.holdings import Holding, Transition
@@ -29,6 +30,33 @@ def assess_deviations(
                 yield Finding(risk, plan.herd.herd_id, reference, dev_euis)
 
 
+def find_imminent_deviations(
+    plans: PlanState, circumstances: Circumstances
+) -> dict[tuple[str, float], set[str]]:
+    """Return, by herd id and time, the collars that can soon make a dropped move or an unplanned walk."""
+    deviations: defaultdict[tuple[str, float], set[str]] = defaultdict(set)
+    for cohort in plans.cohorts:
+        plan = CohortPlan(plans, cohort, circumstances.contents)
+        for holding, dev_euis in circumstances.holdings.group_collars(cohort.dev_euis).items():
+            graph = build_fence_graph(holding, plan)
+            times = {move.activate_at for move in graph.dropped_moves}
+            for each in (*graph.late_transitions, *graph.straggling_transitions):
+                if (
+                    each.activate_at
+                    and plan.is_imminent(each.activate_at)
+                    and _is_unplanned_walk(each, holding, plan)
+                ):
+                    times.add(each.activate_at)
+            for time in filter(plan.is_imminent, times - {0}):
+                deviations[plan.herd.herd_id, time] |= dev_euis
+    return deviations
+
+
+def _is_unplanned_walk(transition: Transition, holding: Holding, plan: CohortPlan) -> bool:
+    planned = plan.get_transition(plan.find_index(transition.activate_at))
+    return transition != planned and is_unfenced(holding, transition)
+
+
 def _find_graph_risks(
     graph: FenceGraph, holding: Holding, plan: CohortPlan, hazards: HazardIndex, circumstances: Circumstances
 ) -> Iterator[tuple[Risk, MoveReference]]:
@@ -45,7 +73,8 @@ def _find_graph_risks(
     }
     severities |= dict.fromkeys(graph.straggling_transitions, "danger")
     for transition, severity in severities.items():
-        yield from _find_transition_risks(transition, severity, holding, plan, hazards)
+        if _is_unplanned_walk(transition, holding, plan):
+            yield from _find_transition_risks(transition, severity, holding, plan, hazards)
 
 
 def _find_transition_risks(
@@ -54,8 +83,6 @@ def _find_transition_risks(
     """Omit the risks that the planned transition into the same move has too."""
     index = plan.find_index(transition.activate_at)
     planned = plan.get_transition(index)
-    if transition == planned or not is_unfenced(holding, transition):
-        return
     # A warning about a dropped move belongs to the due fence, and `may_still_switch` announces its walk.
     is_dropped = transition.fence != planned.fence
     reference = plan.refer_to_step(0 if is_dropped else index)

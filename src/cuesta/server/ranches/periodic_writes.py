@@ -23,6 +23,7 @@ from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
 from cuesta.storage.errors import LockTimeoutError, StoreUnavailableError
 from cuesta.storage.notifications.conditions import announce_conditions
 from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
+from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
 
 WRITE_INTERVAL_S = 0.5
 ROLLOUT_INTERVAL_S = 2.0
@@ -108,6 +109,7 @@ class PeriodicWrites:
             now = self._clock.get_time(ranch.ranch_id)
             try:
                 await announce_conditions(self._database, ranch.ranch_id, now)
+                await announce_off_plan_collars(self._database, ranch.ranch_id, now)
                 if versions := ranch.reconciler.estimator.list_versions_at_risk(now):
                     await announce_moves_at_risk(self._database, ranch.ranch_id, versions, now)
             except StoreUnavailableError:

@@ -49,7 +49,9 @@ async def assess_operation(
 async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
-    plans, circumstances = await _load_collars(ranch, await load_plans(ranch, with_collars=False))
+    plans = await load_plans(ranch, with_collars=False)
+    holdings = await fetch_herd_holdings(ranch, list(plans.herds_by_id))
+    plans, circumstances = await load_assessment_inputs(ranch, plans, holdings)
     return await compute_in_transaction(
         ranch.connection, assess_features, plans, saved_features, deleted_paddock_ids, circumstances
     )
@@ -57,7 +59,8 @@ async def assess_map_change(
 
 async def assess_herds(ranch: RanchSnapshot, plans: PlanState) -> dict[str, StandingRisks]:
     """Return the risks that last, by herd id. The cohorts of `plans` need no DevEUIs."""
-    plans, circumstances = await _load_collars(ranch, plans)
+    holdings = await fetch_herd_holdings(ranch, list(plans.herds_by_id))
+    plans, circumstances = await load_assessment_inputs(ranch, plans, holdings)
     ranch_map = await load_ranch_map(ranch)
     risks = {herd_id: StandingRisks([], []) for herd_id in plans.herds_by_id}
     for finding in await compute_in_transaction(
@@ -70,18 +73,15 @@ async def assess_herds(ranch: RanchSnapshot, plans: PlanState) -> dict[str, Stan
     return risks
 
 
-async def _load_collars(ranch: RanchSnapshot, plans: PlanState) -> tuple[PlanState, Circumstances]:
-    """Return `plans` with the members of each cohort. They come with the holdings, which saves a scan."""
-    holdings = await fetch_herd_holdings(ranch, list(plans.herds_by_id))
-    return _add_members(plans, holdings), await _load_circumstances(ranch, [plans], (), holdings)
-
-
-def _add_members(plans: PlanState, holdings: Holdings) -> PlanState:
+async def load_assessment_inputs(
+    ranch: RanchSnapshot, plans: PlanState, holdings: Holdings
+) -> tuple[PlanState, Circumstances]:
+    """Return `plans` with the collars of `holdings` as the members of its cohorts, which saves a scan."""
     members: defaultdict[str | None, list[frozenset[str]]] = defaultdict(list)
     for group in holdings.groups:
         members[group.cohort_id].append(group.dev_euis)
     cohorts = [replace(each, dev_euis=frozenset().union(*members[each.cohort_id])) for each in plans.cohorts]
-    return replace(plans, cohorts=cohorts)
+    return replace(plans, cohorts=cohorts), await _load_circumstances(ranch, [plans], (), holdings)
 
 
 async def _load_circumstances(

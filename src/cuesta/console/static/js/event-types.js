@@ -10,6 +10,7 @@ export const EVENT_TYPES = {
   collar_overdue: { tone: "bad", label: translate("A move is late") },
   move_delayed: { tone: "waiting", label: translate("A move will take over an hour") },
   move_at_risk: { tone: "waiting", label: translate("A move will not be stored in time") },
+  collars_off_plan: { tone: "bad", label: translate("Collars are about to leave their plan") },
   hazard_conflict: { tone: "bad", label: translate("A fence touches a new hazard") },
   animal_straggling: { tone: "waiting", label: translate("An animal stays behind its herd") },
   herd_ready: { tone: "good", label: translate("A herd is ready") },
