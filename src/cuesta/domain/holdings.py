@@ -104,9 +104,13 @@ class Holdings:
 
     def group_collars(self, dev_euis: frozenset[str]) -> dict[Holding, frozenset[str]]:
         """Group those of `dev_euis` whose holding is known."""
+        groups = self.groups
+        if len(dev_euis) < len(groups):  # A herd can have hundreds of pens, each with a group of its own.
+            groups = list(filter(None, dict.fromkeys(map(self._groups_by_dev_eui.get, dev_euis))))
         members: defaultdict[Holding, frozenset[str]] = defaultdict(frozenset)
-        for group in filter(None, dict.fromkeys(map(self._groups_by_dev_eui.get, dev_euis))):
-            members[group.holding] |= group.dev_euis & dev_euis
+        for group in groups:
+            if common_dev_euis := group.dev_euis & dev_euis:
+                members[group.holding] |= common_dev_euis
         return members
 
     @cached_property

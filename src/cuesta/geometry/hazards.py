@@ -2,15 +2,23 @@
 
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 from shapely import Polygon
 from shapely.geometry.base import BaseGeometry
 
 from cuesta.geometry.polygons import build_fence_polygon
-from cuesta.geometry.projection import LocalProjection, Position, unwrap_longitudes, wrap_longitude
+from cuesta.geometry.projection import (
+    Coordinates,
+    LocalProjection,
+    Position,
+    unwrap_longitudes,
+    wrap_longitude,
+)
 from cuesta.protocol.fence import Fence
 
 HAZARD_MARGIN_M = 5  # This is about a collar's position error.
@@ -31,11 +39,19 @@ class FenceHazards(NamedTuple):
     nearby: Sequence[HazardHit] = ()
 
 
+class _Candidates(NamedTuple):
+    names: NDArray[np.object_]
+    shapes: NDArray[np.object_]
+
+    def select(self, mask: NDArray[np.bool_]) -> "_Candidates":
+        return _Candidates(self.names[mask], self.shapes[mask])
+
+
 class HazardIndex:
     """An immutable spatial index of hazards. It caches its results, because plans repeat their fences."""
 
     def __init__(self, names: Sequence[str] = (), geojson_texts: Sequence[str] = ()) -> None:
-        self._names = names
+        self._names = np.array(names, dtype=object)
         self._shapes = shapely.from_geojson(np.array(geojson_texts, dtype=object))
         west, _, east, _ = shapely.bounds(self._shapes).T
         for index in np.flatnonzero(east - west > 180):
@@ -52,28 +68,35 @@ class HazardIndex:
 
     def find_on_walk(self, positions: Sequence[Position], destination: Fence) -> list[HazardHit]:
         """Return the hazards that a straight walk from one of `positions` into `destination` can meet."""
-        if not self._names:
+        if not self._names.size:
             return []
         projection = LocalProjection(build_fence_polygon(destination))
         points = shapely.MultiPoint(projection.project_coordinates(np.array(positions)))
         return self._find_on_route(points, destination, projection)
 
     def _find_near_fence(self, fence: Fence) -> FenceHazards:
-        if not self._names or not fence.rings:
+        if not self._names.size or not fence.rings:
             return FenceHazards()
         degrees = build_fence_polygon(fence)
         projection = LocalProjection(degrees)
         polygon = projection.project_geometry(degrees)
-        if not (candidates := self._select_candidates(polygon, HANDOVER_HAZARD_MARGIN_M, projection)):
+        candidates = self._select_candidates(polygon, HANDOVER_HAZARD_MARGIN_M, projection)
+        shapely.prepare(polygon)
+        candidates = candidates.select(shapely.dwithin(polygon, candidates.shapes, HANDOVER_HAZARD_MARGIN_M))
+        if not candidates.names.size:
             return FenceHazards()
-        overlapping = _locate_hazards(polygon.buffer(HAZARD_MARGIN_M), candidates, projection)
-        shell = Polygon(polygon.exterior).buffer(0)
-        nearby = _locate_hazards(shell.buffer(HANDOVER_HAZARD_MARGIN_M) - shell, candidates, projection)
-        return FenceHazards(tuple(overlapping), tuple(exclude_hazards(nearby, overlapping)))
+        is_overlapping = shapely.dwithin(polygon, candidates.shapes, HAZARD_MARGIN_M)
+        # Each line ends at the hazard's nearest point, which is in the fence if the two intersect.
+        points = shapely.get_coordinates(shapely.shortest_line(polygon, candidates.shapes))[1::2]
+        is_outside = ~shapely.contains_xy(Polygon(polygon.exterior), points[:, 0], points[:, 1])
+        hits = _build_hits(candidates.names, points, projection)
+        return FenceHazards(
+            tuple(compress(hits, is_overlapping)), tuple(compress(hits, is_outside & ~is_overlapping))
+        )
 
     def _find_between_fences(self, origin: Fence, destination: Fence) -> list[HazardHit]:
         """Return the hazards that a straight walk from `origin` into `destination` can meet outside both."""
-        if not self._names:
+        if not self._names.size:
             return []
         projection = LocalProjection(build_fence_polygon(destination))
         start = projection.project_geometry(build_fence_polygon(origin)).buffer(0)
@@ -89,19 +112,20 @@ class HazardIndex:
 
     def _select_candidates(
         self, area: BaseGeometry, margin_m: float, projection: LocalProjection
-    ) -> list[tuple[str, BaseGeometry]]:
+    ) -> _Candidates:
         """Return, in metres, the hazards whose bounding box is within `margin_m` of that of `area`."""
         west, south, east, north = area.bounds
         metres = shapely.box(west - margin_m, south - margin_m, east + margin_m, north + margin_m)
         west, south, east, north = projection.unproject_geometry(metres).bounds
         turns = np.array([-360, 0, 360])  # Either shape can continue beyond the antimeridian.
         turn_indexes, indexes = self._tree.query(shapely.box(west + turns, south, east + turns, north))
-        candidates: dict[int, BaseGeometry] = {}
+        shapes = self._shapes[indexes]
         for turn_index in set(turn_indexes):
-            selected = indexes[turn_indexes == turn_index]
-            collection = projection.project_geometry(shapely.GeometryCollection(list(self._shapes[selected])))
-            candidates.update(zip(selected, shapely.get_parts(collection), strict=True))
-        return [(self._names[index], candidates[index]) for index in sorted(candidates)]
+            is_selected = turn_indexes == turn_index
+            collection = projection.project_geometry(shapely.geometrycollections(shapes[is_selected]))
+            shapes[is_selected] = shapely.get_parts(collection)
+        indexes, first_occurrences = np.unique(indexes, return_index=True)
+        return _Candidates(self._names[indexes], shapes[first_occurrences])
 
 
 def exclude_hazards(hits: Sequence[HazardHit], excluded: Sequence[HazardHit]) -> list[HazardHit]:
@@ -110,17 +134,21 @@ def exclude_hazards(hits: Sequence[HazardHit], excluded: Sequence[HazardHit]) ->
 
 
 def _locate_hazards(
-    reach: BaseGeometry, hazards: Sequence[tuple[str, BaseGeometry]], projection: LocalProjection
+    reach: BaseGeometry, candidates: _Candidates, projection: LocalProjection
 ) -> list[HazardHit]:
     shapely.prepare(reach)
-    shapes = np.array([shape for _, shape in hazards], dtype=object)
-    indexes = np.flatnonzero(shapely.intersects(reach, shapes))
-    overlaps = shapes[indexes]
+    names, overlaps = candidates.select(shapely.intersects(reach, candidates.shapes))
     is_cut = ~shapely.covers(reach, overlaps)  # An intersection costs far more than this test.
     overlaps[is_cut] = shapely.intersection(reach, overlaps[is_cut])
     points, point_indexes = shapely.get_coordinates(shapely.point_on_surface(overlaps), return_index=True)
-    degrees = shapely.get_coordinates(projection.unproject_geometry(shapely.MultiPoint(points)))
+    return _build_hits(names[point_indexes], points, projection)
+
+
+def _build_hits(
+    names: NDArray[np.object_], points: Coordinates, projection: LocalProjection
+) -> list[HazardHit]:
+    degrees = projection.unproject_coordinates(points)
     return [
-        HazardHit(hazards[index][0], (round(wrap_longitude(longitude), 6), round(latitude, 6)))
-        for index, (longitude, latitude) in zip(indexes[point_indexes], degrees.tolist(), strict=True)
+        HazardHit(name, (round(wrap_longitude(longitude), 6), round(latitude, 6)))
+        for name, (longitude, latitude) in zip(names, degrees.tolist(), strict=True)
     ]

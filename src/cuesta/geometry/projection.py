@@ -73,9 +73,12 @@ class LocalProjection:
         origin = (self.origin[0] + 360 * turn_count, self.origin[1])
         return shapely.transform(geometry, lambda degrees: (degrees - origin) * self._metres_per_degree)
 
+    def unproject_coordinates(self, metres: Coordinates) -> Coordinates:
+        return np.asarray(metres / self._metres_per_degree + self.origin)
+
     def unproject_geometry(self, geometry: GeometryT) -> GeometryT:
         """Return the geometry in degrees, with continuous longitudes that may exceed 180."""
-        return shapely.transform(geometry, lambda metres: metres / self._metres_per_degree + self.origin)
+        return shapely.transform(geometry, self.unproject_coordinates)
 
     def unproject_point(self, point: shapely.Point) -> Position:
         degrees = self.unproject_geometry(point)

@@ -18,7 +18,7 @@ from cuesta.server.api.context import ApiContext
 from cuesta.server.api.drafts import LASTING_DRAFT_CODES
 from cuesta.server.api.edit_views import convert_edit, encode_edit, fetch_estimates
 from cuesta.server.ranches.live_view import RanchView
-from cuesta.storage.edits.edit_records import Edit, fetch_edits
+from cuesta.storage.edits.edit_records import Edit, fetch_planned_edits
 from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
 from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
@@ -68,7 +68,7 @@ async def fetch_herd_records(
         ]
         for status in statuses
     ]
-    edits = await fetch_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
+    edits = await fetch_planned_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
     changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
     risks = await assess_herds(ranch, statuses[0].plans)
     edit_statuses = await update_previous_fences(

@@ -1,11 +1,12 @@
 """The immutable record of an edit."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass, fields
 from functools import lru_cache
 
 import msgspec
 from asyncpg import Record
+from cachetools import FIFOCache
 
 from cuesta.domain.state import EditDraft, PlanState
 from cuesta.protocol.fence import Fence
@@ -50,9 +51,9 @@ _COPY_EDITS = """
 
 # Plans repeat their paddocks, and consoles poll them. An entry takes up to 5 KiB.
 decode_fence = lru_cache(maxsize=2048)(Fence.from_bytes)
+_planned_edits: FIFOCache[str, Edit] = FIFOCache(2048)
 
 
-@lru_cache(maxsize=2048)
 def parse_edit(row: Record) -> Edit:
     """Convert a row of `EDIT_COLUMNS`."""
     values = dict(row.items())
@@ -67,6 +68,14 @@ async def fetch_edits(ranch: RanchSnapshot, edit_ids: Collection[str]) -> dict[s
     query = f"SELECT {EDIT_COLUMNS} FROM edits WHERE ranch_id = $1 AND edit_id = ANY ($2)"
     rows = await ranch.connection.fetch(query, ranch.ranch_id, edit_ids) if edit_ids else []
     return {row["edit_id"]: parse_edit(row) for row in rows}
+
+
+async def fetch_planned_edits(ranch: RanchSnapshot, edit_ids: Set[str]) -> dict[str, Edit]:
+    """Act like `fetch_edits` with a cache. The ranch's plans must have `edit_ids`, so that none is pruned."""
+    edits = {edit_id: _planned_edits[edit_id] for edit_id in edit_ids if edit_id in _planned_edits}
+    fetched_edits = await fetch_edits(ranch, edit_ids - edits.keys())
+    _planned_edits.update(fetched_edits)
+    return edits | fetched_edits
 
 
 async def fetch_edit(ranch: RanchSnapshot, edit_id: str) -> Edit:

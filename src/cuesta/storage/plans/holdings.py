@@ -20,7 +20,8 @@ from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
 _SELECT_REPORTS = f"""
-    SELECT dev_eui, longitude, latitude, c.cohort_id, desired_version, stored_version, active_version,
+    SELECT dev_eui, longitude, latitude, c.cohort_id, cohort_version, desired_version, stored_version,
+        active_version,
         CASE WHEN open_count = 0 THEN active_version ELSE least(settled_version, active_version) END
             AS oldest_version,
         open_count, CASE
@@ -62,7 +63,7 @@ _SELECT_GROUPS = f"""
         ) AS reported
     FROM ({_SELECT_REPORTS}) AS reports
     GROUP BY active_version, oldest_version, open_count, capabilities, has_entered, cohort_id, stored_version,
-        CASE WHEN desired_version > oldest_version THEN array_to_string(ARRAY(
+        CASE WHEN least(desired_version, cohort_version) > oldest_version THEN array_to_string(ARRAY(
             SELECT concat_ws(' ', cohort_id, greatest(first_version, oldest_version), last_version)
             FROM periods WHERE dev_eui = reports.dev_eui AND last_version >= oldest_version
         ), ' ') END

@@ -57,6 +57,7 @@ _UPDATE_COLLARS = """
     UPDATE collars SET cohort_id = $2, herd_id = $3, revision = $4, desired_version = $5,
         edit_version = coalesce($6,
             CASE WHEN cohort_id IS NULL OR herd_id <> $3 THEN $7 ELSE edit_version END),
+        cohort_version = CASE WHEN cohort_id = $2 THEN cohort_version ELSE $10 END,
         queued_at = CASE
             WHEN desired_version = $5 OR (stored_version > confirmed_version AND stored_version = ANY ($8))
             THEN queued_at ELSE coalesce(queued_at, $9)
@@ -147,7 +148,10 @@ async def _write_collars(
         edit_version = max(issue.edit_versions.get(edit_id, 0) for edit_id in cohort.edit_ids) or None
         kept_versions = [version for version in versions if version <= before.last_version]
         identity = ",".join(cohort.changed_dev_euis), cohort.cohort_id, herd.herd_id, ranch.revision
-        updates.append((*identity, versions[-1], edit_version, herd.version, kept_versions, ranch.now))
+        cohort_version = max(versions[0], before.last_version + 1)
+        updates.append(
+            (*identity, versions[-1], edit_version, herd.version, kept_versions, ranch.now, cohort_version)
+        )
         moved_dev_euis |= set(cohort.changed_dev_euis).difference(members.get(cohort.cohort_id, ()))
     await ranch.connection.executemany(_UPDATE_COLLARS, updates)
     if moved_dev_euis:
