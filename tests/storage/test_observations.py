@@ -253,6 +253,15 @@ async def test_a_return_that_a_crash_loses_still_separates_two_escapes(collar, a
     assert (first.is_uncertain, first.ended_at, first.end_containment) == (True, second.started_at, None)
 
 
+async def test_a_restamped_copy_that_overtakes_its_original_joins_its_escape(collar):
+    collar.frame_counter = 1000
+    await collar.send_reports("escaped")
+    late_uplink = collar.build_uplink("escaped")
+    await collar.send_reports(count=2)
+    await collar.replay_uplinks([late_uplink])
+    assert await collar.get_escape_state() == ("contained", 1)
+
+
 async def test_an_escape_that_outlasts_the_loaded_history_stays_one(collar):
     late_uplink = collar.build_uplink("escaped")
     await collar.start_node()

@@ -102,7 +102,7 @@ class Arrival(IntEnum):
     HIGHEST = 0  # It had the highest frame counter of the live session.
     ANSWER = 1  # It answered a challenge, so it was sent after every escaped report that was known.
     LATEST = 2  # It was the latest of a sequence that is either a counter reset or a replay.
-    LATE = 3  # Its frame counter and its timestamp both showed that it preceded the latest uplink.
+    LATE = 3  # Its frame counter was below the latest uplink's, and no counter reset explained that.
     UNORDERED = 4  # Only its timestamp suggested an order.
 
 

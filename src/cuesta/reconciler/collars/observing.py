@@ -9,7 +9,7 @@ from zlib import crc32
 
 from cuesta.lorawan.events import Uplink
 from cuesta.protocol.fence import Point, add_points, subtract_points
-from cuesta.protocol.records import Arrival, ContainmentReport
+from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
 from cuesta.protocol.report import ActiveSection, Containment, Report
 from cuesta.reconciler.collars.challenges import has_proven_liveness, may_precede_restore
 from cuesta.reconciler.collars.state import CollarState
@@ -68,7 +68,10 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
     is_duplicate = order.is_duplicate(uplink, session)
     if is_duplicate and report.active.containment is not Containment.ESCAPED:
         return
-    if is_duplicate or (order.precedes_latest(timestamp) and not order.is_new_session(session)):
+    # A counter that was reset after the latest uplink cannot have risen above this one.
+    max_reset_counter = MAX_FRAME_GAP + max(now - order.reported_at, 0) / _MIN_REPORT_INTERVAL_S
+    is_earlier = order.precedes_latest(timestamp) or uplink.frame_counter > max_reset_counter
+    if is_duplicate or (is_earlier and not order.is_new_session(session)):
         arrival = Arrival.UNORDERED if order.may_be_replay else Arrival.LATE
         reported_at = min(timestamp + order.clock_offset_s, order.reported_at)
     else:
@@ -93,12 +96,13 @@ def _log_report(
         return
     order, observation = collar.order, collar.observation
     session = crc32(uplink.session_id.encode())
-    has_other_time = abs(reported_at - uplink.received_at) > MAX_WEBHOOK_LATENCY_S
+    timestamp = uplink.received_at + (order.clock_offset_s if arrival is Arrival.LATE else 0)
+    has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
     report = ContainmentReport(
         digest=crc32(uplink.payload, session) << 31 ^ uplink.frame_counter,
         session=session,
         frame_counter=uplink.frame_counter,
-        is_time_estimated=has_other_time and arrival in (Arrival.LATEST, Arrival.UNORDERED),
+        is_time_estimated=has_other_time and arrival not in (Arrival.HIGHEST, Arrival.ANSWER),
         reported_at=reported_at,
         version=active.receipt.version,
         containment=active.containment,

@@ -92,7 +92,11 @@ async def record_escapes(
         _SELECT_HISTORY, list(reports), start_times
     ):
         stored_escapes = msgspec.convert(escape_rows, list[Escape])
-        log = ContainmentLog(stored_escapes, msgspec.convert(report_rows, list[ContainmentReport]))
+        stored_reports = msgspec.convert(report_rows, list[ContainmentReport])
+        new_digests = {each.digest for each in new_reports[dev_eui]}
+        log = ContainmentLog(
+            stored_escapes, (each for each in stored_reports if each.digest not in new_digests)
+        )
         for report in set(log.add_reports(new_reports[dev_eui])).difference(new_reports[dev_eui]):
             await connection.execute(_UPDATE_REPORT, dev_eui, report.digest, report.reported_at, report)
         escapes[dev_eui] = log.list_escapes()
