@@ -29,9 +29,13 @@ Two further tests of proofs fail on 0.2.0 only because it lacks the fields `poss
 
 ## Containment
 
-These fail on 0.2.0 too, with the fixtures adapted in the same way. The tests of new firmware and of the console were not run
-there for this list. Those of regroupings, changed paddocks and animal counts fail because the response lacks the warnings or
+These fail on 0.2.0 too, with the fixtures adapted in the same way. Those of regroupings, changed paddocks and animal counts fail because the response lacks the warnings or
 counts, which is their defect.
+
+For the test of new firmware, the release's newest firmware got the only form of handover that it has. Its animal is `contained` on the
+road instead of `escaped`, and the case without a correction passes. The console's test looked for the warning by its text, because the
+release lacks the class `risk`. At both screen sizes the review does not name the road on the way. With the road moved into the paddock
+the review names it, but Send is enabled.
 
 The tests of `may_still_switch_count` and of a retired collar also stopped at a missing field, before they reached the wrong
 answer, so each defect got a direct test. The first attempt at the count passed on 0.2.0, because its simplified collar had

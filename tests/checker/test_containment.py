@@ -25,13 +25,13 @@ def build_hazard_warning(name):
 class Ranch:
     """One animal, which paddock A contains. Each call takes 100 s."""
 
-    def __init__(self, supports_handover=True):
+    def __init__(self, supports_handover=True, heard_dev_eui="c0"):
         self.judge = ContainmentJudge(SHAPES)
         self.model = register_collars({"c0": "cows", "c1": "cows"})
         self._supports_handover = supports_handover
         self._shape = None
         self._version = 0
-        self.judge.record_contact("c0")
+        self.judge.record_contact(heard_dev_eui)
         self.move_herd("A")
         assert self.observe_animal("A", "contained", "A") == []
 
@@ -47,7 +47,7 @@ class Ranch:
         )
         return label
 
-    def observe_animal(self, location, containment, shape, *open_shapes):
+    def observe_animal(self, location, containment, shape, *open_shapes, dev_eui="c0", is_protocol_1=False):
         self.model = self.model.advance_time(self.model.now_s + 100)
         self._version += shape != self._shape
         self._shape = shape
@@ -59,8 +59,9 @@ class Ranch:
             geometry=SHAPES[shape],
             open_geometries=tuple(SHAPES[each] for each in open_shapes),
             supports_handover=self._supports_handover,
+            is_protocol_1=is_protocol_1,
         )
-        return [finding.subject for finding in self.judge.check_observation(self.model, "c0", observation)]
+        return [finding.subject for finding in self.judge.check_observation(self.model, dev_eui, observation)]
 
 
 @pytest.mark.parametrize(
@@ -97,6 +98,14 @@ def test_warning_expires_once_the_collar_has_passed_its_move():
         ranch.observe_animal(shape, "contained", shape)
     ranch.move_herd("C")
     assert ranch.observe_animal("A", "not_entered", "C") == ["unannounced unfenced walk"]
+
+
+@pytest.mark.parametrize("has_protocol_1", [False, True])
+def test_pending_move_must_warn_of_an_unheard_collar_on_a_ranch_with_protocol_1(has_protocol_1):
+    ranch = Ranch(supports_handover=False, heard_dev_eui="c1")
+    ranch.observe_animal("A", "contained", "A", dev_eui="c1", is_protocol_1=has_protocol_1)
+    ranch.move_herd("B", activate_at_s=450)
+    assert ranch.observe_animal("A", "not_entered", "B") == ["unannounced unfenced walk"] * has_protocol_1
 
 
 def test_collar_that_missed_a_redrawn_fence_needs_its_handover():

@@ -95,21 +95,27 @@ def test_second_handover_may_not_break_a_stragglers_route(history, open_fences, 
 
 
 @pytest.mark.parametrize(
-    ("enforcements", "violation_count"),
+    ("enforcements", "correction_version", "violation_count"),
     [
-        ([(1,), (2, 1), (3, 2, 1), (4, 3, 1)], 0),  # A correction has closed fence 2.
-        ([(1,), (3, 2, 1)], 0),  # Versions 2 and 3 became due at once.
-        ([(1,), (3, 2)], 1),
-        ([(1,), (2, 4, 1)], 1),
+        ([(1,), (2, 1), (3, 2, 1), (4, 3, 1)], 3, 0),  # The correction has closed fence 2.
+        ([(1,), (2, 1), (3, 2, 1), (4, 3, 1)], None, 1),
+        ([(1,), (2, 1), (3, 2, 1), (4, 3, 1)], 4, 1),
+        ([(1,), (3, 2, 1)], None, 1),  # The collar has never activated the saved fence 2.
+        ([(1,), (3, 2)], None, 1),
+        ([(1,), (2, 4, 1)], None, 1),
     ],
 )
-def test_handover_allows_for_corrections_and_simultaneous_moves(history, enforcements, violation_count):
+def test_handover_keeps_only_activated_fences_and_only_a_correction_closes_some(
+    history, enforcements, correction_version, violation_count
+):
     fences = {version: build_polygon((0, 0), (version, 0), (version, version)) for version in range(1, 5)}
     for version, fence in fences.items():
         history.save_edit("A", version, fence)
     for version, *open_versions in enforcements:
         open_fences = tuple(fences[each] for each in open_versions)
-        history.add(events.Enforcement, "A", version, fences[version], open_fences)
+        history.add(
+            events.Enforcement, "A", version, fences[version], open_fences, 0.0, version == correction_version
+        )
     assert len(list_messages(history, "P2")) == violation_count
 
 

@@ -149,13 +149,14 @@ class ChangeListing(_RanchEvent, frozen=True):
 
 
 class Enforcement(_RanchEvent, frozen=True):
-    """A collar started to enforce a fence."""
+    """A collar activated a move. Moves that become due together have one event each."""
 
     dev_eui: str
     version: int
     geometry: Geometry
     open_geometries: tuple[Geometry, ...] = ()  # These are the earlier fences that a handover keeps open.
     simulated_s: float = 0.0
+    is_correction: bool = False
 
 
 class AnimalState(_RanchEvent, frozen=True):
@@ -167,6 +168,7 @@ class AnimalState(_RanchEvent, frozen=True):
     containment: Containment
     is_handover_open: bool = False
     supports_handover: bool = True
+    is_protocol_1: bool = False
 
 
 class ContainmentReport(_RanchEvent, frozen=True):

@@ -1,9 +1,13 @@
 """Comparison of GeoJSON polygons, regardless of winding, first vertex and the sign of longitude 180."""
 
 from array import array
+from collections.abc import Callable
 from itertools import chain
+from typing import ParamSpec, TypeVar
 
+import msgspec
 import shapely
+from cachetools import LRUCache, cached
 
 from cuesta.checker.events import Geometry, HistoryError
 
@@ -14,8 +18,16 @@ _UNITS_PER_TURN = 360 * _UNITS_PER_DEGREE
 _COVER_TOLERANCE_UNITS = 300  # This is about 3 m.
 
 _Ring = list[tuple[int, int]]
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
 
 
+def cache_by_value(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """Cache a function of geometries, which are not hashable. A ranch has few fences, and repeats them."""
+    return cached(LRUCache(4096), key=lambda *arguments: msgspec.msgpack.encode(arguments))(function)
+
+
+@cache_by_value
 def compute_fingerprint(geometry: Geometry) -> tuple[bytes, ...]:
     """Return a value that is equal for two geometries exactly if they are the same polygon."""
     rings = [
@@ -33,6 +45,7 @@ def is_snapped_copy(submitted: Geometry, saved: Geometry) -> bool:
     )
 
 
+@cache_by_value
 def is_covered(inner: Geometry, outer: Geometry) -> bool:
     """Return whether `outer` covers `inner`, also across the antimeridian."""
     offset = _UNITS_PER_TURN // 2 - _parse_rings(outer)[0][0][0]

@@ -69,19 +69,12 @@ def _is_valid_handover(ranch: RanchHistory, previous: Enforcement, change: Enfor
     """The previous fence stays open, with all or none of those beside it, or the one a correction left."""
     previous_fence = ranch.get_fingerprint(previous.geometry)
     were_open = {ranch.get_fingerprint(geometry) for geometry in previous.open_geometries}
-    kept_sets = [
-        (kept | {previous_fence}) - {ranch.get_fingerprint(change.geometry)}
-        for kept in (set(), were_open, *({fence} for fence in were_open))
-    ]
+    kept_sets = [set(), were_open]
+    if previous.is_correction:
+        kept_sets += [{fence} for fence in were_open]
     opened = {ranch.get_fingerprint(geometry) for geometry in change.open_geometries}
-    if opened in kept_sets:
-        return True
-    # Several moves can become due at once. Only the last has an `Enforcement`, and the others stay open.
-    saved_fences = {ranch.get_fingerprint(edit.geometry) for edit in ranch.listing.edits}
-    skipped_count = change.version - previous.version - 1
     return any(
-        kept <= opened and opened - kept <= saved_fences and len(opened - kept) <= skipped_count
-        for kept in kept_sets
+        opened == (kept | {previous_fence}) - {ranch.get_fingerprint(change.geometry)} for kept in kept_sets
     )
 
 

@@ -9,6 +9,7 @@ Rules:
 Each `now` is a reading of a monotonic timer. Adding `clock_offset_s` gives Unix time.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
@@ -67,6 +68,8 @@ TRANSFER_TIMEOUT_S = 12 * 3600
 
 class Collar:
     flash: Flash
+    # It is called with the state after each activation, also if several moves become due together.
+    activation_listener: Callable[[Flash], None] | None = None
 
     def __init__(self, dev_eui: str, key: bytes, capabilities: Capabilities | None = None) -> None:
         """Without `capabilities`, this is a protocol 1 collar."""
@@ -300,6 +303,8 @@ class Collar:
             if move.fence != flash.active.fence:
                 self.enforcer.clear_runs()
             flash = flash.activate_next_move()
+            if self.activation_listener:
+                self.activation_listener(flash)
             self._highest_active_version = move.version
             self._reporter.start_tagging()
         self._write_flash(flash)

@@ -22,8 +22,8 @@ class Transition:
     time_s: float
     held_version: int = 0  # The collar enforced this version when the move was last seen in its plan.
     allows_handover: bool = True
-    # This is true if the operation that saved the move knew the collar's firmware.
-    is_firmware_known: bool = False
+    # This is true if the operation that saved the move had to expect firmware without handovers.
+    needs_firmware_warning: bool = False
     # These are the fences from which an operation could foresee that the collar comes.
     planned_origins: set[Fence] = field(default_factory=set)
     held_origins: list[Geometry] = field(default_factory=list)
@@ -43,8 +43,16 @@ class Announcements:
         self._shapes = shapes
         self._transitions: dict[tuple[Fence, float], Transition] = {}
 
-    def record_plan(self, old_plan: list[Move], plan: list[Move], latest: Observation | None) -> None:
-        """Record that an operation has replaced `old_plan` while the collar was in the state `latest`."""
+    def record_plan(
+        self, old_plan: list[Move], plan: list[Move], latest: Observation | None, has_protocol_1: bool
+    ) -> None:
+        """Record that an operation has replaced `old_plan` while the collar was in the state `latest`.
+
+        If the ranch is known to have protocol 1 collars, a new pending move must expect one more.
+        """
+        for move in plan[1:] if has_protocol_1 else ():
+            if (move.fence, move.time_s) not in self._transitions:
+                self._get_transition(move).needs_firmware_warning = True
         origin = old_plan[0].fence if old_plan else ()
         if (
             latest
@@ -127,5 +135,5 @@ class Announcements:
         )
 
     def _get_transition(self, move: Move) -> Transition:
-        transition = Transition(move.fence, move.time_s, is_firmware_known=self.is_firmware_known)
+        transition = Transition(move.fence, move.time_s, needs_firmware_warning=self.is_firmware_known)
         return self._transitions.setdefault((move.fence, move.time_s), transition)

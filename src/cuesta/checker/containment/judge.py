@@ -30,6 +30,10 @@ class _Animal:
     latest: Observation | None = None
     gap: _Gap | None = None
 
+    @property
+    def is_known_as_protocol_1(self) -> bool:
+        return self.announcements.is_firmware_known and self.latest is not None and self.latest.is_protocol_1
+
 
 class ContainmentJudge:
     """Follows one ranch. Call its methods in the order of simulated time."""
@@ -43,11 +47,12 @@ class ContainmentJudge:
         self, before: RanchModel, after: RanchModel, warnings: Iterable[RiskWarning]
     ) -> None:
         changed_keys = {key for key, moves in after.timelines.items() if moves != before.timelines.get(key)}
+        has_protocol_1 = any(self._animals[dev_eui].is_known_as_protocol_1 for dev_eui in before.collars)
         for dev_eui, collar in after.collars.items():
             if collar != before.collars.get(dev_eui) or changed_keys & {collar.herd_key, collar.timeline_key}:
                 animal = self._animals[dev_eui]
                 animal.announcements.record_plan(
-                    list_plan(before, dev_eui), list_plan(after, dev_eui), animal.latest
+                    list_plan(before, dev_eui), list_plan(after, dev_eui), animal.latest, has_protocol_1
                 )
         self.record_warnings(after, warnings)
 
@@ -137,7 +142,7 @@ class ContainmentJudge:
         if joins and not follows_removal and all(transition.allows_handover for transition in transitions):
             if observation.supports_handover:
                 return [Finding("missing handover", "is unfenced, although its fence joined the new one")]
-            if not any(transition.is_firmware_known for transition in transitions):
+            if not any(transition.needs_firmware_warning for transition in transitions):
                 return []
         # This warning says that the collar may make a dropped move, from which it then has to return.
         if "may_still_switch" in codes:

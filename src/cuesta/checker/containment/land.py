@@ -10,6 +10,7 @@ import shapely
 
 from cuesta.checker.containment.observations import Position
 from cuesta.checker.model.answers import Geometry
+from cuesta.checker.polygons import cache_by_value
 
 MAX_TOLERANCE_M = 31.0  # During a handover, a fence can act this far beyond its outer boundary.
 
@@ -20,11 +21,13 @@ _MAX_GAP_M = 1.0
 _MIN_REDRAW_OVERLAP_RATIO = 0.6
 
 
+@cache_by_value
 def compute_distance_m(position: Position, geometry: Geometry) -> float:
     """Return 0 for a `position` inside `geometry`."""
     return _project_polygon(geometry, position).distance(shapely.Point(0, 0))
 
 
+@cache_by_value
 def has_wide_opening(origin: Geometry, destination: Geometry) -> bool:
     """Return whether an animal can walk from `origin` far enough into `destination` to end a handover."""
     first, second = _project_polygons(origin, destination)

@@ -18,6 +18,7 @@ class Observation(NamedTuple):
     geometry: Geometry
     open_geometries: tuple[Geometry, ...]
     supports_handover: bool
+    is_protocol_1: bool = False
     # A wrong clock or a restore has separated the collar from its plan, so no operation predicts its fences.
     is_off_plan: bool = False
 

@@ -117,6 +117,7 @@ def _build_observation(collar: CollarHistory, sample: _Sample) -> Observation:
         geometry=enforcement.geometry if enforcement else None,
         open_geometries=enforcement.open_geometries if enforcement and state.is_handover_open else (),
         supports_handover=state.supports_handover,
+        is_protocol_1=state.is_protocol_1,
         is_off_plan=collar.has_wrong_clock,
     )
 

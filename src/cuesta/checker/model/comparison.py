@@ -17,8 +17,11 @@ class MismatchError(Exception):
     """The backend's answer differs from the model's. `subject` names the kind of difference."""
 
     def __init__(self, subject: str, detail: str) -> None:
-        super().__init__(f"{subject}: {detail}")
+        super().__init__(subject, detail)
         self.subject = subject
+
+    def __str__(self) -> str:
+        return ": ".join(self.args)
 
 
 def require_equal(subject: str, owner: str, actual: object, expected: object) -> None:

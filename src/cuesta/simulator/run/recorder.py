@@ -65,6 +65,7 @@ class Recorder(SegmentWriter):
                 geometry,
                 open_geometries,
                 enforced.time_s,
+                enforced.is_correction,
             )
         )
 
@@ -81,6 +82,7 @@ class Recorder(SegmentWriter):
                 observed.containment,
                 observed.is_handover_open,
                 observed.supports_handover,
+                observed.is_protocol_1,
             )
         )
 

@@ -81,5 +81,6 @@ class AnimalMonitor:
                     get_containment(collar),
                     is_handover_open,
                     collar.capabilities.handover,
+                    not collar.is_protocol_2,
                 )
             )

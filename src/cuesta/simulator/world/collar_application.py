@@ -10,6 +10,7 @@ from random import Random
 from cuesta.checker.events import UplinkFlag
 from cuesta.lorawan.regions import MIN_PAYLOAD_LIMIT_BYTES
 from cuesta.protocol.bits import DecodeError
+from cuesta.protocol.flash import Flash
 from cuesta.protocol.fragment import PORT, Transfer, decode_fragment
 from cuesta.protocol.group_fragment import decode_group_fragment
 from cuesta.protocol.report import TransferState, decode_report
@@ -41,6 +42,8 @@ class CollarApplication:
             has_groups=self.firmware.capabilities.groups,
         )
         self._enforced = self.firmware.flash.active
+        self._unrecorded_activations: list[Flash] = []
+        self.firmware.activation_listener = self._unrecorded_activations.append
         self._battery_percent = stream.randint(*BATTERY_RANGE_PERCENT)
         self._activation_event_id: int | None = None
         self._storage_loss_at_s = layout.storage_loss_at_s
@@ -175,10 +178,20 @@ class CollarApplication:
         self._enforced = active
         if active.version:
             self._context.rollout.record_enforcement(self._dev_eui, active.version)
-            open_fences = tuple(item.fence for item in self.firmware.flash.open_fences)
+        for flash in self._unrecorded_activations:
+            move = flash.active
+            open_fences = tuple(item.fence for item in flash.open_fences)
             self._events.emit(
-                FenceEnforced(self._events.time_s, self._dev_eui, active.version, active.fence, open_fences)
+                FenceEnforced(
+                    self._events.time_s,
+                    self._dev_eui,
+                    move.version,
+                    move.fence,
+                    open_fences,
+                    move.is_correction,
+                )
             )
+        self._unrecorded_activations.clear()
 
     def _record_fragment(self, data: bytes) -> None:
         try:

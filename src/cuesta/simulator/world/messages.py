@@ -50,6 +50,7 @@ class FenceEnforced(Struct, frozen=True):
     version: int
     fence: Fence
     open_fences: tuple[Fence, ...] = ()
+    is_correction: bool = False
 
 
 class AnimalObserved(Struct, frozen=True, gc=False):
@@ -61,6 +62,7 @@ class AnimalObserved(Struct, frozen=True, gc=False):
     containment: Containment
     is_handover_open: bool
     supports_handover: bool
+    is_protocol_1: bool
 
 
 class CollarFault(Struct, frozen=True, gc=False):
