@@ -1,20 +1,15 @@
 """The long run of the model-based test: `python -m tests.model --help`."""
 
 import asyncio
-import multiprocessing
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import typer
 
-from tests.model.batches import run_batch
-from tests.model.runner import parse_steps, start_backend
-
-SEEDS_PER_CLUSTER = 25  # This keeps backups small.
+from tests.model.backend import start_backend
+from tests.model.runner import parse_steps
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -28,15 +23,18 @@ def run_sequences(
     minimization_timeout_s: float = 60,
 ):
     """Run one random sequence for each seed, and print each failure in minimized form."""
+
+    async def run_on_backend():
+        with tempfile.TemporaryDirectory() as directory:
+            async with start_backend(Path(directory)) as backend:
+                return await backend.run_seeds(seeds, step_count, minimization_timeout_s)
+
+    async def run_on_backends():
+        return await asyncio.gather(*(run_on_backend() for _ in range(process_count)))
+
     started_at = time.monotonic()
-    seeds = range(first_seed, first_seed + sequence_count)
-    batch_count = max(process_count, sequence_count // SEEDS_PER_CLUSTER)
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
-        batches = [seeds[index::batch_count] for index in range(batch_count)]
-        counts = Counter()
-        for batch_counts in pool.map(partial(run_batch, step_count, minimization_timeout_s), batches):
-            counts += batch_counts
-            print(f"{counts['operations']:,} operations in {time.monotonic() - started_at:.0f} s", flush=True)
+    seeds = iter(range(first_seed, first_seed + sequence_count))  # The backends share this iterator.
+    counts = sum(asyncio.run(run_on_backends()), Counter())
     for name, count in sorted(counts.items()):
         print(f"{count:9,} {name}")
     print(

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from cuesta.checker.containment.announcements import UNFENCED_CODES
+from cuesta.checker.containment.announcements import UNFENCED_CODES, list_plan
 from cuesta.checker.model import operations
 from cuesta.checker.model.comparison import MismatchError, require_equal
 from cuesta.checker.model.state import UnspecifiedError
@@ -55,6 +55,25 @@ async def check_hazard_marks(world):
             if not any(road_name in warning.hazard_names for warning in warnings):
                 raise MismatchError("herd is not marked", f"{name} can walk onto {road_name}")
             world.counts["roads reached"] += 1
+
+
+def check_firmware_marks(world, ranch):
+    """A herd marks the next move of a collar without handovers, even one saved before its first contact."""
+    for name, collar in ranch.collars.items():
+        device = world.devices[name]
+        due_move, *future_moves = list_plan(ranch.model, name)
+        if device.firmware.capabilities.handover or not (collar["has_due_fence"] and _reports_fully(device)):
+            continue
+        if future_moves and are_adjoining(due_move.fence, future_moves[0].fence):
+            time_s = future_moves[0].time_s
+            if not any(
+                warning.code in UNFENCED_CODES
+                and time_s in warning.move_times_s
+                and name in (warning.dev_euis or [name])
+                for warning in parse_warnings(ranch.herds[collar["herd_id"]], world.epoch)
+            ):
+                raise MismatchError("move is not marked", f"{name} has no handover at {time_s} s")
+            world.counts["moves that must be marked"] += 1
 
 
 async def escape_fence(world, step):

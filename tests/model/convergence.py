@@ -5,6 +5,7 @@ from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
 from tests.model.containment import (
+    check_firmware_marks,
     check_hazard_marks,
     check_herd_counts,
     check_shown_containment,
@@ -25,7 +26,7 @@ def _check_convergence(world, ranch, name):
     collar = ranch.collars[name]
     device = world.devices[name]
     flash = device.firmware.flash
-    versions = [move.version for move in (flash.active, *flash.stored_moves)]
+    versions = device.list_versions()
     awaits_farmer = max(versions) > world.backup_versions.get(name, inf) and world.has_restored_fence(collar)
     if awaits_farmer and "unknown_version" in collar["flags"] and not collar["has_due_fence"]:
         return  # After a restore, such a collar keeps what it holds until a farmer chooses a fence.
@@ -71,5 +72,6 @@ async def converge(world):
     for ranch in world.ranches:
         await check_ranch(world, ranch)
         check_herd_counts(world, ranch)
+        check_firmware_marks(world, ranch)
         await check_unfenced_events(world, ranch)
     await check_hazard_marks(world)

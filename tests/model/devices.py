@@ -54,7 +54,7 @@ class Device:
         self.transmitted_payloads = []
         self.latest_uplink = None
         self.is_in_coverage = True
-        self.is_off_plan = False
+        self.is_off_plan = self.has_foreign_versions = False
         self.has_sent_partial_report = False
         self.reset_reports(event_sequence=0)
         self.is_reported_escaped = self.may_continue_escape = False
@@ -73,6 +73,18 @@ class Device:
     def add_fault(self, *flags):
         self.faults.update(flags)
         self.has_undetected_fault = True
+
+    def record_restore(self):
+        self.add_fault("unknown_version")
+        self.is_off_plan = True
+
+    def record_foreign_versions(self):
+        """Record that the collar's ranch can lack its versions for another reason than a restore."""
+        self.faults.add("unknown_version")
+        self.has_foreign_versions = True
+
+    def list_versions(self):
+        return [move.version for move in (self.firmware.flash.active, *self.firmware.flash.stored_moves)]
 
     def install_firmware(self, name):
         self.firmware = Collar(self.dev_eui, self.key, FIRMWARES[name])
@@ -113,6 +125,7 @@ class Device:
             geometry=self.geometry,
             open_geometries=tuple(convert_to_geojson(item.fence) for item in flash.open_fences),
             supports_handover=self.firmware.capabilities.handover,
+            is_protocol_1=not self.firmware.is_protocol_2,
             is_off_plan=self.is_off_plan,
         )
 

@@ -18,10 +18,9 @@ _FORMATION_REPORT_COUNT = 8
 class Faults:
     def __init__(self, world):
         self.world = world
-        cluster = world.harness.cluster
-        self._database_url = cluster.database.url
-        self._fleet_key = bytes.fromhex(cluster.secrets.fleet_key)
-        self._backup_path = cluster.config.data_directory / "backup.zip"
+        self._database_url = world.node.database_url
+        self._fleet_key = world.node.fleet_key
+        self._backup_path = world.node.directory / "backup.zip"
         self._backup = self._backup_versions = None
 
     async def advance_time(self, step):
@@ -141,8 +140,13 @@ class Faults:
         radio = self.world.radio
         name = step.dev_eui
         self.world.get_active_ranch(name)
-        for payload, group in self.world.devices[name].transmitted_payloads[-step.age :][: step.count]:
+        device = self.world.devices[name]
+        previous_version = max(device.list_versions())
+        for payload, group in device.transmitted_payloads[-step.age :][: step.count]:
             radio.deliver_payload(name, payload, group)
+        known_version = max(previous_version, self.world.backup_versions.get(name, 0))
+        if known_version < max(device.list_versions()) <= self.world.version_floor:
+            device.record_restore()  # Only now does the collar get a version that the restore has lost.
 
     async def prune_history(self, step):
         world = self.world
@@ -152,7 +156,7 @@ class Faults:
         world.prune_cutoff_s = max(world.prune_cutoff_s, now_s - step.retention_s)
         for ranch in world.ranches:
             for name in ranch.model.retired_dev_euis:
-                world.devices[name].faults.add("unknown_version")  # Its versions may have been deleted.
+                world.devices[name].record_foreign_versions()  # Its versions may have been deleted.
 
     async def write_backup(self, _):
         async with Database(self._database_url) as database:
@@ -185,11 +189,9 @@ class Faults:
             ranch.events = []
             await world.reset_reports(ranch, model.collars)
         for device in world.devices.values():
-            device.is_off_plan = True
+            device.record_restore()
         world.radio.groups.record_restore()
         world.restored_s = world.now_s
         world.advance_time(1)
         world.backup_versions = dict(self._backup_versions)
         world.warned_names = set()
-        for device in world.devices.values():
-            device.add_fault("unknown_version")

@@ -40,7 +40,7 @@ async def transfer_collar(world, step):
         ):
             check_change_set(ranch.model, model, ranch.translator.parse_change_set(reply.json[key]), SHAPES)
             world.record_change(ranch, model, reply.json)
-        world.devices[name].faults.add("unknown_version")  # Its versions are the former ranch's.
+        world.devices[name].record_foreign_versions()  # Its versions are the former ranch's.
         # The new ranch does not know the former's fences, so a transfer that warns ends the containment.
         codes = {warning["code"] for warning in reply.json["warnings"]}
         if codes & UNFENCED_CODES or not target_model.get_due_fence(name):

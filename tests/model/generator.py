@@ -25,6 +25,9 @@ class StepGenerator:
     def __init__(self, world, seed):
         self._world = world
         self._stream = stream = Random(seed)
+        self._seed = seed
+        self._timing_stream = Random(f"timing {seed}")
+        self._idle_probability = self._timing_stream.choice((0, 0.05, 0.2))
         self._label_count = 0
         # In some sequences faults are frequent, and concern few collars, so that they combine.
         fault_factor = stream.choice((1, 1, 1, 5))
@@ -86,6 +89,15 @@ class StepGenerator:
             yield steps.InstallFirmware((name,), stream.choice(list(FIRMWARES)))
         if stream.random() < 0.7:
             yield steps.FormGroups()
+
+    def draw_timing(self):
+        return steps.SetTiming(self._seed, self._timing_stream.choice((0.1, 0.5, 0.5, 2, 2, 8)))
+
+    def draw_idle_periods(self):
+        """Yield at most one step. The longest period includes a pass over the ranches' conditions."""
+        stream = self._timing_stream
+        if stream.random() < self._idle_probability:
+            yield steps.RunPeriodicTasks(*stream.choices((200, 600, 2500, 61_000), (40, 40, 19, 1)))
 
     def draw_step(self):
         return self._stream.choices(list(self._weights), list(self._weights.values()))[0]()

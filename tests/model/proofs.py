@@ -3,6 +3,7 @@
 from math import inf
 
 from cuesta.checker.model.comparison import MismatchError, require_equal, require_fence
+from cuesta.client.transport import Request
 from cuesta.proof.verification import InvalidProofError, verify_receipts, verify_signature
 from cuesta.protocol.fence import Fence
 from cuesta.simulator.run.recorder import convert_to_geojson
@@ -20,6 +21,7 @@ async def check_proof(world, step):
     if reply.refusal not in (None, "not_found"):
         raise MismatchError(f"proof was refused with {reply.refusal}", reply.text)
     entries = [] if reply.refusal else await _verify_proof(world, reply)
+    incidents = [] if reply.refusal else reply.json["statement"].get("incidents", [])
     for snapshot in snapshots:
         due_entries = [
             each
@@ -29,9 +31,9 @@ async def check_proof(world, step):
         names = _list_subjects(ranch.model, snapshot, step)
         _check_instant(snapshot, due_entries, names)
         for name in names:
-            _check_enforced_version(world, ranch, name, entries, snapshot.now_s)
+            _check_enforced_version(world, ranch, name, entries, incidents, snapshot.now_s)
     if step.subject == "dev_eui" and not reply.refusal:
-        _check_escapes(ranch, step.value, reply.json["statement"], snapshots[0].now_s, snapshots[-1].now_s)
+        _check_escapes(ranch, step.value, incidents, snapshots[0].now_s, snapshots[-1].now_s)
     for entry in due_entries if snapshots[-1].now_s > world.now_s - 1 and not world.backend_lag_s else ():
         is_confirmed = entry["version"] == ranch.collars[entry["dev_eui"]]["confirmed_version"]
         if is_confirmed and not entry["receipts"]:
@@ -40,7 +42,7 @@ async def check_proof(world, step):
 
 async def _verify_proof(world, reply):
     """Return the proof's assignments, each with its edit's `geometry`."""
-    public_key = bytes.fromhex(await world.harness.client.get_public_key())
+    public_key = bytes.fromhex((await world.send_request(Request("GET", "/v1/proof-key"))).json["public_key"])
     try:
         statement = verify_signature(reply.text.encode(), public_key).statement
         verify_receipts(statement, {device.dev_eui: [device.key] for device in world.devices.values()})
@@ -62,12 +64,18 @@ def _is_in_period(ranch, start, end, time_s):
     return start_s <= time_s < end_s
 
 
-def _check_enforced_version(world, ranch, name, entries, time_s):
+def _check_enforced_version(world, ranch, name, entries, incidents, time_s):
     """A proof lists each fence that the collar can have enforced, and so the one that it did enforce."""
     device = world.devices[name]
     version = device.get_enforced_version(time_s)
-    if not version or device.faults & {"unknown_version", "wrong_clock"}:
+    if not version or device.has_foreign_versions or "wrong_clock" in device.faults:
         return
+    if "unknown_version" in device.faults and any(
+        (each["dev_eui"], each["kind"]) == (name, "unknown_fence")
+        and _is_in_period(ranch, each["started_at"], each["ended_at"], time_s)
+        for each in incidents
+    ):
+        return  # The proof says that a restore can have lost the fence.
     world.counts["enforced versions in proofs"] += 1
     listed = [
         entry
@@ -81,8 +89,8 @@ def _check_enforced_version(world, ranch, name, entries, time_s):
         raise MismatchError("proof omits the enforced fence", detail)
 
 
-def _check_escapes(ranch, name, statement, start_s, end_s):
-    incidents = [each for each in statement.get("incidents", ()) if each["kind"] == "escaped"]
+def _check_escapes(ranch, name, incidents, start_s, end_s):
+    incidents = [each for each in incidents if each["kind"] == "escaped"]
     for time_s in (time_s for each, time_s in ranch.escapes if each == name and start_s <= time_s <= end_s):
         if not any(
             _is_in_period(ranch, each["started_at"], each["ended_at"], time_s + 0.5) for each in incidents

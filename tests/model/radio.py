@@ -63,13 +63,15 @@ class Radio:
     async def post_uplink(self, name, uplink, timestamp_s, is_duplicate=False):
         world = self._world
         ranch = world.find_ranch(name)
-        url = f"{world.harness.cluster.nodes[0].direct_url}/v1/webhooks/tts/{ranch.id}"
+        headers = {"authorization": f"Bearer {world.node.webhook_token}"}
         body = world.devices[name].encode_uplink(ranch.id, uplink.frame, world.epoch + timestamp_s)
-        response = await world.harness.post(url, body)
+        status, text = await world.node.send_request(
+            "POST", f"/v1/webhooks/tts/{ranch.id}", {}, headers, body
+        )
         world.counts["uplinks"] += 1
         world.traces.add_line(name, world.now_s, "uplink", str(tuple(uplink.report)))
-        if response.status >= 300:
-            raise MismatchError(f"webhook status {response.status}", f"{name}: {await response.text()}")
+        if status >= 300:
+            raise MismatchError(f"webhook status {status}", f"{name}: {text}")
         await check_accepted_uplink(world, ranch, name, uplink, is_duplicate)
 
     def deliver_payload(self, name, payload, group=None):
@@ -125,7 +127,7 @@ class Radio:
         """Stop at each timer of the node and at each group frame."""
         world = self._world
         while True:
-            await world.timers.expire_timers(world.now_s)
+            await world.node.timers.expire_timers(world.now_s)
             self._multicast_requests.sort(key=lambda request: request.transmit_at)
             while (
                 self._multicast_requests
@@ -135,7 +137,9 @@ class Radio:
             if world.now_s >= end_s:
                 return
             frame_times_s = [ceil(request.transmit_at - world.epoch) for request in self._multicast_requests]
-            world.advance_time(min([end_s, world.timers.get_next_expiry_s(), *frame_times_s]) - world.now_s)
+            world.advance_time(
+                min([end_s, world.node.timers.get_next_expiry_s(), *frame_times_s]) - world.now_s
+            )
 
     def _transmit_group_frame(self, request, loss_probability):
         world = self._world

@@ -1,7 +1,8 @@
-"""Runs sequences on a backend, and minimizes one that fails."""
+"""Performs the steps of one sequence on a node."""
 
+import asyncio
 import contextlib
-import time
+import traceback
 from collections import Counter
 from dataclasses import dataclass
 from functools import partial
@@ -10,9 +11,6 @@ import msgspec
 
 from cuesta.checker.model.comparison import MismatchError
 from cuesta.checker.model.state import UnspecifiedError
-from cuesta.simulator.run.shared_clock import SharedClock
-from cuesta.simulator.run.timers import serve_timers
-from cuesta.storage.errors import StoreUnavailableError
 from tests.model import containment, features, steps
 from tests.model.convergence import converge
 from tests.model.farmers import Farmers
@@ -21,10 +19,10 @@ from tests.model.generator import INITIAL_STEPS, StepGenerator
 from tests.model.invariants import check_ranch
 from tests.model.proofs import check_proof
 from tests.model.world import AUTHORS, World
-from tests.support.node_harness import start_harness
 
 # A random sequence ends with these, after the third of which every move is due.
 FINAL_STEPS = (steps.SetCoverage(), steps.Converge(), steps.AdvanceTime(14_400), steps.Converge())
+_STEP_TIMEOUT_S = 900
 
 
 @dataclass
@@ -33,6 +31,7 @@ class Result:
     error: MismatchError | None
     counts: Counter
     trace: tuple = ()
+    response_digest: str = ""
 
     def format_failure(self):
         """Return text that `parse_steps` reads."""
@@ -59,8 +58,8 @@ def _list_refitted_collars(before, after):
 
 
 class Sequence:
-    def __init__(self, world):
-        self.world = world
+    def __init__(self, node):
+        self.world = world = World(node)
         farmers = Farmers(world)
         faults = Faults(world)
         self._handlers = {
@@ -95,7 +94,35 @@ class Sequence:
             steps.RestoreBackup: faults.restore_backup,
         }
 
-    async def create_ranches(self):
+    async def run_seed(self, seed, step_count):
+        def draw_steps():
+            generator = StepGenerator(self.world, seed)
+            yield generator.draw_timing()
+            yield from generator.draw_firmwares()
+            for _ in range(step_count):
+                yield from generator.draw_idle_periods()
+                yield generator.draw_step()
+            yield from FINAL_STEPS
+
+        return await self.run_steps(draw_steps())
+
+    async def run_steps(self, sequence_steps):
+        result = Result([], None, self.world.counts)
+        await self._create_ranches()
+        result.counts.clear()
+        try:
+            for step in sequence_steps:
+                result.steps.append(step)
+                async with asyncio.timeout(_STEP_TIMEOUT_S):
+                    await self.perform_step(step)
+        except MismatchError as error:
+            result.error, result.trace = error, self.world.traces.list_lines(str(error))
+        except Exception as error:
+            result.error = MismatchError(type(error).__name__, str(error))
+            result.trace = traceback.format_exc().splitlines()
+        return result
+
+    async def _create_ranches(self):
         world = self.world
         world.set_backend_lag(0)
         for ranch in world.ranches:
@@ -110,6 +137,12 @@ class Sequence:
     async def perform_step(self, step):
         """Skip `step` if the model has no expectation for it."""
         world = self.world
+        if isinstance(step, steps.SetTiming):
+            world.node.set_timing(step.seed, step.mean_latency_ms / 1000)
+            return
+        if isinstance(step, steps.RunPeriodicTasks):
+            await asyncio.sleep(step.duration_ms / 1000)
+            return
         if not world.backend_lag_s:
             world.advance_time(1)
         world.announced_names.clear()
@@ -128,70 +161,3 @@ class Sequence:
 
     async def _dispatch_step(self, step):
         await self._handlers[type(step)](step)
-
-
-class Backend:
-    """Runs one sequence at a time, because prune and restore affect the whole database."""
-
-    harness = world = None
-
-    def __init__(self, clock):
-        self.clock = clock
-
-    async def run_seed(self, seed, step_count):
-        def draw_steps():
-            generator = StepGenerator(self.world, seed)
-            yield from generator.draw_firmwares()
-            yield from (generator.draw_step() for _ in range(step_count))
-            yield from FINAL_STEPS
-
-        return await self.run_steps(draw_steps())
-
-    async def run_steps(self, sequence_steps):
-        world = self.world = World(self.harness, self.clock)
-        async with contextlib.AsyncExitStack() as stack:
-            stack.push_async_callback(world.timers.cancel_timers)
-            for ranch in world.ranches:
-                server = await serve_timers(self.clock.get_timer_address(ranch.id), world.timers, world.epoch)
-                stack.callback(server.close)
-            return await self._run_in_world(sequence_steps)
-
-    async def _run_in_world(self, sequence_steps):
-        sequence = Sequence(self.world)
-        result = Result([], None, self.world.counts)
-        await sequence.create_ranches()
-        result.counts.clear()
-        try:
-            for step in sequence_steps:
-                result.steps.append(step)
-                await sequence.perform_step(step)
-        except MismatchError as error:
-            result.error, result.trace = error, self.world.traces.list_lines(str(error))
-        except StoreUnavailableError as error:
-            result.error = MismatchError("maintenance failed", str(error))
-        return result
-
-    async def minimize_failure(self, result, timeout_s):
-        """Remove ever shorter runs of steps, as long as the same kind of mismatch remains."""
-        deadline = time.monotonic() + timeout_s
-        size = len(result.steps)
-        while size > 1:
-            size = (size + 1) // 2
-            start = 0
-            while start < len(result.steps) - 1 and time.monotonic() < deadline:
-                *earlier, last = result.steps
-                candidate = await self.run_steps([*earlier[:start], *earlier[start + size :], last])
-                if candidate.error and candidate.error.subject == result.error.subject:
-                    result = candidate
-                else:
-                    start += size
-        return result
-
-
-@contextlib.asynccontextmanager
-async def start_backend(directory, **options):
-    backend = Backend(SharedClock(directory / "clock"))
-    async with start_harness(directory / "cluster", 1, clock=backend.clock, **options) as backend.harness:
-        backend.harness.handle_queue_request = lambda request: backend.world.update_queue(request)
-        backend.harness.handle_multicast_request = lambda request: backend.world.radio.push_multicast(request)
-        yield backend

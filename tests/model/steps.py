@@ -85,6 +85,19 @@ class SetCoverage(_Step):
     excluded_dev_euis: tuple[str, ...] = ()
 
 
+class SetTiming(_Step):
+    """Seeds the node's random values, and the latency of each of its statements and requests."""
+
+    seed: int
+    mean_latency_ms: float
+
+
+class RunPeriodicTasks(_Step):
+    """The node's monotonic clock advances, so it saves its batches. Simulated time stands still."""
+
+    duration_ms: int
+
+
 class AdvanceTime(_Step):
     duration_s: int
 
@@ -194,6 +207,8 @@ Step = (
     | VisitRoads
     | EscapeFence
     | SetCoverage
+    | SetTiming
+    | RunPeriodicTasks
     | AdvanceTime
     | StepBackendClock
     | StepNetworkClock

@@ -2,8 +2,8 @@
 
 from cuesta.checker.model.operations import CreateHerd, MergeHerds, SaveEdit
 from tests.model import steps
+from tests.model.backend import start_backend
 from tests.model.devices import COLLAR_NAMES
-from tests.model.runner import start_backend
 from tests.model.steps import Converge, Operate
 
 MEMBERS = COLLAR_NAMES[:5]

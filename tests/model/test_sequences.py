@@ -2,8 +2,8 @@
 
 from cuesta.checker.model.operations import CancelEdit, ReleaseRanch, ReplacePlan, SaveEdit, UndoRelease
 from tests.model import steps
-from tests.model.batches import run_seeds
-from tests.model.runner import start_backend
+from tests.model.backend import start_backend
+from tests.model.runner import parse_steps
 from tests.model.steps import Converge, Operate
 
 FIRST_EDIT = Operate(SaveEdit("first", "cows", shape="A"))
@@ -170,9 +170,18 @@ RARE_SEQUENCES = {
 
 
 async def test_random_sequences_follow_the_model(tmp_path):
-    counts = await run_seeds(tmp_path, range(3), step_count=70, minimization_timeout_s=60)
+    async with start_backend(tmp_path) as backend:
+        counts = await backend.run_seeds(range(3), step_count=70, minimization_timeout_s=60)
     assert counts["failures"] == 0
     assert min(counts["operations"], counts["uplinks"]) > 100
+
+
+async def test_printed_steps_replay_with_the_same_responses_at_the_same_times(tmp_path):
+    async with start_backend(tmp_path) as backend:
+        original = await backend.run_seed(1, step_count=25)
+        replay = await backend.run_steps(parse_steps(original.format_failure()))
+    assert original.counts["OperateConcurrently"]
+    assert (replay.error, replay.response_digest) == (None, original.response_digest)
 
 
 async def test_rare_sequences_follow_the_model(tmp_path):

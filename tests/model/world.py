@@ -2,8 +2,6 @@
 
 import json
 import re
-import secrets
-import time
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,11 +19,12 @@ from cuesta.simulator.world.messages import QueueResponse
 from tests.model.animals import Animal
 from tests.model.devices import COLLAR_NAMES, Device
 from tests.model.radio import Radio
-from tests.model.timers import Timers
 from tests.model.traces import Traces
 from tests.support.fences import CENTER
 
 AUTHORS = ("Ana", "Ben")
+_DEV_EUI_PREFIX = "CE0123456789ABA"
+RANCH_IDS = ("ranch-0", "ranch-1")
 SHAPES = build_shapes(CENTER)
 ROADS = build_roads(CENTER)
 
@@ -57,30 +56,27 @@ class Ranch:
 
 
 class World:
-    def __init__(self, harness, clock):
-        self.harness = harness
-        self._clock = clock
-        self._prefix = f"CE{secrets.token_hex(6).upper()}A"
-        self.epoch = int(time.time())
+    def __init__(self, node):
+        self.node = node
+        self.epoch = node.epoch
         self.now_s = 0
         self.backend_lag_s = self.network_offset_s = 0
         self.prune_cutoff_s = self.restored_s = -inf
-        ranch_ids = [f"{self._prefix.lower()}-{index}" for index in range(2)]
-        self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in ranch_ids]
+        self.ranches = [Ranch(ranch_id, Translator(ranch_id, SHAPES, self.epoch)) for ranch_id in RANCH_IDS]
         self.assignments = AssignmentLog()
         self.counts = Counter()
         self.traces = Traces(SHAPES)
         self.radio = Radio(self)
-        self.timers = Timers()
+        node.handle_queue_request = self._update_queue
+        node.handle_multicast_request = self.radio.push_multicast
         self.backup_versions = {}  # This holds each collar's `desired_version` in the restored backup.
         self.warned_names = set()  # A `restores_fences` warning has listed these names since the restore.
         self.announced_names = set()  # `changes.fences` has listed these names in the present step.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
-        fleet_key = bytes.fromhex(harness.cluster.secrets.fleet_key)
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):
             dev_eui = self._insert_dev_euis(name)
-            self.devices[name] = Device(index, dev_eui, derive_collar_key(fleet_key, dev_eui))
+            self.devices[name] = Device(index, dev_eui, derive_collar_key(node.fleet_key, dev_eui))
         self.animals = {
             name: Animal(device, partial(self._check_animal, name)) for name, device in self.devices.items()
         }
@@ -93,10 +89,10 @@ class World:
                 raise MismatchError(finding.subject, finding.detail)
 
     def _insert_dev_euis(self, text):
-        return re.sub(r"(?<![\w-])c(\d)(?![\w-])", rf"{self._prefix}\1", text)
+        return re.sub(r"(?<![\w-])c(\d)(?![\w-])", rf"{_DEV_EUI_PREFIX}\1", text)
 
-    def update_queue(self, request):
-        device = self.devices.get(request.dev_eui.replace(self._prefix, "c"))
+    def _update_queue(self, request):
+        device = self.devices.get(request.dev_eui.replace(_DEV_EUI_PREFIX, "c"))
         return device.update_queue(request) if device else QueueResponse(200)
 
     def find_ranch(self, name):
@@ -157,27 +153,25 @@ class World:
 
     def set_backend_lag(self, lag_s):
         self.backend_lag_s = lag_s
-        for ranch in self.ranches:
-            self._clock.set_time(ranch.id, self.epoch + self.now_s - lag_s, is_running=False)
+        self.node.set_time(self.now_s, lag_s)
 
     async def send_request(self, request, token=None):
-        cluster = self.harness.cluster
-        url = cluster.nodes[0].direct_url + self._insert_dev_euis(request.path)
-        builder = self.harness.http.request(request.method, url).bearer_auth(
-            token or cluster.secrets.admin_token
-        )
-        builder = builder.query({name: self._insert_dev_euis(value) for name, value in request.query.items()})
+        headers = {"authorization": f"Bearer {token or self.node.admin_token}"}
         if request.idempotency_key:
-            builder = builder.header("Idempotency-Key", request.idempotency_key)
+            headers["idempotency-key"] = request.idempotency_key
         if request.body:
-            builder = builder.header("Content-Type", request.content_type)
-            builder = builder.body_bytes(self._insert_dev_euis(request.body.decode()).encode())
-        response = await builder.build().send()
-        text = await response.text()
-        if response.status >= 429:
-            raise MismatchError(f"status {response.status}", f"{request.method} {request.path}: {text}")
-        document = json.loads(text.replace(self._prefix, "c") or "{}")
-        return Reply(document["code"] if response.status >= 400 else None, document, text)
+            headers["content-type"] = request.content_type
+        status, text = await self.node.send_request(
+            request.method,
+            self._insert_dev_euis(request.path),
+            {name: self._insert_dev_euis(value) for name, value in request.query.items()},
+            headers,
+            self._insert_dev_euis((request.body or b"").decode()).encode(),
+        )
+        if status >= 429:
+            raise MismatchError(f"status {status}", f"{request.method} {request.path}: {text}")
+        document = json.loads(text.replace(_DEV_EUI_PREFIX, "c") or "{}")
+        return Reply(document["code"] if status >= 400 else None, document, text)
 
     async def send_json(self, ranch, method, path, body=None, **query):
         content = None if body is None else json.dumps(body).encode()

@@ -20,8 +20,9 @@ from cuesta.simulator.run.shared_clock import SharedClock
 from cuesta.simulator.world.messages import QueueResponse
 from cuesta.storage.maintenance.restored_destinations import suspend_unknown_destinations
 from tests.model import steps
+from tests.model.cluster_node import start_cluster_node
 from tests.model.devices import COLLAR_NAMES
-from tests.model.runner import start_backend
+from tests.model.runner import Sequence
 from tests.support.cluster import connect_database
 from tests.support.fences import CENTER
 from tests.support.node_harness import UPLINK_INTERVAL_S, ScriptedCollar, start_harness
@@ -186,15 +187,15 @@ async def test_group_delivery_is_counted_and_its_refusal_fires_an_alert(tmp_path
     def generate_steps():
         yield from [steps.InstallFirmware(COLLAR_NAMES, "groups"), steps.FormGroups()]
         yield from [steps.Operate(SaveEdit("sent", "cows", shape="A")), steps.Converge()]
-        backend.harness.handle_multicast_request = lambda _: QueueResponse(400)
+        node.handle_multicast_request = lambda _: QueueResponse(400)
         yield from [steps.Operate(SaveEdit("refused", "cows", shape="B")), steps.Converge()]
 
     async with (
-        start_backend(tmp_path) as backend,
-        run_prometheus(backend.harness, tmp_path / "prometheus") as prometheus,
+        start_cluster_node(tmp_path) as node,
+        run_prometheus(node.harness, tmp_path / "prometheus") as prometheus,
     ):
         await prometheus.wait_for_result("cuesta_group_frames_total")
-        assert (await backend.run_steps(generate_steps())).error is None
+        assert (await Sequence(node).run_steps(generate_steps())).error is None
         await prometheus.wait_for_result('cuesta_group_frames_total{outcome="sent"} > 0')
         await prometheus.wait_for_result("cuesta_joined_group_members == cuesta_group_members > 0")
         await prometheus.wait_for_result('ALERTS{alertname="CuestaGroupFramesRefused", alertstate="firing"}')

@@ -80,6 +80,11 @@ def omit_warnings():
     risks.assess_change = lambda *_: []
 
 
+def omit_warnings_and_marks():
+    omit_warnings()
+    risks.assess_plans = lambda *_: []
+
+
 def omit_handovers():
     """The assessment of risk still expects them, so no operation warns."""
     handovers.has_walkable_opening = lambda *_: False

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 
 from cuesta.checker.model.operations import SaveEdit
-from cuesta.simulator.run import shared_clock
 from tests.model import steps
-from tests.model.runner import start_backend
+from tests.model.backend import start_backend
 from tests.support.simulation import assert_success, run_scenario
+from tests.system.defective_node import omit_warnings_and_marks
 
 DEFECTIVE_NODE = str(Path(__file__).with_name("defective_node.py"))
 OVERRIDES = ["backend.node_count=1", "max_duration_s=3600", "collar.forged_report_probability=0.1"]
@@ -62,9 +62,26 @@ async def test_checker_reports_a_defect_of_containment(tmp_path, defect, overrid
     assert (report.unannounced_unfenced_animal_s > 0) == (defect in ("P8-warnings", "P8-handovers"))
 
 
-async def test_model_reports_an_animal_on_a_road_of_which_no_operation_warned(tmp_path, monkeypatch):
-    monkeypatch.setattr(shared_clock, "_NODE_COMMAND", [sys.executable, DEFECTIVE_NODE, "P8-warnings"])
+async def test_model_reports_each_risk_of_which_nothing_warned(tmp_path):
     edit = steps.Operate(SaveEdit("edit", "cows", shape="A"))
-    async with start_backend(tmp_path) as backend:
-        result = await backend.run_steps([steps.SaveHazard("road-A"), edit, steps.Converge()])
-    assert result.error.subject == "contained on an unannounced hazard"
+    # Only the protocol 1 collar c0 is heard before the move of c3 is saved.
+    move_of_unheard_collar = [
+        steps.InstallFirmware(("c3",), "no handover"),
+        edit,
+        steps.ExchangeFrames(("c0",), 3),
+        steps.RunPeriodicTasks(2500),
+        steps.Operate(SaveEdit("first", "heifers", shape="A")),
+        steps.Operate(SaveEdit("move", "heifers", shape="B", activate_at_s=9000)),
+    ]
+    sequences = {
+        "contained on an unannounced hazard": [steps.SaveHazard("road-A"), edit, steps.Converge()],
+        "move is not marked": [*move_of_unheard_collar, steps.Converge()],
+        "unannounced unfenced walk": [
+            *move_of_unheard_collar,
+            steps.ExchangeFrames(("c3",), 6),
+            steps.AdvanceTime(9000),
+        ],
+    }
+    async with start_backend(tmp_path, omit_warnings_and_marks) as backend:
+        for subject, sequence in sequences.items():
+            assert (await backend.run_steps(sequence)).error.subject == subject
