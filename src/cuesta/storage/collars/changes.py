@@ -20,7 +20,7 @@ from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import AWAITS_REPORT, CollarPlan, fetch_collar_plans
+from cuesta.storage.collars.collar_states import AWAITS_REPORT, JOIN_CONTACTS, CollarPlan, fetch_collar_plans
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Connection, Database
@@ -37,18 +37,18 @@ _SELECT_COLLARS = f"""
     SELECT dev_eui, key, retired_at, confirmed_version, confirmed_at, stored_version, seen_at, cohort_id,
         held_versions[:CASE WHEN capabilities IS NULL THEN 8 ELSE 255 END], capabilities,
         (SELECT ranch_id = $1 FROM receipts r
-            WHERE r.dev_eui = collars.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
+            WHERE r.dev_eui = c.dev_eui AND version = confirmed_version LIMIT 1) AS is_confirmed_here,
         greatest(confirmed_version, stored_version, 1) <= (SELECT version_floor FROM installation)
             AS may_be_ahead_of_backup,
         CASE WHEN retired_at IS NOT NULL AND desired_version > confirmed_version THEN (
-            SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(collars.dev_eui)
+            SELECT version FROM versions v WHERE v.cohort_id = build_retired_cohort_id(c.dev_eui)
                 AND version = desired_version AND withdrawn_at = 'Infinity'
         ) END AS release_version,
         CASE WHEN {AWAITS_REPORT} THEN (
             SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
         ) END AS order_lost_at,
         herd_id, has_wrong_clock, containment, reported_version, uplink_order, gateway_id
-    FROM collars LEFT JOIN contacts USING (dev_eui) WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
+    FROM collars c {JOIN_CONTACTS} WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
 """
 
@@ -80,7 +80,7 @@ async def load_ranch(
     database: Database, ranch_id: str, fleet_key: bytes, since_revision: int = 0
 ) -> RanchChanges:
     """Return what has changed after `since_revision`, which is 0 or an earlier result's `revision`."""
-    async with database.read() as connection:
+    async with database.read(reuses_plans=True) as connection:
         ranch = await connection.fetchrow(
             """
             SELECT revision, plan_time, last_version, $2 <= counter_floor AS is_complete, ARRAY(

@@ -15,7 +15,7 @@ from asyncpg import Record
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
-from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database, reuse_plans_if_small
 from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
 from cuesta.storage.errors import PreemptedError
@@ -100,11 +100,13 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
         totals = list(accumulate(each["collar_count"] for each in candidates))
         rows = candidates[: max(bisect_right(totals, BATCH_COLLAR_COUNT), 1)]
         checked_edit_ids.update(each["edit_id"] for each in rows)
-        events = await _update_rollouts(ranch, rows)
+        async with reuse_plans_if_small(connection, len(rows)):
+            events = await _update_rollouts(ranch, rows)
         if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
         if events or awaits_reports or any(each["has_changed_collar"] for each in rows):
-            await append_events(connection, events + await _find_ready_herds(ranch))
+            async with reuse_plans_if_small(connection, len(rows)):
+                await append_events(connection, events + await _find_ready_herds(ranch))
     return len(rows) < len(candidates)
 
 

@@ -38,10 +38,10 @@ _UPDATE_CONDITIONS = f"""
         ) AS states (type, delay_s, holds, may_start)
         WHERE retired_at IS NULL AND holds
     ), ended AS (
-        DELETE FROM collar_conditions c WHERE ranch_id = $1 AND NOT EXISTS (
-            SELECT FROM present p WHERE (p.ranch_id, p.dev_eui, p.type) = (c.ranch_id, c.dev_eui, c.type)
-                AND (may_start OR c.due_at IS NULL)
-        )
+        DELETE FROM collar_conditions c WHERE ranch_id = $1 AND CASE
+            WHEN due_at IS NULL THEN (dev_eui, type) NOT IN (SELECT dev_eui, type FROM present)
+            ELSE (dev_eui, type) NOT IN (SELECT dev_eui, type FROM present WHERE may_start)
+        END
     )
     INSERT INTO collar_conditions SELECT ranch_id, dev_eui, type, due_at FROM present WHERE may_start
     ORDER BY 1, 2, 3 ON CONFLICT DO NOTHING
@@ -61,7 +61,7 @@ _CLAIM_DUE_CONDITIONS = f"""
 
 
 async def announce_conditions(database: Database, ranch_id: str, now: float) -> None:
-    async with database.write() as connection:
+    async with database.write(reuses_plans=True) as connection:
         await connection.execute(_UPDATE_CONDITIONS, ranch_id, now)
         rows = await connection.fetch(_CLAIM_DUE_CONDITIONS, ranch_id, now)
         await append_events(connection, [NewEvent(*row) for row in rows])

@@ -17,7 +17,7 @@ async def check_queue(ranch: LockedRanch, before: PlanState, issue: Issue, is_ur
     [(queue_length, queued_count, is_redraw)] = await ranch.connection.fetch(
         """
         SELECT count(*) FILTER (WHERE queued_at > $2),
-            count(*) FILTER (WHERE dev_eui = ANY (string_to_array($3, ','))),
+            count(*) FILTER (WHERE dev_eui IN (SELECT unnest(string_to_array($3, ',')))),
             bool_or(queued_at > $2 AND cohort_id = ANY ($4))
         FROM collars WHERE ranch_id = $1 AND queued_at IS NOT NULL
         """,
