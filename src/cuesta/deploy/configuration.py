@@ -19,6 +19,9 @@ REPLICATED_NODE_COUNT = 3  # This is the smallest etcd cluster that survives the
 # With both standbys eligible, Patroni promotes the one with more WAL, so no commit waits for a rewind.
 SYNCHRONOUS_NODE_COUNT = 2
 
+# With more threads, the Go scheduler wakes several of them for each of etcd's few requests.
+ETCD_ENVIRONMENT = {"GOMAXPROCS": "1"}
+
 POSTGRESQL_PARAMETERS = {
     "unix_socket_directories": "",  # Socket paths are limited to 107 bytes; every client uses TCP.
     "max_connections": "500",

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from cuesta.cluster.context import ClusterContext
 from cuesta.cluster.services.service import Service
-from cuesta.deploy.configuration import render_template
+from cuesta.deploy.configuration import ETCD_ENVIRONMENT, render_template
 from cuesta.deploy.files import write_service_files
 from cuesta.deploy.probes import fetch_json
 from cuesta.deploy.process import Command
@@ -53,7 +53,7 @@ class EtcdMember(Service):
             cluster_state=cluster_state,
         )
         write_service_files(self.directory, {"etcd.yml": config})
-        return Command([program, "--config-file", "etcd.yml"], service_directory=self.directory)
+        return Command([program, "--config-file", "etcd.yml"], ETCD_ENVIRONMENT, self.directory)
 
     async def is_ready(self) -> bool:
         response = await fetch_json(self._context.http_client, f"{self.client_url}/health")

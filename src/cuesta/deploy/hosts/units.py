@@ -12,6 +12,7 @@ import msgspec
 from cuesta.deploy.archive.bucket import Archive
 from cuesta.deploy.archive.wal import build_archive_parameters
 from cuesta.deploy.configuration import (
+    ETCD_ENVIRONMENT,
     build_tls_parameters,
     format_database_url,
     render_patroni_files,
@@ -153,7 +154,8 @@ class Deployment:
                 cluster_state=cluster_state,
             )
         command = f"cuesta deploy start-etcd {layout.ETCD_START_PATH} {BIN_DIRECTORY}/etcd"
-        return Unit("etcd", "etcd", "etcd member", command, files)
+        directives = [f"Environment={name}={value}" for name, value in ETCD_ENVIRONMENT.items()]
+        return Unit("etcd", "etcd", "etcd member", command, files, directives)
 
     def _build_database_unit(self, index: int) -> Unit:
         archive = None

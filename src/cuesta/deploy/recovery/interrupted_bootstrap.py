@@ -9,6 +9,7 @@ from cuesta.deploy.recovery.database_start import DatabaseStartConfig
 from cuesta.deploy.recovery.leader_state import fetch_leader_state
 
 CHECK_INTERVAL_S = 1
+IDLE_INTERVAL_S = 10  # After a bootstrap has finished, only a reset of etcd starts another.
 OBSERVATION_COUNT = 4  # A node also reports "stopped" for an instant between the steps of a bootstrap.
 
 logger = structlog.get_logger()
@@ -18,7 +19,9 @@ async def release_bootstrap_lock_forever(client: Client, config: DatabaseStartCo
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         state = await fetch_leader_state(client, [config.local_etcd_address])
-        if (
+        if state and state.values["initialize"]:
+            await asyncio.sleep(IDLE_INTERVAL_S)
+        elif (
             state
             and state.is_bootstrap_unfinished
             and await _are_all_nodes_idle(client, config)

@@ -3,7 +3,7 @@
 PostgreSQL can show a commit that is not yet replicated: after its wait was cancelled, or after a crash. A
 former primary can also answer with stale rows. So no result leaves this module before the standby has
 acknowledged a later commit on the same server. That includes a `RequestError`, which reveals what was read.
-Callers must not act on a row before its `read` or `write` block has ended.
+Only polls are exempt. Callers must not act on a row before its `read` or `write` block has ended.
 """
 
 import asyncio
@@ -106,6 +106,17 @@ class Database:
             await primary.wait_for_replication()
         return rows
 
+    async def poll(self, query: str, *arguments: object) -> list[asyncpg.Record]:
+        """Act like `fetch` without the barrier, which costs the three servers as much as ten statements.
+
+        The rows can be stale or unreplicated, so they may only decide whether to start another transaction.
+        """
+        async with (
+            self._use_primary(TIMEOUT_S) as primary,
+            primary.acquire(compute_queue_deadline(TIMEOUT_S)) as connection,
+        ):
+            return await connection.fetch(query, *arguments)
+
     @asynccontextmanager
     async def read(
         self, timeout_s: float | None = TIMEOUT_S, reuses_plans: bool = False
@@ -126,13 +137,15 @@ class Database:
         reuses_plans: bool = False,
         lock_timeout_s: float | None = None,
         priority: Priority = "normal",
+        is_poll: bool = False,
     ) -> AsyncIterator[Connection]:
         """Run a transaction. Raise `OutcomeUnknownError` for a failure after COMMIT was sent.
 
         Transactions with the same `lock_key` and `priority` wait for each other without a connection, so
         that contention for one row cannot exhaust the pool. `reuses_plans` is for frequent transactions that
         find every row by its key: planning them took three times as long as running them. A wait of
-        `lock_timeout_s` for one lock raises `LockTimeoutError`.
+        `lock_timeout_s` for one lock raises `LockTimeoutError`. With `is_poll`, a transaction that changes
+        nothing has no barrier, as in `poll`.
         """
         lock = None
         if lock_key and timeout_s:
@@ -159,7 +172,7 @@ class Database:
                     await primary.wait_for_replication()
                     raise PreemptedError(f"the transaction was aborted: {error}") from error
                 is_commit_sent = True
-                await execute_commit(connection, f"{WRITE_WAL}; COMMIT")
+                await execute_commit(connection, "COMMIT" if is_poll else f"{WRITE_WAL}; COMMIT")
         except StoreUnavailableError as error:
             if is_commit_sent and not isinstance(error, LockTimeoutError):  # NOTIFY locks before the commit.
                 raise OutcomeUnknownError(f"the outcome of the write is unknown: {error}") from error

@@ -19,7 +19,7 @@ async def list_nodes(database: Database) -> dict[str, float]:
 
 
 async def read_database_time(database: Database) -> float:
-    [(now,)] = await database.fetch("SELECT date_part('epoch', clock_timestamp())")
+    [(now,)] = await database.poll("SELECT date_part('epoch', clock_timestamp())")
     return float(now)
 
 

@@ -56,7 +56,7 @@ _SELECT_ROLLOUTS = f"""
 
 async def list_ranches_to_check(database: Database, times: Mapping[str, float]) -> list[str]:
     """Select, from the present time of each ranch by id, the ranches for which `check_rollouts` has work."""
-    rows = await database.fetch(
+    rows = await database.poll(
         f"""
         SELECT ranch_id FROM unnest($1::text[], $2::float8[]) AS t (ranch_id, now)
         JOIN ranches USING (ranch_id)

@@ -41,7 +41,7 @@ async def exchange_airtime(
     keys = [(report.gateway_id, report.sub_band_hz) for report in reports]
     gateway_ids, sub_bands_hz = zip(*keys, strict=True)
     other_charges: defaultdict[tuple[str, int], list[Charge]] = defaultdict(list)
-    async with database.write() as connection:
+    async with database.write(reuses_plans=True) as connection:
         await connection.execute(_LOCK_GATEWAYS, gateway_ids)
         for gateway_id, sub_band_hz, expiry_times, airtimes_s in await connection.fetch(
             _SELECT_OTHER_CHARGES, gateway_ids, sub_bands_hz, [report.now for report in reports], process_id

@@ -99,7 +99,7 @@ async def list_gateway_states(
 
 async def announce_silence(database: Database, times: Mapping[str, float]) -> None:
     """Append the events that are due at `times`, by ranch id, and delete the links that have expired."""
-    async with database.write() as connection:
+    async with database.write(is_poll=True) as connection:
         rows = await connection.fetch(_UPDATE_SILENCE, list(times), list(times.values()))
         events = [
             NewEvent(ranch_id, event_type, now, details={"gateway_id": gateway_id, "gateway_name": name})
@@ -110,7 +110,7 @@ async def announce_silence(database: Database, times: Mapping[str, float]) -> No
 
 async def fetch_link_revision(database: Database) -> object:
     """Return a value that changes whenever a link is added or deleted."""
-    [row] = await database.fetch("SELECT count(*), max(created_at) FROM gateway_links")
+    [row] = await database.poll("SELECT count(*), max(created_at) FROM gateway_links")
     return tuple(row)
 
 

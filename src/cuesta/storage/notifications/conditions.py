@@ -61,7 +61,7 @@ _CLAIM_DUE_CONDITIONS = f"""
 
 
 async def announce_conditions(database: Database, ranch_id: str, now: float) -> None:
-    async with database.write(reuses_plans=True) as connection:
+    async with database.write(reuses_plans=True, is_poll=True) as connection:
         await connection.execute(_UPDATE_CONDITIONS, ranch_id, now)
         rows = await connection.fetch(_CLAIM_DUE_CONDITIONS, ranch_id, now)
         await append_events(connection, [NewEvent(*row) for row in rows])

@@ -54,7 +54,7 @@ class Lease:
 
 async def lease_recipients(database: Database, limit: int) -> list[Lease]:
     """The events of a person whose tokens a restore has suspended wait for the operator's decision."""
-    async with database.write() as connection:
+    async with database.write(reuses_plans=True, is_poll=True) as connection:
         rows = await connection.fetch(
             f"""
             WITH due AS (

@@ -45,7 +45,7 @@ class EventFilter(NamedTuple):
 async def number_events(database: Database) -> None:
     """Add the committed events to the stream."""
     has_more = bool(
-        await database.fetch(
+        await database.poll(
             "SELECT FROM events WHERE stream_sequence IS NULL ORDER BY ranch_id, sequence LIMIT 1"
         )
     )

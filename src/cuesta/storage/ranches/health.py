@@ -58,7 +58,7 @@ async def check_health(
     database: Database, ranch_id: str, now: float, estimate_completion: EstimateCompletion
 ) -> RanchHealth:
     """Return the ranch's counts, and append `move_delayed` once for each edit that will become overdue."""
-    async with read_ranch(database, ranch_id, now) as ranch:
+    async with read_ranch(database, ranch_id, now, reuses_plans=True) as ranch:
         herds = await fetch_herds(ranch, None)
         rollouts = await _list_rollouts(ranch, estimate_completion)
         [(failing_count, suspended_count)] = await ranch.connection.fetch(
