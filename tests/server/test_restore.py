@@ -9,7 +9,7 @@ from cuesta.cluster.tasks import wait_until
 from cuesta.protocol.collar import Flash
 from cuesta.protocol.fence import Assignment
 from cuesta.schema.edits import EditRequest
-from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
+from cuesta.server.ranches.contact_writes import WRITE_INTERVAL_S
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.plans.versions import VERSION_INTERVAL_S

@@ -23,7 +23,7 @@ from cuesta.schema.ranches import RanchRequest
 from cuesta.server.connections.messages import INGRESS_PATH
 from cuesta.server.node import PEER_PATH
 from cuesta.server.overload import MAX_WAITING_WEBHOOKS_PER_RANCH
-from cuesta.server.ranches.periodic_writes import WRITE_INTERVAL_S
+from cuesta.server.ranches.contact_writes import WRITE_INTERVAL_S
 from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
 from cuesta.simulator.world.messages import QueueResponse
 from tests.support.cluster import connect_database

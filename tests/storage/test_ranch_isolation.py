@@ -8,7 +8,7 @@ import pytest
 
 from cuesta.protocol.records import StorageLoss
 from cuesta.protocol.report import Containment
-from cuesta.server.ranches.periodic_writes import PeriodicWrites
+from cuesta.server.ranches.contact_writes import ContactWrites
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.webhooks.receipts import Receipts
 from cuesta.storage.collars.contacts import write_contacts
@@ -60,7 +60,7 @@ async def test_locked_ranch_delays_only_its_own_contacts(database, ranch, south)
         dev_eui: build_contact(dev_eui, START + 1, battery_percent=50, ranch_id=driver.id)
         for driver, dev_eui in [(ranch, COW_1), (south, SPARE)]
     }
-    writes = PeriodicWrites(database, MagicMock(unwritten_contacts=contacts), BackgroundTasks(), None, ranch)
+    writes = ContactWrites(database, MagicMock(unwritten_contacts=contacts), None)
     async with lock_collar(ranch, COW_1):
         await writes.write_contacts()
         assert list(contacts) == [COW_1]

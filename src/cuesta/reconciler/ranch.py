@@ -26,6 +26,7 @@ from cuesta.reconciler.collars.observing import (
     observe_latest_report,
 )
 from cuesta.reconciler.collars.state import CollarState, merge_receptions
+from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
@@ -83,7 +84,7 @@ class RanchReconciler:
             OtherDownlinks(settings, gateways) if settings.reads_downlink_counters else None
         )
         self._encoding = settings.encoding
-        self._contacted: dict[str, CollarState] = {}
+        self.contacts = UnsavedContacts()
 
     @property
     def collar_count(self) -> int:
@@ -119,7 +120,7 @@ class RanchReconciler:
 
     def remove_collar(self, dev_eui: str) -> None:
         self._collars.pop(dev_eui, None)
-        self._contacted.pop(dev_eui, None)
+        self.contacts.remove_collar(dev_eui)
         self.link_survey.remove_collar(dev_eui)
         self.groups.remove_collar(dev_eui)
         self.unverified_versions.remove_collar(dev_eui)
@@ -168,11 +169,9 @@ class RanchReconciler:
         if collar := self._collars.get(contact.dev_eui):
             collar.record = structs.replace(collar.record, last_seen_at=contact.seen_at)
 
-    def drain_contacts(self) -> list[Contact]:
-        """Return the latest contact of each collar heard since the previous call."""
-        contacted = self._contacted
-        self._contacted = {}
-        return list(map(self._build_contact, contacted.values()))
+    def drain_contacts(self, routine_fraction: float = 1.0) -> list[Contact]:
+        """Return, once, the latest contact of each collar that `UnsavedContacts.take_collars` selects."""
+        return list(map(self._build_contact, self.contacts.take_collars(routine_fraction)))
 
     def estimate_proposal(
         self, assignment: Assignment, dev_euis: Sequence[str], collar_count: int
@@ -223,7 +222,10 @@ class RanchReconciler:
             if self.other_downlinks:
                 self.other_downlinks.record_copy(uplink, collar.receptions)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
+            previous_seen_at = collar.last_seen_at
             self._apply_new_uplink(collar, uplink, report, now, frame_gap)
+            delivery = self._dispatcher.backlog.by_collar.get(uplink.dev_eui)
+            self.contacts.add_contact(collar, delivery.condition if delivery else None, previous_seen_at)
             self._record_answer(collar, uplink, frame_gap)
             transfer = collar.reported_transfer
         elif report:
@@ -238,7 +240,7 @@ class RanchReconciler:
         contact = None
         if collar.observation.unsaved_reports:
             contact = self._build_contact(collar)
-            self._contacted[uplink.dev_eui] = collar  # The periodic write repeats a commit that has failed.
+            self.contacts.add_urgent_contact(collar)  # The periodic write repeats a commit that has failed.
         return Commands(claims, storage_loss, contact) if claims or storage_loss or contact else None
 
     def _record_answer(self, collar: CollarState, uplink: Uplink, frame_gap: int) -> None:
@@ -266,7 +268,6 @@ class RanchReconciler:
         self.link_survey.record_uplink(collar, frame_gap)
         self._uplink_log.record_uplink(collar)
         collar.is_malformed = report is None and uplink.port == PORT
-        self._contacted[collar.record.dev_eui] = collar
         if report is None:
             return
         self.unverified_versions.record_report(collar, report)

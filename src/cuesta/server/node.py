@@ -31,7 +31,7 @@ from cuesta.server.overload import (
     SILENCE_TIMEOUT_S,
     TICK_INTERVAL_S,
 )
-from cuesta.server.ranches import periodic_writes
+from cuesta.server.ranches import contact_writes, periodic_writes
 from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
 from cuesta.server.ranches.groups import GroupRunner
 from cuesta.server.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
@@ -112,6 +112,7 @@ class Node:
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock
         )
+        self._contact_writes = contact_writes.ContactWrites(database, ranches, self._loop_monitor)
         receipts = Receipts(database, settings.fleet_key, tasks, metrics, settings.batch_interval_s)
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
@@ -234,7 +235,7 @@ class Node:
             (self._check_foreign_versions, FOREIGN_VERSION_INTERVAL_S),
             (self._store_monitor.check_store, STORE_CHECK_INTERVAL_S),
             (self._poll_standbys, STANDBY_POLL_INTERVAL_S),
-            (self._writes.write_contacts_unless_overloaded, periodic_writes.WRITE_INTERVAL_S),
+            (self._contact_writes.write_due_contacts, contact_writes.WRITE_INTERVAL_S),
             (self._writes.write_rollout_events, periodic_writes.ROLLOUT_INTERVAL_S),
             (self._writes.write_condition_events, periodic_writes.CONDITION_INTERVAL_S),
             (self._health_monitor.check_next_ranch, HEALTH_INTERVAL_S),
@@ -258,7 +259,7 @@ class Node:
         logger.info("node_draining")
         with suppress(StoreUnavailableError, TimeoutError):
             # The successors load these contacts, and so recognise copies of uplinks that were handled here.
-            await asyncio.wait_for(self._writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
+            await asyncio.wait_for(self._contact_writes.write_contacts(), SHUTDOWN_WRITE_TIMEOUT_S)
         self.is_serving = False
         self._is_draining = True
         self.update_owners()
@@ -267,7 +268,7 @@ class Node:
         await self.tasks.aclose()
         with suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(SHUTDOWN_WRITE_TIMEOUT_S):
-                await self._writes.write_contacts()
+                await self._contact_writes.write_contacts()
                 await self._links.write_contacts(min_interval_s=0.0)
                 await self._leases.release_leases()
                 if self._is_registered:

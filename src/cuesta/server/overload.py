@@ -49,7 +49,7 @@ MAX_WAITING_WEBHOOKS_PER_RANCH = 1024
 # With more in flight the network server is slow, and webhooks that waited would fill the load balancers.
 MAX_AWAITED_QUEUE_UPDATES = 64
 MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below the limit for a silent collar.
-CONTACT_BACKLOG_PAUSE_RATIO = 2  # After an overload, contacts are written for a third of the time.
+CONTACT_BACKLOG_TIME_S = 0.05  # After an overload, deferred contacts are written for a tenth of the time.
 DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
 
 # The following limits apply to the public API.

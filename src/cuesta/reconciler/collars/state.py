@@ -68,6 +68,7 @@ class CollarState(Struct, gc=False):
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
     is_malformed: bool = False
+    status_hash: int = 0  # `UnsavedContacts` detects a change of the status by this value.
     late_since: float = 0.0  # This is the time of the first report that showed a due move as not active.
     # This is the time from `late_since` to the latest report that showed a due move as not active.
     late_activation_s: int = 0

@@ -242,8 +242,8 @@ class Ranches:
             self._unloaded_use_times[ranch_id] = ranch.used_at
         self.gateways[ranch_id].clear_pending()
 
-    def drain_contacts(self, ranch: LoadedRanch) -> None:
-        for contact in ranch.reconciler.drain_contacts():
+    def drain_contacts(self, ranch: LoadedRanch, routine_fraction: float = 1.0) -> None:
+        for contact in ranch.reconciler.drain_contacts(routine_fraction):
             self.unwritten_contacts[contact.dev_eui] = structs.replace(contact, ranch_id=ranch.ranch_id)
 
     def _handle_notification(self, ranch_id: str) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 from operator import attrgetter
 
 from asyncpg import Record
+from msgspec import structs
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.fence import convert_to_degrees
@@ -22,7 +23,12 @@ _COPIED_COLUMNS = """
     handover, late_activation_s
 """
 _HAS_NEW_POSITION = "excluded.longitude NOTNULL AND (excluded.position_at <= stored.position_at) IS NOT TRUE"
-# The parameter is a list of `Contact`s. As JSON, it costs a node a third as much as an array per column.
+_HAS_LEFT_RANCH = """EXISTS (
+    SELECT FROM departures d WHERE (d.ranch_id, d.dev_eui) = (batch.ranch_id, batch.dev_eui)
+        AND d.ranch_id <> (SELECT ranch_id FROM collars WHERE dev_eui = d.dev_eui) OFFSET 0
+)"""
+# $1 is a list of `Contact`s. As JSON, it costs a node a third as much as an array per column.
+# $2 maps the DevEUIs that have containment reports to their ranch ids.
 _UPSERT_CONTACTS = f"""
     WITH batch AS (
         SELECT * FROM json_to_recordset($1) AS batch (
@@ -32,26 +38,17 @@ _UPSERT_CONTACTS = f"""
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
             late_activation_s int4, reported_at float8, uplink_fingerprint text
         )
-    ), admitted AS (
-        SELECT * FROM batch WHERE dev_eui NOT IN (
-            SELECT dev_eui FROM batch AS source JOIN departures d USING (dev_eui, ranch_id)
-            WHERE d.ranch_id <> (SELECT ranch_id FROM collars WHERE dev_eui = source.dev_eui)
-        )
     ), written AS (
         INSERT INTO contacts AS stored (
-            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version
+            {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version,
+            uplink_fingerprint
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
             nullif(containment, {Containment.ESCAPED}),
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
-            CASE WHEN handover = {HandoverState.NONE} THEN reported_version END
-        FROM admitted
-        -- A new owner can have loaded the ranch before the former one's last batch, and then takes a
-        -- duplicate of one of that batch's uplinks for a new uplink.
-        WHERE (
-            SELECT position(decode(uplink_fingerprint, 'base64') IN saved.uplink_order) > 0
-            FROM contacts saved WHERE saved.dev_eui = admitted.dev_eui
-        ) IS NOT TRUE
+            CASE WHEN handover = {HandoverState.NONE} THEN reported_version END,
+            decode(uplink_fingerprint, 'base64')
+        FROM batch WHERE NOT {_HAS_LEFT_RANCH}
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
             previous_seen_at = stored.seen_at,
@@ -68,6 +65,7 @@ _UPSERT_CONTACTS = f"""
             latitude = CASE WHEN {_HAS_NEW_POSITION} THEN excluded.latitude ELSE stored.latitude END,
             position_at = greatest(excluded.position_at, stored.position_at),
             uplink_order = excluded.uplink_order,
+            uplink_fingerprint = excluded.uplink_fingerprint,
             battery_percent = coalesce(excluded.battery_percent, stored.battery_percent),
             reported_version = coalesce(excluded.reported_version, stored.reported_version),
             reported_stored_version = coalesce(
@@ -94,7 +92,10 @@ _UPSERT_CONTACTS = f"""
                 WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at
                 ELSE excluded.straggling_at
             END
+        -- A new owner can have loaded the ranch before the former one's last batch, and then takes a
+        -- duplicate of one of that batch's uplinks for a new uplink.
         WHERE excluded.seen_at > stored.seen_at
+            AND (position(excluded.uplink_fingerprint IN stored.uplink_order) > 0) IS NOT TRUE
         RETURNING dev_eui, seen_at, previous_seen_at, longitude, latitude,
             straggling_at = seen_at AS is_new_straggler, containment = {Containment.ESCAPED} AS is_escaped,
             {HAS_UNFENCED_CHANGE} OR {AWAITS_UNFENCED_CHECK} AS has_unfenced_change
@@ -107,7 +108,9 @@ _UPSERT_CONTACTS = f"""
     )
     SELECT *, (SELECT ranch_id FROM collars WHERE dev_eui = changed.dev_eui) FROM (
         SELECT * FROM (SELECT * FROM written WHERE is_new_straggler OR is_escaped OR has_unfenced_change) AS w
-        FULL JOIN (SELECT dev_eui FROM admitted WHERE dev_eui = ANY ($2)) AS escaping USING (dev_eui)
+        FULL JOIN (
+            SELECT dev_eui FROM json_each_text($2) AS batch (dev_eui, ranch_id) WHERE NOT {_HAS_LEFT_RANCH}
+        ) AS escaping USING (dev_eui)
     ) AS changed
 """
 
@@ -122,15 +125,16 @@ async def write_contacts(
     """
     latest: dict[str, Contact] = {}
     reports: defaultdict[str, list[ContainmentReport]] = defaultdict(list)
-    reporting_dev_euis = set()
+    reporting_ranch_ids = {}
     for contact in sorted(contacts, key=attrgetter("dev_eui", "seen_at")):
         latest[contact.dev_eui] = contact
         reports[contact.dev_eui] += contact.inside_reports + contact.containment_reports
         if contact.containment_reports:
-            reporting_dev_euis.add(contact.dev_eui)
+            reporting_ranch_ids[contact.dev_eui] = contact.ranch_id
     if not latest:
         return set()
-    async with database.write(lock_timeout_s=lock_timeout_s) as connection:
+    batch = [structs.replace(each, containment_reports=(), inside_reports=()) for each in latest.values()]
+    async with database.write(reuses_plans=True, lock_timeout_s=lock_timeout_s) as connection:
         # This is a separate statement, so that the snapshot of the upsert includes a transfer that held the
         # lock.
         await connection.execute(
@@ -138,10 +142,10 @@ async def write_contacts(
             FROM unnest($1::text[]) AS ranch_id""",
             sorted({contact.ranch_id for contact in latest.values()}),
         )
-        rows = await connection.fetch(_UPSERT_CONTACTS, list(latest.values()), reporting_dev_euis)
+        rows = await connection.fetch(_UPSERT_CONTACTS, batch, reporting_ranch_ids)
         rows = [row for row in rows if row["ranch_id"]]
         ranch_ids = {row["dev_eui"]: row["ranch_id"] for row in rows}
-        dev_euis = ranch_ids.keys() & reporting_dev_euis | {
+        dev_euis = ranch_ids.keys() & reporting_ranch_ids.keys() | {
             row["dev_eui"] for row in rows if row["is_escaped"]
         }
         relevant_reports = {dev_eui: reports[dev_eui] for dev_eui in sorted(dev_euis) if reports[dev_eui]}

@@ -41,14 +41,12 @@ from cuesta.storage.errors import (
     StoreUnavailableError,
 )
 
-__all__ = ["BULK_TIMEOUT_S", "Connection", "Database", "reuse_plans_if_small"]
+__all__ = ["BULK_TIMEOUT_S", "Connection", "Database", "set_plan_reuse"]
 
 TIMEOUT_S = 5.0  # This applies to a whole transaction, including the wait for a connection.
 BULK_TIMEOUT_S = 60.0  # This applies to transactions whose size is that of a ranch.
 RECONNECT_INTERVAL_S = 0.25
 DISK_FULL_DURATION_S = 120.0
-# A reused plan searches an array parameter linearly for each row, where a new plan would hash it.
-MAX_REUSED_PLAN_ROW_COUNT = 1000
 
 _TRANSACTION_TIMEOUT_MAJOR_VERSION = 17
 # A plan outlives the growth of a table until the next ANALYZE, so it must not scan a small one.
@@ -215,15 +213,9 @@ class Database:
             listener(ranch_id)
 
 
-@asynccontextmanager
-async def reuse_plans_if_small(connection: Connection, row_count: int) -> AsyncIterator[None]:
-    """Apply `reuses_plans` to a part of a transaction whose array parameters have `row_count` elements."""
-    is_small = row_count <= MAX_REUSED_PLAN_ROW_COUNT
-    if is_small:
-        await connection.execute(_REUSE_PLANS)
-    yield
-    if is_small:
-        await connection.execute(_PLAN_EACH_STATEMENT)
+async def set_plan_reuse(connection: Connection, reuses_plans: bool) -> None:
+    """Change `reuses_plans` of `Database.write` for the rest of the transaction."""
+    await connection.execute(_REUSE_PLANS if reuses_plans else _PLAN_EACH_STATEMENT)
 
 
 @asynccontextmanager

@@ -15,7 +15,7 @@ from asyncpg import Record
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.storage.collars.repairs import find_slow_clocks, record_wrong_clocks
-from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database, reuse_plans_if_small
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, Database, set_plan_reuse
 from cuesta.storage.edits.edit_records import fetch_edits
 from cuesta.storage.edits.progress import fetch_assignment_groups
 from cuesta.storage.errors import PreemptedError
@@ -80,7 +80,7 @@ async def check_rollouts(database: Database, ranch_id: str, now: float) -> None:
 
 async def _check_batch(database: Database, ranch_id: str, now: float, checked_edit_ids: set[str]) -> bool:
     """Extend `checked_edit_ids`, and return whether rollouts remain for another batch."""
-    async with database.write(BULK_TIMEOUT_S, priority="preemptible") as connection:
+    async with database.write(BULK_TIMEOUT_S, reuses_plans=True, priority="preemptible") as connection:
         # Unlike `lock_ranch`, this neither waits for a long import nor makes the nodes load the ranch.
         row = await connection.fetchrow(
             f"""
@@ -94,19 +94,19 @@ async def _check_batch(database: Database, ranch_id: str, now: float, checked_ed
             return False
         plan_time, has_due_moves, awaits_reports = row
         if has_due_moves:
+            await set_plan_reuse(connection, False)  # A reissue can have any number of collars.
             await lock_ranch(connection, ranch_id, now)
         ranch = RanchSnapshot(connection, ranch_id, now, plan_time)
         candidates = await connection.fetch(_SELECT_ROLLOUTS, ranch_id, now, BATCH_SIZE, checked_edit_ids)
         totals = list(accumulate(each["collar_count"] for each in candidates))
         rows = candidates[: max(bisect_right(totals, BATCH_COLLAR_COUNT), 1)]
         checked_edit_ids.update(each["edit_id"] for each in rows)
-        async with reuse_plans_if_small(connection, len(rows)):
-            events = await _update_rollouts(ranch, rows)
+        events = await _update_rollouts(ranch, rows)
         if any(each["is_scheduled"] for each in rows) and (versions := await find_slow_clocks(ranch)):
+            await set_plan_reuse(connection, False)
             await record_wrong_clocks(await lock_ranch(connection, ranch_id, now), versions)
         if events or awaits_reports or any(each["has_changed_collar"] for each in rows):
-            async with reuse_plans_if_small(connection, len(rows)):
-                await append_events(connection, events + await _find_ready_herds(ranch))
+            await append_events(connection, events + await _find_ready_herds(ranch))
     return len(rows) < len(candidates)
 
 

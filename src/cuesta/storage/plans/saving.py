@@ -15,6 +15,7 @@ from cuesta.domain.reverting import HistoryUnavailableError
 from cuesta.domain.state import PlanState
 from cuesta.protocol.fence import Fence
 from cuesta.risk.warnings import build_warnings
+from cuesta.storage.connection.database import set_plan_reuse
 from cuesta.storage.edits.edit_records import Edit, copy_edits, fetch_edits, insert_edits
 from cuesta.storage.plans.activation import start_rollouts
 from cuesta.storage.plans.announcements import record_announcements
@@ -40,6 +41,8 @@ from cuesta.storage.plans.writing import write_plans
 from cuesta.storage.ranches.transactions import LockedRanch
 
 SYSTEM_AUTHOR = "cuesta"
+# A reused query plan searches an array of DevEUIs linearly for each row, where a new one would hash it.
+_MAX_PLAN_REUSE_COLLAR_COUNT = 1000
 
 
 async def save_change(
@@ -51,6 +54,8 @@ async def save_change(
     details: ChangeSummary | None = None,
 ) -> Outcome:
     """Save `after`, which an operation derived from `before`. `details` has what only the caller knows."""
+    collar_count = max(sum(len(each.dev_euis) for each in state.cohorts) for state in (before, after))
+    await set_plan_reuse(ranch.connection, collar_count <= _MAX_PLAN_REUSE_COLLAR_COUNT)
     await check_new_herd_ids(ranch, before, after)
     change_set = compare_states(before, after)
     if submission.expected_digest not in (None, change_set.digest):
@@ -98,6 +103,7 @@ async def save_change(
     await insert_change(ranch, outcome.change, patch)
     await record_announcements(ranch, after.change_id, findings)
     await record_outcome(ranch, submission, outcome)
+    await set_plan_reuse(ranch.connection, False)
     return outcome
 
 

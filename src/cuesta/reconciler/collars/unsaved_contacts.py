@@ -1,0 +1,59 @@
+"""The collars whose latest contact has yet to be saved."""
+
+import math
+from itertools import islice
+
+from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.records import Condition
+from cuesta.reconciler.collars.state import CollarState
+
+
+class UnsavedContacts:
+    """A contact is urgent if it changes the status of its collar or its animal. The others are routine."""
+
+    def __init__(self) -> None:
+        self._urgent: dict[str, CollarState] = {}
+        self._routine: dict[str, CollarState] = {}  # The collar that has waited longest is first.
+
+    @property
+    def routine_count(self) -> int:
+        return len(self._routine)
+
+    def add_contact(self, collar: CollarState, condition: Condition | None, previous_seen_at: float) -> None:
+        """Call after `collar` has applied a new uplink. `condition` is that of its delivery."""
+        observation = collar.observation
+        status = (
+            observation.version,
+            observation.containment,
+            observation.handover,
+            observation.fault_score,
+            collar.stored and collar.stored.version,
+            collar.status and collar.status.has_valid_time,
+            collar.announced_capabilities,
+            collar.late_activation_s,
+            collar.is_malformed,
+            collar.invalid_receipt is None,
+            condition,
+        )
+        status_hash = hash(status)
+        if status_hash != collar.status_hash or collar.last_seen_at > previous_seen_at + SILENCE_S / 2:
+            collar.status_hash = status_hash
+            self.add_urgent_contact(collar)
+        elif collar.record.dev_eui not in self._urgent:
+            self._routine[collar.record.dev_eui] = collar
+
+    def add_urgent_contact(self, collar: CollarState) -> None:
+        self._routine.pop(collar.record.dev_eui, None)
+        self._urgent[collar.record.dev_eui] = collar
+
+    def remove_collar(self, dev_eui: str) -> None:
+        self._urgent.pop(dev_eui, None)
+        self._routine.pop(dev_eui, None)
+
+    def take_collars(self, routine_fraction: float) -> list[CollarState]:
+        """Remove and return the collars with urgent contacts, and the oldest `routine_fraction` of the rest."""
+        dev_euis = list(islice(self._routine, math.ceil(routine_fraction * len(self._routine))))
+        collars = [*self._urgent.values(), *map(self._routine.pop, dev_euis)]
+        self._urgent = {}
+        self._routine = self._routine or {}  # An emptied dictionary keeps its memory.
+        return collars

@@ -1,0 +1,79 @@
+"""Writes the contacts of this node's ranches, in batches that they share.
+
+A write that fails is repeated by the next call. A reconciler keeps only each collar's latest contact, so the
+backlog during an outage or an overload is bounded by the number of collars.
+"""
+
+import time
+from itertools import islice
+
+from cuesta.protocol.records import Contact
+from cuesta.server import overload
+from cuesta.server.ranches.registry import Ranches
+from cuesta.server.runtime.loop_monitor import LoopMonitor
+from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
+from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import LockTimeoutError
+
+WRITE_INTERVAL_S = 0.5
+CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for about two milliseconds.
+
+
+class ContactWrites:
+    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor) -> None:
+        self._database = database
+        self._ranches = ranches
+        self._loop_monitor = loop_monitor
+        self._deferred_count = 0.0  # The next call may leave this many routine contacts unwritten.
+
+    async def write_due_contacts(self) -> None:
+        """Write all urgent contacts, and as many routine ones as the load allows.
+
+        After an overload or an outage, each call writes as many as have arrived since the previous one, and
+        spends `CONTACT_BACKLOG_TIME_S` more. So the backlog causes no new overload.
+        """
+        routine_count = sum(ranch.reconciler.contacts.routine_count for ranch in self._ranches.list_all())
+        fraction = WRITE_INTERVAL_S / overload.MAX_CONTACT_DEFERRAL_S
+        if not self._loop_monitor.is_overloaded:
+            fraction = max(fraction, 1 - self._deferred_count / max(routine_count, 1))
+        self._deferred_count = routine_count  # This value remains if the write fails.
+        started_at = time.monotonic()
+        await self.write_contacts(fraction)
+        batch_count = max(fraction * routine_count / CONTACT_BATCH_SIZE, 1)
+        backlog_batch_count = batch_count * overload.CONTACT_BACKLOG_TIME_S / (time.monotonic() - started_at)
+        self._deferred_count = max((1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0)
+
+    async def write_contacts(self, routine_fraction: float = 1.0) -> None:
+        """Write the urgent contacts first. Those of a ranch with locked rows remain for the next call."""
+        locked_ranch_ids: set[str] = set()
+        for fraction in (0.0, routine_fraction):
+            for ranch in self._ranches.list_all():
+                if len(self._ranches.unwritten_contacts) >= CONTACT_BATCH_SIZE:
+                    await self._write_batches(CONTACT_BATCH_SIZE, locked_ranch_ids)
+                self._ranches.drain_contacts(ranch, fraction)
+        await self._write_batches(1, locked_ranch_ids)
+
+    async def _write_batches(self, min_batch_size: int, locked_ranch_ids: set[str]) -> None:
+        """Skip the ranches in `locked_ranch_ids`, and add those that have a lock timeout."""
+        contacts = self._ranches.unwritten_contacts
+        while len(contacts) >= min_batch_size:
+            writable = (each for each in contacts.values() if each.ranch_id not in locked_ranch_ids)
+            if len(batch := list(islice(writable, CONTACT_BATCH_SIZE))) < min_batch_size:
+                return
+            if not await self._write_unless_locked(batch):
+                for ranch_id in {each.ranch_id for each in batch}:
+                    ranch_batch = [each for each in batch if each.ranch_id == ranch_id]
+                    if not await self._write_unless_locked(ranch_batch):
+                        locked_ranch_ids.add(ranch_id)
+
+    async def _write_unless_locked(self, batch: list[Contact]) -> bool:
+        try:
+            await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
+        except LockTimeoutError:
+            return False
+        contacts = self._ranches.unwritten_contacts
+        for contact in batch:
+            if contacts.get(contact.dev_eui) is contact:
+                del contacts[contact.dev_eui]
+        return True
