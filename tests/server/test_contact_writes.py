@@ -1,0 +1,119 @@
+"""Which contacts a node writes during an overload, and after it."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from cuesta.domain.status import SILENCE_S
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.fence import Assignment
+from cuesta.protocol.report import Containment
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.server import overload
+from cuesta.server.membership.ownership import Ownership
+from cuesta.server.ranches import contact_writes
+from cuesta.server.ranches.registry import Ranches
+from cuesta.storage.errors import StoreUnavailableError
+from tests.reconciler.harness import Ranch
+from tests.support.fences import CENTER, create_paddock
+
+BATCH_SIZE = 10
+
+
+class Node:
+    """Each batch takes `CONTACT_BACKLOG_TIME_S`, on a clock that nothing else advances."""
+
+    def __init__(self, monkeypatch):
+        self.ranch = Ranch()
+        self.is_overloaded = False
+        self.is_store_available = True
+        self._time = 0.0
+        self._written = []
+        monkeypatch.setattr(contact_writes, "write_contacts", self._write_batch)
+        monkeypatch.setattr(contact_writes, "CONTACT_BATCH_SIZE", BATCH_SIZE)
+        monkeypatch.setattr(contact_writes, "time", SimpleNamespace(monotonic=self._read_clock))
+        ranches = Ranches(Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock())
+        ranches.activate("north").reconciler = self.ranch.reconciler
+        self._writes = contact_writes.ContactWrites(Mock(), ranches, self)
+
+    def send_reports(self, collars, after_s=1):
+        for collar in collars:
+            self.ranch.exchange_frames(collar, after_s=after_s)
+
+    async def write_contacts(self):
+        self._written = []
+        await self._writes.write_due_contacts()
+        return self._written
+
+    def _read_clock(self):
+        self._time += 1e-9
+        return self._time
+
+    async def _write_batch(self, database, batch, lock_timeout_s):
+        if not self.is_store_available:
+            raise StoreUnavailableError("the database is unavailable")
+        self._time += overload.CONTACT_BACKLOG_TIME_S
+        self._written += batch
+
+
+@pytest.fixture
+def node(monkeypatch):
+    return Node(monkeypatch)
+
+
+@pytest.fixture
+async def idle_collars(node):
+    collars = [node.ranch.add_collar() for _ in range(5 * BATCH_SIZE)]
+    node.send_reports(collars)
+    assert len(await node.write_contacts()) == len(collars)
+    return collars
+
+
+async def test_overload_defers_no_change_of_status(node, idle_collars):
+    node.is_overloaded = True
+    node.send_reports(idle_collars)
+    collar = node.ranch.add_collar(Assignment(1, create_paddock(1)), capabilities=REFERENCE_CAPABILITIES)
+    node.ranch.positions[collar.dev_eui] = CENTER[0] + 10_000, CENTER[1]
+
+    async def write_status():
+        urgent, _routine = await node.write_contacts()
+        assert urgent.dev_eui == collar.dev_eui
+        return urgent.reported_version, urgent.containment
+
+    node.send_reports([collar])
+    assert await write_status() == (0, Containment.NO_FENCE)
+    node.ranch.run_transfer(collar)
+    assert await write_status() == (1, Containment.NOT_ENTERED)
+    node.ranch.positions[collar.dev_eui] = CENTER
+    node.send_reports([collar])
+    assert await write_status() == (1, Containment.CONTAINED)
+    node.send_reports([collar])
+    assert [contact.dev_eui for contact in await node.write_contacts()] == [idle_collars[3].dev_eui]
+    node.send_reports([collar], after_s=SILENCE_S)
+    assert await write_status() == (1, Containment.CONTAINED)
+
+
+@pytest.mark.parametrize("cause", ["overload", "outage"])
+async def test_backlog_is_written_one_batch_at_a_time(node, idle_collars, cause):
+    node.send_reports(idle_collars)
+    written = []
+    if cause == "overload":
+        node.is_overloaded = True
+        written += await node.write_contacts()
+    else:
+        node.is_store_available = False
+        with pytest.raises(StoreUnavailableError):
+            await node.write_contacts()
+        node.send_reports(idle_collars)
+        with pytest.raises(StoreUnavailableError):
+            await node.write_contacts()
+        node.is_store_available = True
+        written += (await node.write_contacts())[len(idle_collars) :]  # The failed batches come first.
+    node.is_overloaded = False
+    while contacts := await node.write_contacts():
+        assert len(contacts) <= BATCH_SIZE
+        written += contacts
+    assert [contact.dev_eui for contact in written] == [collar.dev_eui for collar in idle_collars]
+    node.send_reports(idle_collars)
+    assert len(await node.write_contacts()) == len(idle_collars)
