@@ -133,13 +133,14 @@ async def run_probes(duration_s, urls):
 
 def main():
     probes = asyncio.run(run_probes(float(sys.argv[1]), sys.argv[2:]))
-    save_times = sorted(save_time for probe in probes for save_time in probe.save_times)
-    for earlier, later in itertools.pairwise(save_times):
+    for probe in probes:
+      for earlier, later in itertools.pairwise(probe.save_times):
         if later - earlier > REPORTED_GAP_S:
-            print(f"no edit was saved for {later - earlier:.1f} s after Unix time {earlier:.1f}")
+            print(f"{probe.ranch_id} saved no edit for {later - earlier:.1f} s after Unix time {earlier:.1f}")
     violations = [violation for probe in probes for violation in probe.violations]
+    edit_count = sum(len(probe.edits) for probe in probes)
     read_count = sum(probe.read_count for probe in probes)
-    print(*violations, f"{len(save_times)} edits, {read_count} reads, {len(violations)} violations", sep="\n")
+    print(*violations, f"{edit_count} edits, {read_count} reads, {len(violations)} violations", sep="\n")
     sys.exit(bool(violations))
 
 

@@ -97,6 +97,16 @@ async def test_url_that_timed_out_is_skipped_after_a_503():
     assert [attempt.status for attempt in attempts] == [None, 503, 200]
 
 
+@pytest.mark.parametrize(("failure", "slow_count"), [(DISCONNECT, 1), (DISCONNECT, 2), (build_response(503), 2)])
+async def test_urls_that_timed_out_are_tried_again_if_the_only_other_one_fails(failure, slow_count):
+    async with (
+        serve_responses(*[NO_RESPONSE] * slow_count, build_response(200)) as (slow_url, _),
+        serve_responses(*[failure] * 3, build_response(200)) as (failing_url, _),
+    ):
+        attempts, _ = await send_write([*[slow_url] * slow_count, failing_url], attempt_timeout_s=0.3)
+    assert [attempt.base_url for attempt in attempts[slow_count:][:2]] == [failing_url, slow_url]
+
+
 @pytest.mark.parametrize("status", [307, 409, 422, 429])
 async def test_a_refusal_is_raised_without_a_retry(status):
     async with serve_responses(build_response(status)) as (url, heads):

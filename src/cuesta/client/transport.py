@@ -184,17 +184,22 @@ class Transport:
         if attempt.status is None and attempt.finished_at - attempt.started_at >= shortest_timeout_s:
             self._url_backoff_deadlines[url_index] = attempt.finished_at + _UNRESPONSIVE_URL_BACKOFF_S
         if attempt.is_indefinite:
-            self._url_index = self._select_next_url_index(url_index)
+            self._url_index = self._select_next_url_index(url_index, has_response=attempt.status is not None)
         if self._on_attempt is not None:
             self._on_attempt(attempt)
         return attempt
 
-    def _select_next_url_index(self, failed_index: int) -> int:
-        """Skip the base URLs that recently timed out, unless that applies to all of them."""
+    def _select_next_url_index(self, failed_index: int, has_response: bool) -> int:
+        """Skip the base URLs that recently timed out or just gave no response, unless most of them did.
+
+        Then a common cause, such as a database failover, is more likely than several silent hosts. The only
+        URL without a timeout can be that of a host which refuses every request at once.
+        """
         url_count = len(self._base_urls)
         now = time.monotonic()
         indexes = [(failed_index + offset) % url_count for offset in range(1, url_count + 1)]
-        return next((index for index in indexes if self._url_backoff_deadlines[index] <= now), indexes[0])
+        responsive_indexes = [index for index in indexes if self._url_backoff_deadlines[index] <= now and (has_response or index != failed_index)]
+        return responsive_indexes[0] if 2 * len(responsive_indexes) >= url_count else indexes[0]
 
     async def _send_once(self, request: Request, base_url: str, timeout_s: float) -> Attempt:
         builder = self._client.request(request.method, base_url + request.path).bearer_auth(self._token)
