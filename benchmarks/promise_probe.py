@@ -134,9 +134,9 @@ async def run_probes(duration_s, urls):
 def main():
     probes = asyncio.run(run_probes(float(sys.argv[1]), sys.argv[2:]))
     for probe in probes:
-      for earlier, later in itertools.pairwise(probe.save_times):
-        if later - earlier > REPORTED_GAP_S:
-            print(f"{probe.ranch_id} saved no edit for {later - earlier:.1f} s after Unix time {earlier:.1f}")
+        for earlier, later in itertools.pairwise(probe.save_times):
+            if later - earlier > REPORTED_GAP_S:
+                print(f"{probe.ranch_id}: no edit for {later - earlier:.1f} s after Unix time {earlier:.1f}")
     violations = [violation for probe in probes for violation in probe.violations]
     edit_count = sum(len(probe.edits) for probe in probes)
     read_count = sum(probe.read_count for probe in probes)

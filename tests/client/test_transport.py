@@ -97,7 +97,9 @@ async def test_url_that_timed_out_is_skipped_after_a_503():
     assert [attempt.status for attempt in attempts] == [None, 503, 200]
 
 
-@pytest.mark.parametrize(("failure", "slow_count"), [(DISCONNECT, 1), (DISCONNECT, 2), (build_response(503), 2)])
+@pytest.mark.parametrize(
+    ("failure", "slow_count"), [(DISCONNECT, 1), (DISCONNECT, 2), (build_response(503), 2)]
+)
 async def test_urls_that_timed_out_are_tried_again_if_the_only_other_one_fails(failure, slow_count):
     async with (
         serve_responses(*[NO_RESPONSE] * slow_count, build_response(200)) as (slow_url, _),

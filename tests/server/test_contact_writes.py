@@ -33,7 +33,9 @@ class Node:
         monkeypatch.setattr(contact_writes, "write_contacts", self._write_batch)
         monkeypatch.setattr(contact_writes, "CONTACT_BATCH_SIZE", BATCH_SIZE)
         monkeypatch.setattr(contact_writes, "time", SimpleNamespace(monotonic=self._read_clock))
-        ranches = Ranches(Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock())
+        ranches = Ranches(
+            Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock()
+        )
         ranches.activate("north").reconciler = self.ranch.reconciler
         self._writes = contact_writes.ContactWrites(Mock(), ranches, self)
 

@@ -105,7 +105,9 @@ class RowWriter:
 
     async def _insert_rows(self, node):
         while True:
-            with contextlib.suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
+            with contextlib.suppress(
+                OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError
+            ):
                 async with connect_database(node.superuser_url) as connection:
                     for row_id in self._row_ids:
                         await connection.execute(f"INSERT INTO rows VALUES ({row_id})")

@@ -198,7 +198,11 @@ class Transport:
         url_count = len(self._base_urls)
         now = time.monotonic()
         indexes = [(failed_index + offset) % url_count for offset in range(1, url_count + 1)]
-        responsive_indexes = [index for index in indexes if self._url_backoff_deadlines[index] <= now and (has_response or index != failed_index)]
+        responsive_indexes = [
+            index
+            for index in indexes
+            if self._url_backoff_deadlines[index] <= now and (has_response or index != failed_index)
+        ]
         return responsive_indexes[0] if 2 * len(responsive_indexes) >= url_count else indexes[0]
 
     async def _send_once(self, request: Request, base_url: str, timeout_s: float) -> Attempt:

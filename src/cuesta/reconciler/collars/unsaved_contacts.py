@@ -51,7 +51,7 @@ class UnsavedContacts:
         self._routine.pop(dev_eui, None)
 
     def take_collars(self, routine_fraction: float) -> list[CollarState]:
-        """Remove and return the collars with urgent contacts, and the oldest `routine_fraction` of the rest."""
+        """Remove and return the urgent collars, and the oldest `routine_fraction` of the rest."""
         dev_euis = list(islice(self._routine, math.ceil(routine_fraction * len(self._routine))))
         collars = [*self._urgent.values(), *map(self._routine.pop, dev_euis)]
         self._urgent = {}

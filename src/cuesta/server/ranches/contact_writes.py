@@ -42,7 +42,9 @@ class ContactWrites:
         await self.write_contacts(fraction)
         batch_count = max(fraction * routine_count / CONTACT_BATCH_SIZE, 1)
         backlog_batch_count = batch_count * overload.CONTACT_BACKLOG_TIME_S / (time.monotonic() - started_at)
-        self._deferred_count = max((1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0)
+        self._deferred_count = max(
+            (1 - fraction) * routine_count - backlog_batch_count * CONTACT_BATCH_SIZE, 0
+        )
 
     async def write_contacts(self, routine_fraction: float = 1.0) -> None:
         """Write the urgent contacts first. Those of a ranch with locked rows remain for the next call."""

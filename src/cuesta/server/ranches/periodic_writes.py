@@ -1,22 +1,16 @@
 """Periodic writes of the events that may be late: those of rollouts, and of lasting conditions."""
 
 import asyncio
-import time
-from collections.abc import Awaitable, Callable
-from itertools import islice
 
 from cuesta.domain.clock import Clock
-from cuesta.protocol.records import Contact
 from cuesta.server import overload
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
-from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
 from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
-from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.edits.rollouts import check_rollouts, list_ranches_to_check
-from cuesta.storage.errors import LockTimeoutError, StoreUnavailableError
+from cuesta.storage.errors import StoreUnavailableError
 from cuesta.storage.notifications.conditions import announce_conditions
 from cuesta.storage.notifications.moves_at_risk import announce_moves_at_risk
 from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
