@@ -57,6 +57,12 @@ async def test_the_standby_takes_over_and_the_owner_catches_up_before_it_answers
 async def test_the_standby_delivers_when_the_owner_and_the_database_fail_together(harness, collar):
     owner, standby, other = collar.list_nodes()
     collar.path = "/v1/webhooks/tts"  # The receiving node also has to find the ranch without the database.
+
+    async def has_contact():  # No downlink precedes a collar's first saved contact.
+        return (await collar.get_status()).last_contact_at
+
+    await collar.send_uplink(other.url)
+    await wait_until("the first contact is saved", has_contact)
     version = await collar.save_edit()
     await asyncio.sleep(2)  # This spans two poll intervals.
     async with harness.inject_fault("kill", owner), harness.inject_fault("kill"):
