@@ -84,6 +84,14 @@ async def test_imminent_moves_between_adjoining_paddocks_have_no_warnings(farmer
     assert list_codes(await farmer.move("B", day=0.01)) == list_codes(await farmer.get_herd()) == []
 
 
+async def test_open_fence_causes_no_warning_while_handovers_lead_on_from_it(farmer):
+    geometry = make_polygon(make_rectangle(500, 0, 600, 200))
+    await farmer.send("PUT", "/paddocks/BC", {"name": "BC", "geometry": geometry})
+    await farmer.move("AB")
+    await deliver_plan(farmer, handover=HandoverState.OPEN)
+    assert list_codes(await farmer.move("B")) == list_codes(await farmer.move("BC", day=0.01)) == []
+
+
 async def test_route_of_a_straggler_into_a_distant_move_is_assessed(farmer):
     await farmer.move("AB")
     await farmer.move("C", day=1)

@@ -104,8 +104,9 @@ def build_fence_graph(holding: Holding, plan: CohortPlan) -> FenceGraph:
     )
     late_transitions = [*holding.scheduled, *_list_unconfirmed_transitions(holding, plan.get_fence(0))]
     straggling_transitions: list[Transition] = []
+    keeps_open_fences = _keeps_origin(holding, plan.get_transition(0)._replace(origin=holding.active))
     for origin in holding.present_fences:
-        is_open = holding.active == plan.get_fence(0) and origin in holding.open_fences
+        is_open = keeps_open_fences and origin in holding.open_fences
         for transition, is_straggling in _list_returns_to_plan(holding, plan, origin, 0, is_open=is_open):
             (straggling_transitions if is_straggling else late_transitions).append(transition)
     for activate_at, origin in dropped_moves:
