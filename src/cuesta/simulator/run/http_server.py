@@ -38,6 +38,8 @@ async def serve_application(application: ASGIApp, host: str, port: int = 0) -> A
     except OSError as error:
         raise SimulationError(f"cannot listen on {host}: {error.strerror}") from None
     with listener:
+        # Unlike uvloop, asyncio would not set this option, and each body would wait 40 ms for an ACK.
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         task = asyncio.create_task(server.serve([listener]))
         try:
             yield f"http://{host}:{listener.getsockname()[1]}"
