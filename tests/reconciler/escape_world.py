@@ -222,4 +222,4 @@ class EscapeWorld:
 
 
 def _get_sort_key(report):
-    return report.reported_at, report.frame_counter
+    return report.reported_at, report.frame_counter, report.digest

@@ -17,7 +17,7 @@ from msgspec import structs
 from cuesta.protocol.fence import Point
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
 
-_get_sort_key = attrgetter("reported_at", "frame_counter")
+_get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
 
 @dataclass
@@ -97,19 +97,21 @@ class ContainmentLog:
         return added_reports
 
     def _correct_time(self, report: ContainmentReport) -> ContainmentReport:
-        """Move `report` to the nearest time at which its frame counter fits into the log."""
+        """If the frame counter of `report` does not fit at its time, move it next to the nearest counter."""
         anchors = [each for each in self._reports if each.is_escaped or each.arrival is not Arrival.UNORDERED]
-        times = []
+        candidates = []
         for before, after in pairwise([None, *anchors, None]):
             if _fits_between(before, report, after):
                 min_time = math.nextafter(before.reported_at, math.inf) if before else 0
                 max_time = math.nextafter(after.reported_at, 0) if after else math.inf
-                times.append(min(max(report.reported_at, min_time), max_time))
-        if not times:
+                if min_time <= report.reported_at <= max_time:
+                    return report
+                neighbours = filter(None, (before, after))
+                distance = min(abs(_get_frame_gap(report, each)) or math.inf for each in neighbours)
+                candidates.append((distance, min(max(report.reported_at, min_time), max_time)))
+        if not candidates:
             return structs.replace(report, arrival=Arrival.UNORDERED, is_time_estimated=True)
-        time = min(times, key=lambda each: abs(each - report.reported_at))
-        if time == report.reported_at:
-            return report
+        _, time = min(candidates)
         return structs.replace(report, reported_at=time, is_time_estimated=True)
 
     def list_escapes(self) -> list[Escape]:
