@@ -88,7 +88,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
             disturb_cluster=partial(disturbances.run_schedule, schedule),
         ),
         large_ranch_size=case.large_ranch_size,
-        warms_up=case.collar_count > Case.collar_count,
+        warms_up=True,
     )
     try:
         report = uvloop.run(run_bench(options, timeline.record_step))

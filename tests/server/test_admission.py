@@ -44,21 +44,33 @@ def test_a_receipt_displaces_a_report_from_a_full_queue():
     assert queue.take_webhooks(1) == receipts
 
 
-def test_the_timeout_is_short_from_the_first_shed_webhook_until_the_node_has_room():
+def test_reports_are_shed_from_the_end_of_the_tolerated_backlog_until_the_node_has_room():
     shed = []
     queue = WebhookQueue(shed.append)
     first = add_webhooks(queue, 1)
     add_webhooks(queue, 1, Priority.DURABLE)
-    queue.shed_late_webhooks(0.9)
+    queue.shed_late_webhooks(1.4)
     assert shed == []
-    second = add_webhooks(queue, 1, arrived_at=1.0)
-    queue.shed_late_webhooks(1.05)
-    queue.shed_late_webhooks(1.15)
+    second = add_webhooks(queue, 1, arrived_at=1.52)
+    queue.shed_late_webhooks(1.55)
+    assert shed == first
+    queue.shed_late_webhooks(1.6)
     assert shed == first + second
     assert [webhook.priority for webhook in queue.take_webhooks(2)] == [Priority.DURABLE]
     add_webhooks(queue, 1, arrived_at=1.7)
-    queue.shed_late_webhooks(2.6)
+    queue.shed_late_webhooks(3.1)
     assert (shed, queue.length) == (first + second, 1)
+
+
+def test_a_backlog_ends_although_the_node_has_almost_no_spare_capacity():
+    queue = WebhookQueue(lambda webhook: None)
+    add_webhooks(queue, 800)
+    for tick in range(2 * round(overload.MAX_BACKLOG_DURATION_S / overload.TICK_INTERVAL_S)):
+        now = tick * overload.TICK_INTERVAL_S
+        add_webhooks(queue, 50, arrived_at=now)
+        delay_s = now - queue.take_webhooks(51)[0].arrived_at
+        queue.shed_late_webhooks(now)
+    assert delay_s < 3 * overload.QUEUE_TIMEOUT_S
 
 
 async def test_other_tasks_go_ahead_of_queued_webhooks():

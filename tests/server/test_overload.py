@@ -60,7 +60,7 @@ async def test_overload_sheds_reports_keeps_receipts_opens_no_connection_and_mov
             await asyncio.sleep(0)
         await wait_until("a report is shed", has_shed)
         acknowledgement = asyncio.create_task(collar.send_uplink(url))
-        await asyncio.wait([acknowledgement], timeout=3 * overload.SHEDDING_QUEUE_TIMEOUT_S)
+        await asyncio.wait([acknowledgement], timeout=3 * overload.QUEUE_TIMEOUT_S)
     assert await acknowledgement == 204
     assert (await collar.get_status()).confirmed_version == version
     await wait_until("every report is answered", is_answered)

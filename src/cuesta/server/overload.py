@@ -29,15 +29,18 @@ RESPONSE_TIMEOUT_S = SILENCE_TIMEOUT_S + CATCH_UP_TIMEOUT_S + WRITE_ALLOWANCE_S
 LOOKUP_TIMEOUT_S = CATCH_UP_TIMEOUT_S / 2  # The timeout applies once to the database, and again to the peers.
 # A receipt or an escape stays in a queue for as long as it could still be committed in time.
 DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
-# Other webhooks wait out a burst. Once that was not enough, a long queue would only make every fragment late,
-# so the short timeout applies until the node has room for all that waits.
-QUEUE_TIMEOUT_S = 0.2 * WEBHOOK_BUDGET_S
-SHEDDING_QUEUE_TIMEOUT_S = 0.02 * WEBHOOK_BUDGET_S
+# Other webhooks wait out a backlog of this duration. One that lasts longer would drain only with the node's
+# spare capacity, and make every fragment late meanwhile. The timeout then applies until the node has room for
+# all that waits.
+MAX_BACKLOG_DURATION_S = 0.3 * WEBHOOK_BUDGET_S
+QUEUE_TIMEOUT_S = 0.01 * WEBHOOK_BUDGET_S
 TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webhook timeouts.
 
 # The limit applies to each queue of webhooks. A further webhook displaces one of a lower priority, or is
 # refused.
 MAX_QUEUE_LENGTH = 8192
+# A sender's queue for one node is shorter, because each of its webhooks holds a network server's connection.
+MAX_SENDER_QUEUE_LENGTH = 1024
 # These bound the webhooks that one connection may have waiting in a node. The node varies it between these
 # limits, so that its queue holds at most a tick's work and the excess waits in the ingress.
 MIN_CREDIT, MAX_CREDIT = 16, 512

@@ -7,8 +7,7 @@ the fields in use and default the zero values that ChirpStack omits.
 import re
 from collections.abc import Callable
 from datetime import UTC
-from sys import intern
-from typing import Annotated, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from chirpstack_api import integration
@@ -37,9 +36,7 @@ _FAILURE_KINDS = {
 }
 _LOG_CODE_NAMES = {number: name for name, number in integration.LogCode.items()}
 _EVENT_PARAMETER = re.compile(rb"(?:^|&)event=([^&]*)")
-# A roaming partner may withhold its gateway's id.
-_GatewayId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9A-Za-z_-]{0,64}\Z")]
-_UNNAMED_GATEWAY_ID = "roaming"
+_UNNAMED_GATEWAY_ID = "roaming"  # A roaming partner may withhold its gateway's id.
 
 
 class _Message(Struct, frozen=True, gc=False, rename="camel"):
@@ -68,7 +65,7 @@ class _TxInfo(_Message, frozen=True):
 
 
 class _RxInfo(_Message, frozen=True):
-    gateway_id: _GatewayId = ""
+    gateway_id: str = ""
     ns_time: fields.Timestamp | None = None  # This field is absent from a roaming partner's reception.
     time_since_gps_epoch: str | None = None
     rssi: fields.Decibels = 0.0
@@ -76,9 +73,9 @@ class _RxInfo(_Message, frozen=True):
     location: fields.GatewayLocation | None = None
 
     def to_reception(self) -> Reception:
-        location = fields.convert_location(self.location) if self.location else None
+        gateway_id, location = fields.convert_gateway(self.gateway_id or _UNNAMED_GATEWAY_ID, self.location)
         return Reception(
-            intern(self.gateway_id or _UNNAMED_GATEWAY_ID),
+            gateway_id,
             self.rssi,
             self.snr,
             location=location,
@@ -126,16 +123,17 @@ class _TxAckEvent(_Message, frozen=True):
     device_info: _DeviceInfo
     time: fields.Timestamp
     tx_info: _TxInfo
-    gateway_id: _GatewayId = ""
+    gateway_id: str = ""
     queue_item_id: str = ""
     f_cnt_down: fields.Uint32 = 0
 
     def to_event(self) -> DownlinkSent:
         lora = self.tx_info.modulation.lora
+        gateway_id, _ = fields.convert_gateway(self.gateway_id or _UNNAMED_GATEWAY_ID, None)
         return DownlinkSent(
             self.device_info.dev_eui.upper(),
             self.time.timestamp(),
-            self.gateway_id or _UNNAMED_GATEWAY_ID,
+            gateway_id,
             self.tx_info.frequency,
             lora.spreading_factor,
             lora.bandwidth,

@@ -41,7 +41,7 @@ class _DeviceIds(_Message, frozen=True):
 
 
 class _GatewayIds(_Message, frozen=True):
-    gateway_id: fields.GatewayId
+    gateway_id: str
 
 
 class _PacketBroker(_Message, frozen=True):
@@ -134,6 +134,7 @@ _CONSTRAINT_RANKS: dict[str | int, PathRank] = {
     "DOWNLINK_PATH_CONSTRAINT_PREFER_OTHER": PathRank.PREFER_OTHER,
     "DOWNLINK_PATH_CONSTRAINT_NEVER": PathRank.NEVER,
 }
+_DEFAULT_RANK = PathRank.NORMAL
 _INVALID_ID_CHARACTER = re.compile(r"[^0-9A-Za-z_@.-]")
 _MAX_GATEWAY_ID_LENGTH = 64
 _MAX_REASON_LENGTH = 100
@@ -164,7 +165,7 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
             uplink.settings.frequency,
             lora.spreading_factor,
             lora.bandwidth,
-            list(map(_convert_reception, uplink.rx_metadata)),
+            [_convert_reception(metadata) for metadata in uplink.rx_metadata],
             uplink.session_key_id + ids.dev_addr,
         )
     if (item := message.downlink_sent) is not None:
@@ -189,20 +190,14 @@ def parse_webhook(body: bytes, content_type: bytes, query: bytes) -> NetworkEven
 
 
 def _convert_reception(metadata: _RxMetadata) -> Reception:
-    gateway_id = metadata.gateway_ids.gateway_id
-    rank = _CONSTRAINT_RANKS.get(metadata.downlink_path_constraint, PathRank.NORMAL)
+    gateway_id, location = fields.convert_gateway(metadata.gateway_ids.gateway_id, metadata.location)
+    rank = _CONSTRAINT_RANKS.get(metadata.downlink_path_constraint, _DEFAULT_RANK)
     if forwarder := metadata.packet_broker or metadata.relay:
-        gateway_id = _build_forwarder_id(forwarder)
+        gateway_id = intern(_build_forwarder_id(forwarder))
         rank = min(rank, PathRank.FORWARDED)
-    location = fields.convert_location(metadata.location) if metadata.location else None
-    return Reception(
-        intern(gateway_id),
-        metadata.channel_rssi or metadata.rssi,
-        metadata.snr,
-        rank,
-        location,
-        has_gps_time=metadata.gps_time is not None,
-    )
+    rssi_dbm = metadata.channel_rssi or metadata.rssi
+    has_gps_time = metadata.gps_time is not None
+    return Reception(gateway_id, rssi_dbm, metadata.snr, rank, location, has_gps_time)
 
 
 def _build_forwarder_id(forwarder: _PacketBroker | _Relay) -> str:

@@ -75,7 +75,9 @@ class OutboundConnection:
         self._listener = listener
         self._outcomes = outcomes
         refusal = overload.build_overload_error(f"node {address} is behind, and has more urgent webhooks")
-        self._queue = WebhookQueue(partial(outcomes.refuse_webhook, refusal))
+        self._queue = WebhookQueue(
+            partial(outcomes.refuse_webhook, refusal), overload.MAX_SENDER_QUEUE_LENGTH
+        )
         self._sent: dict[int, Webhook] = {}  # These webhooks have no response yet. The key is their number.
         self._replies: dict[int, asyncio.Future[Reply | None]] = {}
         self._call_ids = count()
@@ -92,9 +94,10 @@ class OutboundConnection:
         return self.status is not None and self.status.is_serving and self.status.address == self.address
 
     def send_webhook(self, webhook: Webhook) -> None:
-        self._queue.add_webhook(webhook)
-        if self._next_number < self._credit_limit:
-            self._has_output.set()
+        if self._queue.length or self._next_number >= self._credit_limit:
+            self._queue.add_webhook(webhook)
+        else:
+            self._add_to_request(webhook)
 
     def send_outcome_counts(self, counts: dict[str, int]) -> None:
         for outcome, added_count in counts.items():
@@ -188,6 +191,7 @@ class OutboundConnection:
             **tls_options,
         )
         self._next_number = self._credit_limit = 0
+        self._request.webhooks.clear()  # They were withdrawn when the previous connection ended.
         writer = asyncio.create_task(self._send_requests(websocket))
         try:
             # The kernel of a busy or paused node still acknowledges data. If it does not, retransmissions
@@ -212,12 +216,16 @@ class OutboundConnection:
         request = self._request
         self._request = Request()
         request.is_shedding = self._queue.is_shedding(time.monotonic())
-        for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
-            request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event))
-            webhook.send_count += 1
-            self._sent[self._next_number] = webhook
-            self._next_number += 1
         return request
+
+    def _add_to_request(self, webhook: Webhook) -> None:
+        """Spend one credit on `webhook`."""
+        if not self._request.webhooks:
+            self._has_output.set()
+        self._request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event))
+        webhook.send_count += 1
+        self._sent[self._next_number] = webhook
+        self._next_number += 1
 
     def _handle_response(self, response: Response) -> None:
         self._silent_tick_count = 0
@@ -239,8 +247,9 @@ class OutboundConnection:
             self.failure_reason = "the node is not serving"
             self._attempt_ended.set()
             self._listener.handle_status(self)
-        if self._queue.length and self._next_number < self._credit_limit:
-            self._has_output.set()
+        if self._queue.length:
+            for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
+                self._add_to_request(webhook)
 
     def _resolve_call(self, call_id: int, reply: Reply | None) -> None:
         if (future := self._replies.get(call_id)) and not future.done():

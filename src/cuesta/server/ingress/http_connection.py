@@ -10,26 +10,18 @@ from functools import lru_cache
 from http import HTTPStatus
 
 import httptools
-from msgspec import Struct
 
 from cuesta.server.http.asgi import HttpError, build_size_error, encode_problem
 from cuesta.server.http.listening import KEEP_ALIVE_TIMEOUT_S
+from cuesta.server.ingress.request_heads import HeadCache, HttpRequest
 from cuesta.server.observability.logs import logger
 from cuesta.server.overload import WEBHOOK_BUDGET_S
 from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
 
 _MAX_REQUEST_BYTES = 2 * MAX_WEBHOOK_BYTES  # This includes the request's head and its chunk headers.
 _NO_CONTENT = b"HTTP/1.1 204 No Content\r\n\r\n"
-_RECEIVE_BUFFER = memoryview(bytearray(64 * 1024))  # The parser copies what it keeps.
-
-
-class HttpRequest(Struct, gc=False):
-    method: bytes = b""
-    target: bytes = b""
-    headers: dict[bytes, bytes] = {}  # The key is the lowercase header name.
-    body: bytes = b""
-    keeps_alive: bool = True
-
+_MAX_READ_BYTES = 16 * 1024
+_known_heads = HeadCache()
 
 # The handler must respond once on the connection, now or later.
 RequestHandler = Callable[[HttpRequest, "HttpConnection"], None]
@@ -63,6 +55,7 @@ class HttpConnection:
         self._unanswered_requests: deque[HttpRequest] = deque()
         self._partial_request = HttpRequest()
         self._partial_byte_count = 0
+        self._is_between_requests = True
         self._is_draining = False
         self._is_closed = False
         self._parser = httptools.HttpRequestParser(self)
@@ -73,25 +66,20 @@ class HttpConnection:
     def read_requests(self) -> None:
         """Call when the socket is readable."""
         try:
-            byte_count = self._socket.recv_into(_RECEIVE_BUFFER)
+            data = self._socket.recv(_MAX_READ_BYTES)
         except BlockingIOError:
             return
         except OSError:
-            byte_count = 0
-        if not byte_count:
-            self.close()
-            return
+            data = b""
         requests = self._unanswered_requests
-        was_idle = not requests
-        if error := self._parse_data(_RECEIVE_BUFFER[:byte_count]):
-            if not requests:
-                self._send_data(_encode_error(error))
+        if not data:
             self.close()
-            return
-        if len(requests) > 1:
-            self._epoll.modify(self._socket, 0)
-        if was_idle and requests:
+        elif not requests and self._is_between_requests and (request := _known_heads.find_request(data)):
+            self.deadline = time.monotonic() + KEEP_ALIVE_TIMEOUT_S
+            requests.append(request)
             self._start_request()
+        else:
+            self._parse_requests(data)
 
     def respond(self, error: HttpError | None) -> None:
         """Answer the oldest request with `error`, or else with 204."""
@@ -106,7 +94,7 @@ class HttpConnection:
         self._is_draining = True
         if not self._unanswered_requests:
             self.read_requests()
-        if not self._unanswered_requests and not self._partial_byte_count:
+        if not self._unanswered_requests and self._is_between_requests:
             self.close()
 
     def close(self) -> None:
@@ -116,6 +104,9 @@ class HttpConnection:
             self._socket.close()  # This also removes it from the epoll set.
             # The parser refers back to this object. It may be running now, so it is released later.
             asyncio.get_running_loop().call_soon(delattr, self, "_parser")
+
+    def on_message_begin(self) -> None:
+        self._is_between_requests = False
 
     def on_url(self, part: bytes) -> None:
         self._partial_request.target += part
@@ -137,9 +128,27 @@ class HttpConnection:
         self._unanswered_requests.append(request)
         self._partial_request = HttpRequest()
         self._partial_byte_count = 0
+        self._is_between_requests = True
         self.deadline = time.monotonic() + KEEP_ALIVE_TIMEOUT_S
 
-    def _parse_data(self, data: memoryview) -> HttpError | None:
+    def _parse_requests(self, data: bytes) -> None:
+        requests = self._unanswered_requests
+        was_idle = not requests
+        starts_request = self._is_between_requests
+        if error := self._feed_parser(data):
+            if not requests:
+                self._send_data(_encode_error(error))
+            self.close()
+        if self._is_closed:
+            return
+        if len(requests) > 1:
+            self._epoll.modify(self._socket, 0)
+        if was_idle and requests:
+            if starts_request:
+                _known_heads.add_request(data, requests[0])
+            self._start_request()
+
+    def _feed_parser(self, data: bytes) -> HttpError | None:
         if not self._partial_byte_count:
             self.deadline = time.monotonic() + WEBHOOK_BUDGET_S
         self._partial_byte_count += len(data)

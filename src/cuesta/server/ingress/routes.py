@@ -7,7 +7,8 @@ import msgspec
 
 from cuesta.server.connections.outbound import build_unavailable_error
 from cuesta.server.http.asgi import HttpError
-from cuesta.server.ingress.http_connection import HttpConnection, HttpRequest
+from cuesta.server.ingress.http_connection import HttpConnection
+from cuesta.server.ingress.request_heads import HttpRequest
 from cuesta.server.ingress.router import IngressRouter
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX, WebhookEndpoint
 

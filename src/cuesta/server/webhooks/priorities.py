@@ -10,73 +10,80 @@ from functools import lru_cache
 from cuesta.lorawan.events import NetworkEvent, Uplink
 from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fragment import PORT
-from cuesta.protocol.report import Containment, Receipt, decode_report
+from cuesta.protocol.report import Containment, Receipt, decode_report, peek_short_report
 from cuesta.server.webhooks.webhook import Priority
 
 _COLLAR_SLOT_COUNT = 2**22  # With a million collars, a ninth are displaced by another collar.
 _UPLINK_SLOT_COUNT = 2**16  # The copies of an uplink arrive within milliseconds of each other.
 _HASH_BYTES = 8
+# Reading a member from its enum class costs as much as a function call.
+_COPY, _IDLE, _DELIVERY, _DURABLE = Priority
+_ESCAPED = Containment.ESCAPED
 
 ReportedReceipts = tuple[Receipt | None, ...]
 
 
-class _SharedHashes:
-    """Keeps the hash of one value per key, in memory that forked processes share. Keys can collide."""
-
-    def __init__(self, slot_count: int) -> None:
-        self._slot_count = slot_count
-        self._slots = memoryview(mmap.mmap(-1, slot_count * _HASH_BYTES)).cast("q")
-
-    def has_value(self, key: str, value: object) -> bool:
-        return self._slots[hash(key) % self._slot_count] == hash((key, value))
-
-    def set_value(self, key: str, value: object) -> None:
-        self._slots[hash(key) % self._slot_count] = hash((key, value))
+def _create_shared_hashes(slot_count: int) -> memoryview:
+    """Return an array of hashes, in memory that forked processes share."""
+    return memoryview(mmap.mmap(-1, slot_count * _HASH_BYTES)).cast("q")
 
 
 @lru_cache(maxsize=256)
-def _inspect_report(payload: bytes) -> tuple[Priority, ReportedReceipts]:
-    """Return the priority that the report has whatever its receipts, and those if any has a tag."""
+def _inspect_report(payload: bytes) -> tuple[int, int, ReportedReceipts]:
+    """Return the report's containment, its transfer state, and its receipts if any has a tag."""
     try:
         report = decode_report(payload)
     except DecodeError:
-        return Priority.IDLE, ()
+        return 0, 0, ()
     active, stored, progress = report.active, report.stored, report.progress
-    if active and active.containment is Containment.ESCAPED:
-        return Priority.DURABLE, ()
-    priority = Priority.DELIVERY if progress and progress.transfer else Priority.IDLE
     confirmed = active.receipt if active else None
-    if (confirmed and confirmed.version and confirmed.tag) or (stored and stored.version and stored.tag):
-        return priority, (confirmed, stored, *report.earlier_stored)
-    return priority, ()
+    has_tag = (confirmed and confirmed.version and confirmed.tag) or (
+        stored and stored.version and stored.tag
+    )
+    receipts = (confirmed, stored, *report.earlier_stored) if has_tag else ()
+    return active.containment if active else 0, progress.state if progress else 0, receipts
 
 
 class Classifier:
-    """Processes that are forked after its construction share what they learn."""
+    """Processes that are forked after its construction share what they learn.
+
+    The hash of a DevEUI selects the collar's slot in each table, and collars can displace each other.
+    """
 
     def __init__(self) -> None:
-        self._accepted_receipts = _SharedHashes(_COLLAR_SLOT_COUNT)
-        self._pending_collars = _SharedHashes(_COLLAR_SLOT_COUNT)
-        self._latest_uplinks = _SharedHashes(_UPLINK_SLOT_COUNT)
+        self._accepted_receipts = _create_shared_hashes(_COLLAR_SLOT_COUNT)
+        self._pending_collars = _create_shared_hashes(_COLLAR_SLOT_COUNT)
+        self._latest_uplinks = _create_shared_hashes(_UPLINK_SLOT_COUNT)
 
     def classify_event(self, event: NetworkEvent) -> tuple[Priority, ReportedReceipts]:
         """Return the priority, and any receipts to pass to `record_receipts` if the webhook succeeds."""
         if not isinstance(event, Uplink):
-            return Priority.DELIVERY, ()
-        dev_eui = event.dev_eui
-        priority, receipts = _inspect_report(event.payload) if event.port == PORT else (Priority.IDLE, ())
-        if priority is Priority.DURABLE or (
-            receipts and not self._accepted_receipts.has_value(dev_eui, receipts)
-        ):
-            return Priority.DURABLE, receipts
-        if self._latest_uplinks.has_value(dev_eui, event.frame_counter):
-            return Priority.COPY, ()
-        self._latest_uplinks.set_value(dev_eui, event.frame_counter)
-        return Priority.DELIVERY if self._pending_collars.has_value(dev_eui, True) else priority, ()
+            return _DELIVERY, ()
+        collar_hash = hash(event.dev_eui)
+        collar_slot = collar_hash % _COLLAR_SLOT_COUNT
+        if event.port != PORT:
+            containment = transfer_state = 0
+        elif states := peek_short_report(event.payload):
+            containment, transfer_state = states
+        else:
+            containment, transfer_state, receipts = _inspect_report(event.payload)
+            if receipts and self._accepted_receipts[collar_slot] != collar_hash ^ hash(receipts):
+                return _DURABLE, receipts
+        if containment == _ESCAPED:
+            return _DURABLE, ()
+        uplink_slot = collar_hash % _UPLINK_SLOT_COUNT
+        uplink_hash = collar_hash ^ event.frame_counter
+        if self._latest_uplinks[uplink_slot] == uplink_hash:
+            return _COPY, ()
+        self._latest_uplinks[uplink_slot] = uplink_hash
+        if transfer_state or self._pending_collars[collar_slot] == collar_hash:
+            return _DELIVERY, ()
+        return _IDLE, ()
 
     def record_receipts(self, dev_eui: str, receipts: ReportedReceipts) -> None:
-        self._accepted_receipts.set_value(dev_eui, receipts)
+        self._accepted_receipts[hash(dev_eui) % _COLLAR_SLOT_COUNT] = hash(dev_eui) ^ hash(receipts)
 
     def update_pending(self, is_pending_by_collar: dict[str, bool]) -> None:
         for dev_eui, is_pending in is_pending_by_collar.items():
-            self._pending_collars.set_value(dev_eui, is_pending)
+            collar_hash = hash(dev_eui)
+            self._pending_collars[collar_hash % _COLLAR_SLOT_COUNT] = collar_hash if is_pending else 0
