@@ -118,6 +118,7 @@ class Radio:
             return
         await self.send_uplink(name, uplink)
         if payload := device.pop_downlink():
+            self._world.find_ranch(name).judge.record_contact(name)  # It is saved before the first downlink.
             device.transmitted_payloads.append((payload, None))
             if losses.random() >= loss_probability:
                 self._open_bursts.pop(name, None)
