@@ -3,6 +3,7 @@
 from playwright.sync_api import expect
 
 from tests.support.browser import PHONE, check_screen, click_button, confirm_dialog, follow_link, open_page
+from tests.support.cluster import execute_statement
 from tests.support.console_ranch import ConsoleRanch
 
 
@@ -37,6 +38,17 @@ def test_revoked_link_is_explained_and_keeps_the_valid_session(ranch, phone):
     phone.goto(f"{ranch.console_url}#token={revoked['token']}")
     expect(phone.get_by_role("alert")).to_contain_text("revoked")
     click_button(phone, "Keep my current sign-in")
+    expect(phone.get_by_role("banner")).to_contain_text("Ana")
+
+
+def test_token_that_a_restore_has_suspended_works_again_once_it_is_reinstated(backend, ranch, phone):
+    ranch.sign_in(phone)
+    update = f"UPDATE tokens SET {{}} WHERE ranch_id = '{ranch.id}'"
+    execute_statement(backend.cluster.database.url, update.format("revoked_at = now(), is_suspended = true"))
+    phone.reload()
+    expect(phone.get_by_role("main")).to_contain_text("suspended after a restore")
+    execute_statement(backend.cluster.database.url, update.format("revoked_at = NULL, is_suspended = false"))
+    click_button(phone, "Try again")
     expect(phone.get_by_role("banner")).to_contain_text("Ana")
 
 

@@ -31,7 +31,13 @@ _INDEFINITE_STATUSES = {
     HTTPStatus.GATEWAY_TIMEOUT,
 }
 # These refusals precede the lookup of the idempotency key, so they say nothing about an earlier attempt.
-_UNRECORDED_REFUSAL_CODES = {"unauthorized", "token_expired", "too_many_imports", "too_many_requests"}
+_UNRECORDED_REFUSAL_CODES = {
+    "unauthorized",
+    "token_expired",
+    "token_suspended",
+    "too_many_imports",
+    "too_many_requests",
+}
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_DOUBLINGS = 5
 # A partitioned host drops packets silently; fail over long before the request timeout.

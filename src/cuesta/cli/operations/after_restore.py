@@ -107,7 +107,7 @@ def restore_tokens(
 
 
 def _review_airtime(database_url: str) -> bool:
-    question = "When did the former database last serve a node (such as 2027-01-08T06:30)?"
+    question = "When did the former database last serve a node (such as 2027-01-08T06:30+01:00)?"
     if _print_airtime_wait(database_url):
         while answer := typer.prompt(question, default="", show_default=False):
             try:

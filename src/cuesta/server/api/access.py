@@ -79,6 +79,11 @@ async def authorize_request(request: Request) -> None:
 def _require_active(records: list[tokens.TokenRecord]) -> list[tokens.TokenRecord]:
     if active_records := [record for record in records if record.status == "active"]:
         return active_records
+    if any(record.is_suspended for record in records):
+        raise UnauthorizedError(
+            "a restore has suspended the token until the operator runs `cuesta after-restore`",
+            "token_suspended",
+        )
     for record in records:
         if record.status == "expired":
             raise UnauthorizedError(f"the token expired at {record.expires_at}", "token_expired")

@@ -17,7 +17,7 @@ LAST_USE_RESOLUTION = timedelta(minutes=5)
 TOKEN_COLUMNS = """token_id::text AS id, ranch_id,
     (SELECT name FROM ranches WHERE ranch_id = tokens.ranch_id), person_id::text, name, role, device_name,
     get_token_status(tokens), created_at, expires_at, invitation_expires_at, revoked_at, last_used_at,
-    created_by::text"""
+    created_by::text, is_suspended"""
 # This selects the tokens of the ranch $1, or those of the staff if $1 is NULL.
 IS_IN_RANCH = "coalesce(ranch_id, '') = coalesce($1, '')"
 
@@ -49,6 +49,7 @@ class TokenRecord:
     revoked_at: datetime | None
     last_used_at: datetime | None
     created_by: str | None
+    is_suspended: bool  # A restore has revoked the token, and the operator can reinstate it.
 
 
 async def save_token(database: Database, token: NewToken, *, is_invitation: bool = False) -> TokenRecord:

@@ -42,6 +42,8 @@ function signOut() {
 async function openSession(token) {
   function onUnauthorized(error) {
     if (tokens.getToken() !== token) return synchronizeSession();
+    // The operator can reinstate a suspended token, and this device has its only copy.
+    if (error.code === "token_suspended") return showSignedOutPage(() => createFailurePage(error, showLocation));
     tokens.removeToken(token);
     showSignedOutPage(() => createSignInPage(showLocation, error));
   }

@@ -24,6 +24,8 @@ const PROBLEMS = {
 
   unauthorized: () => translate("This link or token is not valid. It may have been revoked."),
   token_expired: () => translate("This access has expired. Ask the ranch's owner for a new invitation."),
+  token_suspended: () =>
+    translate("This access is suspended after a restore of the server. Ask the cooperative to reinstate it."),
   invitation_used: () => translate("This invitation has already been used. Ask for a new one."),
   invitation_expired: () => translate("This invitation has expired. Ask for a new one."),
   forbidden: () => translate("Your role does not allow this."),
