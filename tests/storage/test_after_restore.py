@@ -47,6 +47,13 @@ async def test_one_command_leads_through_every_step_after_a_restore(database, da
     assert "The restore is complete." in (await run_guide(database_url)).output
 
 
+async def test_airtime_step_is_complete_once_a_recent_loss_is_stated(database, database_url, ranch):
+    await finish_archive_restore(database)
+    result = await run_guide(database_url, (datetime.now(UTC) - timedelta(minutes=5)).isoformat())
+    assert "delivers no fence until" in result.output
+    assert result.exit_code == 0
+
+
 async def test_herd_is_listed_until_its_collars_have_reported(database, database_url, ranch):
     await ranch.save("cows", FENCE_A)
     await ranch.acknowledge(COW_1)

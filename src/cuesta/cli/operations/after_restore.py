@@ -108,14 +108,16 @@ def restore_tokens(
 
 def _review_airtime(database_url: str) -> bool:
     question = "When did the former database last serve a node (such as 2027-01-08T06:30+01:00)?"
-    if _print_airtime_wait(database_url):
-        while answer := typer.prompt(question, default="", show_default=False):
-            try:
-                restore_airtime(answer, database_url)
-                break
-            except CommandError as error:
-                print(error)
-    return _fetch_airtime_wait_end(database_url) is None
+    if not _print_airtime_wait(database_url):
+        return True
+    while answer := typer.prompt(question, default="", show_default=False):
+        try:
+            restore_airtime(answer, database_url)
+        except CommandError as error:
+            print(error)
+        else:
+            return True  # The rest of the wait needs nothing from the operator.
+    return False
 
 
 def _review_tokens(database_url: str) -> bool:
