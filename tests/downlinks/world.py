@@ -75,7 +75,6 @@ class World:
         self.store = Store(self.network)
         self._collars = {dev_eui: Collar(dev_eui, KEY) for dev_eui in (f"{index:016X}" for index in range(4))}
         self._spreading_factors = stream.choice([[7], [7, 9], [9, 12]])
-        self._last_frames = {}  # The key is the queue item.
         self._charges = defaultdict(list)
         # The other service has pushed these payloads, and they are not yet sent.
         self._other_payloads = defaultdict(list)
@@ -121,18 +120,14 @@ class World:
             del self._other_payloads[dev_eui][:1]
             return
         if self.settings.must_enforce_duty_cycle:
-            self.record_frame(gateway_id, channel, item.payload, time.time() + 1, item)
+            self.record_frame(gateway_id, channel, item.payload, time.time() + 1)
         if self.stream.random() < 0.9:
             self._collars[dev_eui].receive_downlink(item.payload, time.time())
 
-    def record_frame(self, gateway_id, channel, payload, sent_at, item=None):
+    def record_frame(self, gateway_id, channel, payload, sent_at):
         self.counts["charged frames"] += 1
         airtime_s = compute_downlink_airtime_s(len(payload), channel.data_rate)
         self.frames.append(Frame(gateway_id, EU868.get_sub_band(channel.frequency_hz), sent_at, airtime_s))
-        # ChirpStack repeats an item whose acknowledgement was lost, and nothing reports the earlier frame. It
-        # need not have a charge of its own, but it still counts against the leases and the allowance.
-        self.counts["repetitions by the server"] += item in self._last_frames
-        self._last_frames[item or len(self.frames)] = self.frames[-1]
         self._check_charges(gateway_id, self.frames[-1].sub_band)
 
     def _check_charges(self, gateway_id, sub_band):
@@ -141,8 +136,7 @@ class World:
             for each in self.frames
             if each[:2] == (gateway_id, sub_band) and each.sent_at > time.time() - 3600
         ]
-        last_frames = [each for each in frames if each in self._last_frames.values()]
-        if frame := find_uncharged_frame(last_frames, self._charges[gateway_id, sub_band]):
+        if frame := find_uncharged_frame(frames, self._charges[gateway_id, sub_band]):
             self.violations.append(f"uncharged at {time.time():.1f}: {frame}")
         if frames and self.settings.must_enforce_duty_cycle and not is_durably_charged(frames, self.store):
             self.violations.append(f"uncharged in the store, or beyond the allowance: {frames[-1]}")

@@ -42,7 +42,7 @@ def test_no_webhook_of_a_delayed_burst_gets_an_expired_item():
         assert not ranch.request_payload(collar, structs.replace(uplink, received_at=ranch.now - 60))
     assert sum_charges_s(ranch) == 0
     assert ranch.reconciler.build_trace(collar.dev_eui).waiting_reason == "late_webhook"
-    assert ranch.handle_event(ranch.build_uplink(collar)).queue_update.expires_at == ranch.now + 5
+    assert ranch.handle_event(ranch.build_uplink(collar)).queue_update.expires_at == ranch.now + 9
 
 
 def test_fragment_that_is_superseded_while_it_waits_for_a_lease_is_not_written():
@@ -179,13 +179,25 @@ def test_trace_is_bounded_and_shows_the_held_fragments():
     assert [(each.state, each.fragment_index) for each in trace.downlinks] == [("sent", 1)] * 8
 
 
-def test_item_that_the_server_repeats_after_a_lost_acknowledgement_is_charged_twice():
-    ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=1)
+def test_no_item_lasts_for_two_uplinks_however_many_acknowledgements_are_lost():
+    ranch = Ranch(network_server="chirpstack")
     collar = ranch.add_collar(FIRST)
-    updates = [ranch.handle_event(ranch.build_uplink(collar, after_s=70)).queue_update for _ in range(4)]
-    assert updates[-1].expires_at > ranch.now + 600
-    collar.receive_downlink(updates[-1].payload, ranch.now)
-    assert not ranch.request_payload(collar)
-    charged_s = sum_charges_s(ranch)
-    ranch.handle_event(DownlinkSent(collar.dev_eui, ranch.now + 0.3, "near", 868_100_000, 7, 125_000))
-    assert sum_charges_s(ranch) > charged_s
+    delayed_count = 0
+    for _ in range(10):
+        commands = ranch.handle_event(ranch.build_uplink(collar, after_s=700))
+        delayed_count += commands.enqueue_at is not None
+        assert commands.queue_update.expires_at < (commands.enqueue_at or ranch.now) + 10
+    assert delayed_count > 0
+
+
+@pytest.mark.parametrize(("frame_gap", "charged_count"), [(1, 0), (3, 2)])
+def test_advance_items_stay_charged_only_for_missed_uplinks(frame_gap, charged_count):
+    ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
+    for _ in range(4):
+        ranch.request_payload(ranch.add_collar(FIRST), after_s=10)
+    collar = ranch.add_collar(FIRST)
+    assert ranch.handle_event(ranch.build_uplink(collar, after_s=1)).enqueue_at
+    items = ranch.reconciler.downlinks.get_queue(collar.dev_eui).advance_items
+    assert all(item.reservation.is_charged for item in items)
+    ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=400, frame_gap=frame_gap), ranch.now)
+    assert sum(item.reservation.is_charged for item in items) == charged_count

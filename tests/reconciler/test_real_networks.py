@@ -39,7 +39,7 @@ def run_rollout(collar_count, *overrides):
     ("collar_count", "overrides"),
     [
         (45, [SF12]),
-        (45, [SF12, "network_server.queue_api_delay_s=2"]),
+        (45, [SF12, "network_server.queue_api_delay_s=2", "max_duration_s=36000"]),
         (45, [SF12, "network_server.tx_ack_loss_probability=0.2"]),
         (45, [SF12, "network_server.other_downlink_probability=0.003"]),
         (45, [SF12, "network_server.deduplicate=false"]),

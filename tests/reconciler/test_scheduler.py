@@ -189,14 +189,10 @@ def test_collars_are_told_to_report_at_different_free_slots():
 def test_collar_behind_a_gateway_with_a_slow_clock_gets_an_item_that_has_not_expired():
     ranch = Ranch(network_server="chirpstack")
     roaming = ranch.add_collar(NEW)
-    other = ranch.add_collar()
-    lifetimes_s = []
-    for _ in range(5):
-        ranch.request_payload(other)
-        uplink = ranch.build_uplink(roaming)
-        if update := ranch.handle_event(structs.replace(uplink, received_at=ranch.now - 20)).queue_update:
-            lifetimes_s.append(update.expires_at - ranch.now)
-    assert lifetimes_s[-1] > 600
+    uplink = structs.replace(ranch.build_uplink(roaming), received_at=ranch.now - 20, has_gateway_time=True)
+    ranch.handle_event(uplink)
+    uplink = structs.replace(ranch.build_uplink(roaming), received_at=ranch.now - 20, has_gateway_time=True)
+    assert ranch.handle_event(uplink).queue_update.expires_at > ranch.now + 5
 
 
 def test_a_single_missing_sent_event_does_not_free_its_slot():

@@ -55,6 +55,11 @@ class Uplink(Struct, frozen=True, gc=False, tag=True, array_like=True):
     bandwidth_hz: int
     receptions: list[Reception]
     session_id: str = ""  # The id changes with each join. Sessions have no order.
+    has_gateway_time: bool = False  # `received_at` can be from a gateway's clock.
+
+    def get_server_time(self, now: float) -> float:
+        """Return the time of the uplink on the network server's clock, or `now` if the event lacks that."""
+        return now if self.has_gateway_time else self.received_at
 
 
 class _DownlinkEvent(Struct, frozen=True, gc=False, tag=True, array_like=True, kw_only=True):

@@ -218,7 +218,7 @@ class RanchReconciler:
         transfer = storage_loss = None
         if collar.order.is_latest(uplink):
             collar.merge_copy(uplink)
-            self._dispatcher.answers.record_receptions(collar, is_new_uplink=False)
+            self._dispatcher.answers.record_copy(collar)
             if self.other_downlinks:
                 self.other_downlinks.record_copy(uplink, collar.receptions)
         elif (frame_gap := collar.order.accept_uplink(uplink, now)) is not None:
@@ -252,9 +252,8 @@ class RanchReconciler:
         collar.order.queue_address = uplink.queue_address if answer or queue.may_hold_item else ""
         if self.other_downlinks:
             missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
-            self.other_downlinks.record_uplink(
-                uplink, collar.uplink_at, missed_count, answer.reservation if answer else None
-            )
+            reservation = answer.reservation if answer and not queue.advance_items else None
+            self.other_downlinks.record_uplink(uplink, collar.uplink_at, missed_count, reservation)
 
     def _apply_new_uplink(
         self, collar: CollarState, uplink: Uplink, report: Report | None, now: float, frame_gap: int
@@ -264,7 +263,7 @@ class RanchReconciler:
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
         collar.apply_uplink(uplink, report, received_at)
-        self._dispatcher.measure_link(collar, frame_gap)
+        self._dispatcher.measure_link(collar, uplink, frame_gap, previous_timestamp)
         self.link_survey.record_uplink(collar, frame_gap)
         self._uplink_log.record_uplink(collar)
         collar.is_malformed = report is None and uplink.port == PORT

@@ -4,7 +4,8 @@ It is deterministic and several times faster than a cluster, which suits forecas
 ignores faults and collar replacements, and gives each webhook a response time of zero.
 """
 
-from collections import defaultdict, deque
+from collections import defaultdict
+from heapq import heappop, heappush
 from math import inf
 
 from msgspec import structs
@@ -56,7 +57,7 @@ class CellRun:
             each.other_downlinks for each in self.reconcilers.values() if each.other_downlinks
         ]
         self._parse_webhook = _PARSERS[settings.network_server]
-        self._delayed_updates: deque[tuple[float, DownlinkTracker, Wakeup]] = deque()
+        self._delayed_updates: list[tuple[float, Wakeup, DownlinkTracker]] = []  # This list is a heap.
         self._receipts: set[tuple[str, int]] = set()
         self._histories: dict[tuple[str, str], list[Assignment]] = defaultdict(list)
         self._initial_records = {
@@ -95,7 +96,7 @@ class CellRun:
                     self._handle_webhook(output)
                     self._read_counters()
             while updates and updates[0][0] <= cell.time_s:
-                _, tracker, wakeup = updates.popleft()
+                _, wakeup, tracker = heappop(updates)
                 tracker.record_due(wakeup)
                 self._write_queue(tracker, wakeup.queue_key)
             for reconciler in self.reconcilers.values():
@@ -168,7 +169,7 @@ class CellRun:
     def _start_writes(self, tracker: DownlinkTracker) -> None:
         for wakeup in tracker.drain_wakeups():
             if wakeup.due_at:
-                self._delayed_updates.append((wakeup.due_at - EPOCH, tracker, wakeup))
+                heappush(self._delayed_updates, (wakeup.due_at - EPOCH, wakeup, tracker))
             else:
                 self._write_queue(tracker, wakeup.queue_key)
 

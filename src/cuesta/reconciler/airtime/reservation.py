@@ -34,7 +34,7 @@ def charge_capacity(transmissions: Sequence[Transmission]) -> None:
 
 
 class Reservation(Struct, gc=False):
-    # Each transmission takes a slot of its gateway. There is at least one.
+    # Each transmission takes a slot of its gateway.
     transmissions: Sequence[Transmission]
     # This is the most airtime that the downlink can take from each account.
     airtimes_s: dict[AirtimeAccount, float]
@@ -50,10 +50,21 @@ class Reservation(Struct, gc=False):
         return self.is_paid and not self.is_released
 
     def reserve_capacity(self, now: float) -> None:
-        """Take the slots, and pay the airtime if the leases suffice."""
-        self.pay_airtime(now)
+        """Take the slots, and pay the airtime if the leases suffice. One without slots pays when it is due."""
+        if self.transmissions:
+            self.pay_airtime(now)
         for transmission in self.transmissions:
             transmission.gateway.schedule.add_frame(transmission.frame)
+
+    def fits_accounts(self, now: float) -> bool:
+        return all(airtime_s <= account.get_free_s(now) for account, airtime_s in self.airtimes_s.items())
+
+    def limit_airtimes(self, limits_s: dict[AirtimeAccount, float]) -> None:
+        """Revert what is charged beyond `limits_s`."""
+        if self.is_charged:
+            self._add_charges(-1)
+            self.airtimes_s = limits_s
+            self._add_charges(1)
 
     def pay_airtime(self, now: float, reserve_fraction: float = 0.0) -> bool:
         """Charge all accounts or none, and return whether the downlink may be written.
@@ -81,8 +92,11 @@ class Reservation(Struct, gc=False):
         for transmission in self.transmissions:
             transmission.gateway.schedule.remove_frame(transmission.frame)
         if self.is_paid:
-            for account, airtime_s in self.airtimes_s.items():
-                account.own.add_charge(self.charged_until, -airtime_s)
+            self._add_charges(-1)
+
+    def _add_charges(self, sign: int) -> None:
+        for account, airtime_s in self.airtimes_s.items():
+            account.own.add_charge(self.charged_until, sign * airtime_s)
 
 
 def build_reservation(transmissions: Sequence[Transmission]) -> Reservation:

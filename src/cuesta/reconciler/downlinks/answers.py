@@ -1,96 +1,148 @@
-"""Turns the decision to answer an uplink into a downlink, with the reservation that its routes need."""
+"""Turns the decision to answer an uplink into downlinks, with the reservations that they need.
+
+Where only the backend keeps the duty cycle, a reservation covers every way in which its item can be sent,
+because the item outlives the node that enqueued it. A server that has lost a gateway's acknowledgement sends
+the item again after the next uplink, so an item expires before two uplinks can take it.
+"""
 
 from collections.abc import Sequence
-from math import inf
 
 from msgspec import Struct
 
-from cuesta.lorawan.events import QueueUpdate, Reception
+from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import PORT
-from cuesta.reconciler.airtime.duty_cycle_guard import DutyCycleGuard
 from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, MAX_ITEM_LIFETIME_S, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation, build_reservation
 from cuesta.reconciler.collars.state import CollarState
-from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey
+from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey, Signal
 from cuesta.reconciler.downlinks.sent_events import SENT_EVENT_TIMEOUT_S
-from cuesta.reconciler.downlinks.tracker import DownlinkTracker
-from cuesta.reconciler.links.routes import Route
-from cuesta.reconciler.links.windows import Window
+from cuesta.reconciler.downlinks.tracker import DownlinkQueue, DownlinkTracker
+from cuesta.reconciler.links.routes import Route, list_candidates
+from cuesta.reconciler.links.windows import Window, list_slowest_windows, list_windows
+from cuesta.reconciler.scheduling.expected_uplinks import IDLE_INTERVAL_S, INTERVAL_JITTER
 from cuesta.reconciler.settings import DeliverySettings
+
+ITEM_LIFETIME_S = 9.0  # A collar's uplinks are at least 10 s apart.
+# These times count from the earliest time of the next uplink. Each write begins before the last item expires.
+_ADVANCE_OFFSETS_S = range(-4, 52, 7)
 
 
 class Answer(Struct, gc=False):
-    """How the latest uplink of `collar` can be answered."""
+    """How `uplink`, the latest of `collar`, can be answered."""
 
     collar: CollarState
-    queue_address: str
+    uplink: Uplink
     arrived_at: float  # This is the arrival time of the uplink's webhook.
     windows: tuple[Window, ...]
-    receptions: Sequence[Reception]
     candidates: Sequence[Reception]  # The network server considers these receptions, in this order.
-    routes: Sequence[Route] = ()
+    routes: Sequence[Route] = ()  # There are none if no gateway has capacity.
 
 
 class Answers:
     def __init__(self, settings: DeliverySettings, gateways: RanchGateways, tracker: DownlinkTracker) -> None:
-        self._table = gateways.table
+        self._settings = settings
+        self._gateways = gateways
         self._tracker = tracker
-        self._guard = DutyCycleGuard(settings, gateways) if settings.must_enforce_duty_cycle else None
+        self._lifetime_s = max(ITEM_LIFETIME_S, settings.rx1_delay_s)
+        self._has_separate_copies = False  # A webhook then names only one of the server's choices.
 
-    def record_receptions(self, collar: CollarState, is_new_uplink: bool) -> None:
-        if self._guard:
-            self._guard.record_receptions(collar, is_new_uplink)
+    def record_copy(self, collar: CollarState) -> None:
+        if collar.has_separate_copies and self._settings.must_enforce_duty_cycle:
+            self._has_separate_copies = True
+            gateways = [self._gateways.table[each.gateway_id] for each in collar.receptions]
+            for gateway in gateways:
+                gateway.neighbours.update(gateways)
 
-    def add_downlink(
-        self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None
-    ) -> Downlink | None:
-        """Return None if `payload` must not be enqueued, because it could exceed a duty cycle."""
-        collar = answer.collar
-        tracker = self._tracker
-        lifetime_s = inf
-        dev_eui = collar.record.dev_eui
-        now = collar.uplink_at
-        reservation = self._build_reservation(answer)
-        if self._guard:
-            if reservation is None:
-                return None
-            are_items_late = (
-                tracker.sent_events.are_enqueues_late or tracker.get_queue(dev_eui).misses_windows
-            )
-            lifetime_s = self._guard.extend_reservation(
-                reservation, collar, answer.windows, len(payload), are_items_late
-            )
-            if not lifetime_s:
-                return None
-        expires_at = collar.uplink_timestamp + lifetime_s if self._guard else None
-        downlink = Downlink(
-            dev_eui,
-            decided_at=now,
-            timeout_at=now + SENT_EVENT_TIMEOUT_S,
-            payload_bytes=len(payload),
-            reservation=reservation,
-            request=QueueUpdate(answer.queue_address, PORT, payload, expires_at),
-            fragment=fragment,
-            uplink_timestamp=collar.uplink_timestamp,
-            lifetime_s=lifetime_s,
-            write_deadline=now + lifetime_s,
-        )
-        due_at = None
-        if reservation:
-            route = answer.routes[0]
-            downlink.success_probability = route.success_probability
-            downlink.gateway_id = route.gateway.gateway_id
-            if reservation.is_delayed:
-                due_at = route.gateway.last_enqueue_at = answer.arrived_at + route.enqueue_delay_s
-        tracker.add_downlink(downlink)
-        tracker.schedule_write(downlink, due_at)
-        return downlink
-
-    def _build_reservation(self, answer: Answer) -> Reservation | None:
-        """After a late webhook, the item leaves with the next uplink, whose route nothing predicts."""
+    def add_downlink(self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None) -> bool:
+        """Return False if `payload` must not be enqueued, because it could exceed a duty cycle."""
+        downlink = _build_downlink(answer, payload, fragment, answer.collar.uplink_at)
+        must_enforce = self._settings.must_enforce_duty_cycle
+        # After a late webhook, the item leaves with the next uplink, whose route nothing predicts.
         if not answer.routes or answer.collar.link.is_webhook_late:
-            return None
-        reservation = build_reservation(answer.routes)
-        reservation.candidates = tuple([self._table[each.gateway_id] for each in answer.candidates])
-        reservation.is_delayed = answer.routes[0].enqueue_delay_s > 0
-        return reservation
+            if not must_enforce:
+                self._tracker.add_answer(downlink)
+            return not must_enforce
+        route = answer.routes[0]
+        reservation = downlink.reservation = build_reservation(answer.routes)
+        reservation.candidates = [self._gateways.table[each.gateway_id] for each in answer.candidates]
+        reservation.is_delayed = route.enqueue_delay_s > 0
+        if must_enforce:
+            can_expire = self._settings.profile.can_expire_items
+            downlink.set_lifetime(self._lifetime_s if can_expire else MAX_ITEM_LIFETIME_S)
+            reservation.airtimes_s = self._bound_airtimes(answer.collar, len(payload), not can_expire)
+            reservation.covers_later_uplinks = not can_expire
+            reservation.charged_until = downlink.write_deadline + FRAME_CHARGE_DURATION_S
+            if not reservation.fits_accounts(downlink.decided_at):
+                return False
+            if can_expire and self._tracker.sent_events.choose_advance_items(answer.arrived_at):
+                self._add_advance_items(answer, payload, fragment)
+                return True
+        downlink.success_probability = route.success_probability
+        downlink.gateway_id = route.gateway.gateway_id
+        due_at = None
+        if reservation.is_delayed:
+            due_at = route.gateway.last_enqueue_at = answer.arrived_at + route.enqueue_delay_s
+        self._tracker.add_answer(downlink, due_at)
+        return True
+
+    def settle_advance_items(
+        self, queue: DownlinkQueue, collar: CollarState, uplink: Uplink, frame_gap: int
+    ) -> None:
+        """Keep only the airtime that the new `uplink`, and those that this node has missed, can have used."""
+        missed_count = uplink.frame_counter - queue.advance_frame_counter
+        timestamp = uplink.get_server_time(collar.uplink_at)
+        items = queue.pop_advance_items()
+        for item in items[missed_count:] if frame_gap and missed_count >= 0 else ():
+            if item is not items[-1] or item.uplink_timestamp + item.lifetime_s < timestamp:
+                item.apply_signal(Signal.EXPIRED_UNSENT)
+            elif item.reservation:
+                item.reservation.limit_airtimes(self._bound_airtimes(collar, item.payload_bytes, False))
+
+    def _add_advance_items(self, answer: Answer, payload: bytes, fragment: FragmentKey | None) -> None:
+        """Enqueues miss their windows, so let successive items wait while the next uplink is expected."""
+        collar = answer.collar
+        interval_s = collar.link.interval_s
+        if not 2 * ITEM_LIFETIME_S < interval_s < 2 * IDLE_INTERVAL_S:
+            interval_s = IDLE_INTERVAL_S
+        charged_until = answer.arrived_at + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S
+        airtimes_s = self._bound_airtimes(collar, len(payload), covers_later_uplinks=True)
+        for offset_s in _ADVANCE_OFFSETS_S:
+            delay_s = interval_s * (1 - INTERVAL_JITTER) + offset_s
+            item = _build_downlink(answer, payload, fragment, answer.arrived_at + delay_s)
+            item.uplink_timestamp += delay_s
+            item.set_lifetime(self._lifetime_s)
+            item.success_probability = answer.routes[0].success_probability
+            item.reservation = Reservation((), airtimes_s, charged_until, covers_later_uplinks=True)
+            queue = self._tracker.add_answer(item, due_at=item.decided_at)
+            queue.advance_items += (item,)
+            queue.advance_frame_counter = answer.uplink.frame_counter + 1
+
+    def _bound_airtimes(
+        self, collar: CollarState, payload_bytes: int, covers_later_uplinks: bool
+    ) -> dict[AirtimeAccount, float]:
+        """Return the most airtime that one frame to `collar` can take from each account."""
+        settings, table = self._settings, self._gateways.table
+        windows = list_windows(settings, collar.frequency_hz, collar.spreading_factor, collar.bandwidth_hz)
+        candidates = list_candidates(settings, collar.receptions, collar.spreading_factor)
+        gateways = [table[each.gateway_id] for each in candidates]
+        if covers_later_uplinks or self._has_separate_copies:
+            gateways += [each for gateway in gateways for each in gateway.neighbours]
+        airtimes_s = {}
+        for window in list_slowest_windows(settings) if covers_later_uplinks else windows:
+            for gateway in gateways:
+                account = self._gateways.use_account(gateway, window.sub_band, collar.uplink_at)
+                airtimes_s[account] = window.compute_airtime_s(min(payload_bytes, window.payload_limit))
+        return airtimes_s
+
+
+def _build_downlink(answer: Answer, payload: bytes, fragment: FragmentKey | None, time: float) -> Downlink:
+    return Downlink(
+        answer.uplink.dev_eui,
+        decided_at=time,
+        timeout_at=time + SENT_EVENT_TIMEOUT_S,
+        payload_bytes=len(payload),
+        request=QueueUpdate(answer.uplink.queue_address, PORT, payload),
+        fragment=fragment,
+        uplink_timestamp=answer.uplink.get_server_time(answer.arrived_at),
+    )

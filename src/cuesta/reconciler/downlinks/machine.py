@@ -33,6 +33,7 @@ class Signal(IntEnum):
     REJOINED = auto()  # The server may have flushed the queue.
     TIMED_OUT = auto()
     TIMED_OUT_UNSENT = auto()  # The missing sent event shows that nothing was sent.
+    EXPIRED_UNSENT = auto()  # No uplink came during the lifetime of the item.
     SENT = auto()
     SENT_UNRESERVED = auto()  # The reservation may be for another frame than the reported one.
     FAILED = auto()  # A later uplink may still take the item.
@@ -73,6 +74,7 @@ _ROWS = (
     ([_S.QUEUED, _S.OVERDUE], Signal.NEXT_UPLINK, _S.UNCERTAIN, Effect()),
     ([_S.QUEUED, _S.OVERDUE], Signal.REJOINED, _S.UNCERTAIN, Effect()),
     (POSSIBLY_QUEUED_STATES, Signal.QUEUE_CLEARED, _S.UNREPORTED, Effect()),
+    (POSSIBLY_SENT_STATES, Signal.EXPIRED_UNSENT, _S.UNREPORTED, Effect(releases=True)),
     (POSSIBLY_SENT_STATES, Signal.SENT, _S.SENT, Effect(releases=True, charges=True)),
     (POSSIBLY_SENT_STATES, Signal.SENT_UNRESERVED, _S.SENT, Effect(charges=True)),
     (POSSIBLY_QUEUED_STATES, Signal.FAILED, _S.FAILED, Effect()),
@@ -114,6 +116,10 @@ class Downlink(Struct, gc=False):
     sent_timestamp: float | None = None
     gateway_id: str | None = None  # This is the predicted gateway, unless the sent event names one.
     error: str | None = None
+
+    def set_lifetime(self, lifetime_s: float) -> None:
+        self.lifetime_s = lifetime_s
+        self.write_deadline = self.decided_at + lifetime_s
 
     def apply_signal(self, signal: Signal, transmissions: Sequence[Transmission] = ()) -> bool:
         """Return whether `signal` applies to the present state.

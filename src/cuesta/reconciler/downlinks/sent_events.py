@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from cuesta.lorawan.duty_cycle import HOUR_S
 from cuesta.reconciler.airtime.downlink_limit import update_limits
 from cuesta.reconciler.airtime.gateways import Gateway
 from cuesta.reconciler.downlinks.machine import AWAITED_STATES, Downlink, Signal
@@ -24,6 +25,7 @@ class SentEvents:
         self._settings = settings
         self._has_sent_delayed_item = False
         self._miss_ratio = self._delayed_miss_ratio = 0.0
+        self._late_since = self._next_test_at = 0.0
 
     @property
     def are_enqueues_late(self) -> bool:
@@ -35,6 +37,15 @@ class SentEvents:
         """Return whether an item that is enqueued after RX1 usually leaves in RX2."""
         return self.are_enabled and self._delayed_miss_ratio < 0.5
 
+    def choose_advance_items(self, now: float) -> bool:
+        """Return whether to enqueue for the next uplink. Ever rarer items test if that is still needed."""
+        if not self.are_enqueues_late:
+            self._late_since = now
+        elif now < self._next_test_at:
+            return True
+        self._next_test_at = now + min(now - self._late_since, HOUR_S)
+        return False
+
     def record_windows(self, is_sent: bool, is_delayed: bool) -> None:
         """Record whether an item was sent in the windows for which it was enqueued."""
         if is_delayed:
@@ -44,6 +55,7 @@ class SentEvents:
             ) * _DELAYED_MISS_RATIO_WEIGHT
         else:
             self._miss_ratio += ((not is_sent) - self._miss_ratio) * _MISS_RATIO_WEIGHT
+            self._next_test_at = 0.0 if is_sent else self._next_test_at
             self._delayed_miss_ratio *= _DELAYED_MISS_RATIO_DECAY
 
     def record_timeout(self, downlink: Downlink) -> Signal:

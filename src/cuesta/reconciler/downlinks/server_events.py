@@ -55,14 +55,12 @@ class ServerEvents:
         if event.downlink_id is None:
             follows_unreported = any(each.state is DownlinkState.UNREPORTED for each in queue.downlinks[-2:])
             queue.may_hold_unknown_item |= follows_unreported or not is_written
-        if reservation and elapsed_s < SENT_EVENT_TIMEOUT_S:
+        if reservation and reservation.transmissions and elapsed_s < SENT_EVENT_TIMEOUT_S:
             transmissions = [self._locate_reserved_frame(downlink, reservation, event)]
             is_reserved = is_written or not reservation.covers_later_uplinks
         else:
             transmissions = self._locate_unreserved_frame(collar, event, downlink.payload_bytes, now)
             is_reserved = bool(transmissions and reservation and reservation.covers_later_uplinks)
-            # If the collar has it already, a gateway's acknowledgement was lost, and this frame is a second.
-            is_reserved &= not downlink.is_superseded
         if self._settings.must_enforce_duty_cycle and transmissions and not event.gateway_id:
             # A prediction cannot keep a legal limit, and only the latest uplink's routes are known.
             is_reserved &= 0 <= event.sent_at - collar.uplink_timestamp < SENT_EVENT_TIMEOUT_S

@@ -42,10 +42,9 @@ class DownlinkQueue(Struct, gc=False):
     # This counts the consecutive uplinks that should have taken the same fragment, and did not.
     unsent_count: int = 0
     is_displaced: bool = False  # If this is true, MAC commands seem to leave no room for the queue's items.
-
-    @property
-    def misses_windows(self) -> bool:
-        return self.unsent_count >= _PERSISTENT_FAILURE_COUNT
+    # These items are for the uplink with `advance_frame_counter`, which has not come yet.
+    advance_items: tuple[Downlink, ...] = ()
+    advance_frame_counter: int = 0
 
     @property
     def is_rejected(self) -> bool:
@@ -61,6 +60,15 @@ class DownlinkQueue(Struct, gc=False):
     def may_hold_fragment(self, fragment: FragmentKey) -> bool:
         """Act like `may_hold_item`, but assume that a collar that needs `fragment` has received any other."""
         return self.may_hold_item and (not self.downlinks or self.downlinks[-1].fragment == fragment)
+
+    def pop_advance_items(self) -> list[Downlink]:
+        """Return those that were written, and forget the others."""
+        for item in self.advance_items:
+            item.apply_signal(Signal.WITHDRAWN)
+        self.downlinks = tuple(each for each in self.downlinks if each.state is not DownlinkState.CANCELLED)
+        items = [each for each in self.advance_items if each.state is not DownlinkState.CANCELLED]
+        self.advance_items = ()
+        return items
 
     def find_downlink(self, downlink_id: int) -> Downlink | None:
         return next((each for each in reversed(self.downlinks) if each.downlink_id == downlink_id), None)
@@ -119,7 +127,7 @@ class DownlinkTracker:
             and timestamp < last.uplink_timestamp + last.lifetime_s
         )
         queue.carried_over = last if is_carried_over else None
-        queue.is_displaced |= queue.misses_windows and not is_carried_over
+        queue.is_displaced |= queue.unsent_count >= _PERSISTENT_FAILURE_COUNT and not is_carried_over
         queue.unsent_count += is_carried_over and last.reservation is not None
         last.apply_signal(Signal.NEXT_UPLINK)
 
@@ -135,20 +143,28 @@ class DownlinkTracker:
                 return downlink.success_probability
         return None
 
-    def add_downlink(self, downlink: Downlink) -> None:
+    def add_downlink(self, downlink: Downlink) -> DownlinkQueue:
         """Give `downlink` its id, and reserve its capacity."""
         # Microseconds make the ids of successive owners differ too.
         self._last_id = downlink.downlink_id = max(self._last_id + 1, int(downlink.decided_at * 1e6))
         queue = self._queues.setdefault(downlink.queue_key, DownlinkQueue())
-        if isinstance(downlink.request, QueueUpdate):
-            downlink.request = structs.replace(downlink.request, downlink_id=downlink.downlink_id)
-            queue.address = downlink.request.queue_address
         if queue.downlinks and queue.downlinks[-1].fragment != downlink.fragment:
             queue.unsent_count = 0
-        queue.unsent_count += downlink.reservation is not None
+        queue.unsent_count += downlink.gateway_id is not None
         queue.downlinks = (*_trim_history(queue, HISTORY_LENGTH - 1), downlink)
         downlink.apply_signal(Signal.DECIDED)
         heappush(self._timeouts, (downlink.timeout_at, downlink.downlink_id, downlink))
+        return queue
+
+    def add_answer(self, downlink: Downlink, due_at: float | None = None) -> DownlinkQueue:
+        """Add a downlink to a collar, and schedule its write."""
+        queue = self.add_downlink(downlink)
+        assert isinstance(downlink.request, QueueUpdate)
+        queue.address = downlink.request.queue_address
+        expires_at = downlink.uplink_timestamp + downlink.lifetime_s if downlink.lifetime_s < inf else None
+        downlink.request = structs.replace(downlink.request, expires_at=expires_at, downlink_id=self._last_id)
+        self.schedule_write(downlink, due_at)
+        return queue
 
     def schedule_write(self, downlink: Downlink, due_at: float | None = None) -> None:
         if due_at is None:
@@ -169,7 +185,8 @@ class DownlinkTracker:
         queue.unsent_count = 0
         queue.is_displaced = False
         queue.carried_over = None
-        queue.downlinks = _trim_history(queue, _IDLE_HISTORY_LENGTH)
+        if not queue.advance_items:
+            queue.downlinks = _trim_history(queue, _IDLE_HISTORY_LENGTH)
         if self._can_delete_items and queue.address and queue.may_hold_item and not queue.needs_removal:
             queue.needs_removal = True
             self.wakeups.append(Wakeup(queue_key))
@@ -189,8 +206,12 @@ class DownlinkTracker:
         return wakeups
 
     def record_due(self, wakeup: Wakeup) -> None:
-        if downlink := self.get_queue(wakeup.queue_key).find_downlink(wakeup.downlink_id):
-            downlink.apply_signal(Signal.DUE)
+        downlink = self.get_queue(wakeup.queue_key).find_downlink(wakeup.downlink_id)
+        if downlink and downlink.apply_signal(Signal.DUE) and (reservation := downlink.reservation):
+            if reservation.is_paid or reservation.fits_accounts(downlink.decided_at):
+                reservation.pay_airtime(downlink.decided_at)
+            else:
+                self.cancel_downlink(downlink, "no airtime could be leased")
 
     def get_next_write(self, queue_key: str, now: float) -> Write | None:
         """Return the next request that the queue needs. Record WRITE_STARTED before sending it."""

@@ -78,7 +78,8 @@ class Router:
         may_delay: bool,
     ) -> list[Route]:
         """List the routes that a downlink may take; none if it would be refused or could break a limit."""
-        if not self._is_within_limits(candidates, windows, payload_bytes, now):
+        gateways = (self._table[reception.gateway_id] for reception in candidates)
+        if not self._is_enforced and any(each.get_free_frame_count(now) < 1 for each in gateways):
             return []
         routes = self._list_routes(candidates, windows, payload_bytes, now)
         if not (routes and self._rx1_delay_s and may_delay):
@@ -129,23 +130,6 @@ class Router:
                 if self._tries_all_gateways:
                     break
         return routes
-
-    def _is_within_limits(
-        self, candidates: Sequence[Reception], windows: Sequence[Window], payload_bytes: int, now: float
-    ) -> bool:
-        """Return False if the network enforces no limit, and one of its choices would exceed one."""
-        if self._is_enforced:
-            return True
-        for reception in candidates:
-            gateway = self._table[reception.gateway_id]
-            for window in windows:
-                if gateway.get_free_frame_count(now + window.offset_s) < 1:
-                    return False
-                if self._gateways.get_free_airtime_s(
-                    gateway, window.sub_band, now
-                ) < window.compute_airtime_s(payload_bytes):
-                    return False
-        return True
 
     def _find_route(
         self, reception: Reception, windows: Sequence[Window], payload_bytes: int, now: float

@@ -30,6 +30,7 @@ class RecentMean(Struct, gc=False):
 class LinkHistory(Struct, gc=False):
     signal_dbm: RecentMean = field(default_factory=RecentMean)  # This is the signal at the best gateway.
     frame_gap: RecentMean = field(default_factory=RecentMean)
+    interval_s: float = 0.0  # This is the time between the latest two frames.
     # This is the age of the latest uplink on its arrival, or 0 if its timestamp was plausible.
     timestamp_age_s: float = 0.0
     is_webhook_late: bool = False  # The latest webhook arrived after the receive windows had closed.

@@ -44,13 +44,15 @@ class Dispatcher:
         self._scheduler = _SCHEDULERS[settings.scheduler]()
         self._has_uplinks = False
 
-    def measure_link(self, collar: CollarState, frame_gap: int) -> None:
+    def measure_link(self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_timestamp: float) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
         self._has_uplinks = True
         _detect_late_webhook(collar)
         self.gateways.record_receptions(collar.receptions, collar.last_seen_at)
-        self._tracker.record_uplink(collar.record.dev_eui, collar.uplink_timestamp, collar.uplink_at)
-        self.answers.record_receptions(collar, is_new_uplink=True)
+        collar.link.interval_s = (uplink.received_at - previous_timestamp) / (frame_gap or 1)
+        if (queue := self._tracker.get_queue(uplink.dev_eui)).advance_items:
+            self.answers.settle_advance_items(queue, collar, uplink, frame_gap)
+        self._tracker.record_uplink(uplink.dev_eui, collar.uplink_timestamp, collar.uplink_at)
         if collar.receptions:
             reception = collar.receptions[0]
             gateway = self.gateways.table[reception.gateway_id]
@@ -97,24 +99,24 @@ class Dispatcher:
             return None
         return delivery
 
-    def offer_idle_payload(self, collar: CollarState, uplink: Uplink, payload: bytes) -> Downlink | None:
+    def offer_idle_payload(self, collar: CollarState, uplink: Uplink, payload: bytes) -> bool:
         """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway."""
         if (
             uplink.dev_eui in self.backlog.by_collar
             or collar.link.is_webhook_late
             or self._tracker.get_queue(uplink.dev_eui).carried_over
         ):
-            return None
+            return False
         answer = self._prepare_answer(collar, uplink, collar.receptions, collar.uplink_at)
         if not answer.windows or len(payload) > self._compute_payload_limit(collar, answer.windows):
-            return None
+            return False
         answer.routes = self.router.predict_routes(
             answer.candidates, answer.windows, len(payload), collar.uplink_at, may_delay=False
         )
         is_idle = all(
             route.gateway.is_idle(answer.windows[-1].sub_band, route.start) for route in answer.routes
         )
-        return self.answers.add_downlink(answer, payload) if answer.routes and is_idle else None
+        return bool(answer.routes) and is_idle and self.answers.add_downlink(answer, payload)
 
     def limit_payload(self, delivery: Delivery, windows: Sequence[Window]) -> None:
         collar = delivery.collar
@@ -137,7 +139,7 @@ class Dispatcher:
         settings = self._settings
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
         candidates = list_candidates(settings, receptions, uplink.spreading_factor)
-        return Answer(collar, uplink.queue_address, arrived_at, windows, receptions, candidates)
+        return Answer(collar, uplink, arrived_at, windows, candidates)
 
     def offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
@@ -153,16 +155,14 @@ class Dispatcher:
         hint = NO_HINT
         if queue.carried_over and queue.carried_over.fragment == fragment:
             return WaitingReason.DOWNLINK_QUEUED
-        if queue.carried_over:
-            queue.carried_over.is_superseded = True
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
-        if answer.windows and answer.receptions:
+        if answer.windows and receptions:
             if delivery.condition is None:
                 for reception in answer.candidates:
                     self.gateways.table[reception.gateway_id].fragment_needed_at = delivery.collar.uplink_at
             is_prompt = answer.arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
             may_delay = is_prompt and not queue.may_hold_fragment(fragment)
-            opportunity = self._build_opportunity(delivery, answer, may_delay)
+            opportunity = self._build_opportunity(delivery, answer, receptions, may_delay)
             if not (answer.candidates and self._scheduler.admit(opportunity)):
                 return _explain_refusal(answer, has_airtime=bool(opportunity.routes))
             answer.routes = opportunity.routes
@@ -173,10 +173,10 @@ class Dispatcher:
         delivery.collar.record_hint(hint)
         return WaitingReason.DOWNLINK_QUEUED
 
-    def _build_opportunity(self, delivery: Delivery, answer: Answer, may_delay: bool) -> Opportunity:
+    def _build_opportunity(self, delivery: Delivery, answer: Answer, receptions: Sequence[Reception], may_delay: bool) -> Opportunity:
         collar = delivery.collar
         payload_bytes = delivery.plan.payload_bytes
-        windows, receptions, candidates = answer.windows, answer.receptions, answer.candidates
+        windows, candidates = answer.windows, answer.candidates
         routes = self.router.predict_routes(candidates, windows, payload_bytes, collar.uplink_at, may_delay)
         for route in routes:
             route.gateway.neighbours.update(self.gateways.table[item.gateway_id] for item in receptions)
