@@ -193,10 +193,10 @@ def test_no_item_lasts_for_two_uplinks_however_many_acknowledgements_are_lost():
 @pytest.mark.parametrize(("frame_gap", "charged_count"), [(1, 0), (3, 2)])
 def test_advance_items_stay_charged_only_for_missed_uplinks(frame_gap, charged_count):
     ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
-    for _ in range(4):
-        ranch.request_payload(ranch.add_collar(FIRST), after_s=10)
+    for _ in range(3):
+        ranch.request_payload(ranch.add_collar(FIRST))
     collar = ranch.add_collar(FIRST)
-    assert ranch.handle_event(ranch.build_uplink(collar, after_s=1)).enqueue_at
+    assert ranch.handle_event(ranch.build_uplink(collar, after_s=10)).enqueue_at
     items = ranch.reconciler.downlinks.get_queue(collar.dev_eui).advance_items
     assert all(item.reservation.is_charged for item in items)
     ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=400, frame_gap=frame_gap), ranch.now)

@@ -107,7 +107,7 @@ class _UplinkEvent(_Message, frozen=True):
             lora.bandwidth,
             [info.to_reception() for info in self.rx_info],
             self.dev_addr,
-            has_gateway_time=bool(self.rx_info) and not any([info.ns_time for info in self.rx_info]),
+            has_gateway_time=bool(self.rx_info) and not any(info.ns_time for info in self.rx_info),
         )
 
     def _get_server_time(self) -> float:

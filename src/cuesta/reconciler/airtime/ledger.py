@@ -113,10 +113,14 @@ class AirtimeAccount:
             self.lease_s -= airtime_s
 
     def needs_report(self, now: float, used_at: float) -> bool:
-        if used_at < self._reported_at - TRANSMIT_DELAY_S:
-            return False
-        is_lease_low = self.lease_s < min(self._compute_request_s(now), self.get_free_s(now)) / 2
-        return is_lease_low or now >= self._reported_at + _REPORT_INTERVAL_S
+        return (
+            used_at >= self._reported_at - TRANSMIT_DELAY_S and now >= self._reported_at + _REPORT_INTERVAL_S
+        )
+
+    def is_lease_low(self, now: float) -> bool:
+        return self.lease_s < inf and 2 * self.lease_s < min(
+            self._compute_request_s(now), self.get_free_s(now)
+        )
 
     def _compute_request_s(self, now: float) -> float:
         # One large reservation must not make the next lease large.

@@ -50,7 +50,7 @@ class Reservation(Struct, gc=False):
         return self.is_paid and not self.is_released
 
     def reserve_capacity(self, now: float) -> None:
-        """Take the slots, and pay the airtime if the leases suffice. One without slots pays when it is due."""
+        """Take the slots, and pay the airtime if the leases suffice. Without slots, pay only when due."""
         if self.transmissions:
             self.pay_airtime(now)
         for transmission in self.transmissions:

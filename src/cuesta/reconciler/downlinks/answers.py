@@ -75,7 +75,7 @@ class Answers:
             reservation.charged_until = downlink.write_deadline + FRAME_CHARGE_DURATION_S
             if not reservation.fits_accounts(downlink.decided_at):
                 return False
-            if can_expire and self._tracker.sent_events.choose_advance_items(answer.arrived_at):
+            if can_expire and answer.arrived_at < self._tracker.sent_events.late_until:
                 self._add_advance_items(answer, payload, fragment)
                 return True
         downlink.success_probability = route.success_probability

@@ -25,7 +25,8 @@ class SentEvents:
         self._settings = settings
         self._has_sent_delayed_item = False
         self._miss_ratio = self._delayed_miss_ratio = 0.0
-        self._late_since = self._next_test_at = 0.0
+        # Until this time, enqueues are assumed to be late. Each further miss doubles the period.
+        self.late_until = self._late_since = 0.0
 
     @property
     def are_enqueues_late(self) -> bool:
@@ -37,16 +38,7 @@ class SentEvents:
         """Return whether an item that is enqueued after RX1 usually leaves in RX2."""
         return self.are_enabled and self._delayed_miss_ratio < 0.5
 
-    def choose_advance_items(self, now: float) -> bool:
-        """Return whether to enqueue for the next uplink. Ever rarer items test if that is still needed."""
-        if not self.are_enqueues_late:
-            self._late_since = now
-        elif now < self._next_test_at:
-            return True
-        self._next_test_at = now + min(now - self._late_since, HOUR_S)
-        return False
-
-    def record_windows(self, is_sent: bool, is_delayed: bool) -> None:
+    def record_windows(self, time: float, is_sent: bool, is_delayed: bool) -> None:
         """Record whether an item was sent in the windows for which it was enqueued."""
         if is_delayed:
             self._has_sent_delayed_item |= is_sent
@@ -55,7 +47,9 @@ class SentEvents:
             ) * _DELAYED_MISS_RATIO_WEIGHT
         else:
             self._miss_ratio += ((not is_sent) - self._miss_ratio) * _MISS_RATIO_WEIGHT
-            self._next_test_at = 0.0 if is_sent else self._next_test_at
+            if is_sent or not self.are_enqueues_late:
+                self._late_since = time
+            self.late_until = time + min(time - self._late_since, HOUR_S)
             self._delayed_miss_ratio *= _DELAYED_MISS_RATIO_DECAY
 
     def record_timeout(self, downlink: Downlink) -> Signal:
@@ -64,7 +58,7 @@ class SentEvents:
         settings = self._settings
         if downlink.state not in AWAITED_STATES or not (reservation and reservation.candidates):
             return Signal.TIMED_OUT
-        self.record_windows(is_sent=False, is_delayed=reservation.is_delayed)
+        self.record_windows(downlink.decided_at, is_sent=False, is_delayed=reservation.is_delayed)
         if settings.must_enforce_duty_cycle or self.may_be_refused or not self.are_enabled:
             return Signal.TIMED_OUT
         # With a slow API or another RX1 delay, every delayed item misses RX2.

@@ -114,7 +114,7 @@ class ServerEvents:
         window = next((route for route in routes if route.gateway is gateway), routes[0]).window
         if not self._settings.basics_station:  # ChirpStack reports the first window for such a gateway.
             window = find_reported_window(self._settings, event) or window
-        self._sent_events.record_windows(is_sent=True, is_delayed=reservation.is_delayed)
+        self._sent_events.record_windows(downlink.decided_at, is_sent=True, is_delayed=reservation.is_delayed)
         if downlink.state in AWAITED_STATES:
             gateways = [gateway] if event.gateway_id else reservation.candidates
             self._sent_events.learn_limits(gateways, routes[0].start, is_sent=True)

@@ -11,7 +11,7 @@ from cuesta.reconciler.airtime.gateways import RanchGateways
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.downlinks.answers import Answer, Answers
-from cuesta.reconciler.downlinks.machine import Downlink, FragmentKey
+from cuesta.reconciler.downlinks.machine import FragmentKey
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, Router, list_candidates
 from cuesta.reconciler.links.uplink_loss import UplinkLossModel
@@ -44,7 +44,9 @@ class Dispatcher:
         self._scheduler = _SCHEDULERS[settings.scheduler]()
         self._has_uplinks = False
 
-    def measure_link(self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_timestamp: float) -> None:
+    def measure_link(
+        self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_timestamp: float
+    ) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
         self._has_uplinks = True
         _detect_late_webhook(collar)
@@ -173,7 +175,9 @@ class Dispatcher:
         delivery.collar.record_hint(hint)
         return WaitingReason.DOWNLINK_QUEUED
 
-    def _build_opportunity(self, delivery: Delivery, answer: Answer, receptions: Sequence[Reception], may_delay: bool) -> Opportunity:
+    def _build_opportunity(
+        self, delivery: Delivery, answer: Answer, receptions: Sequence[Reception], may_delay: bool
+    ) -> Opportunity:
         collar = delivery.collar
         payload_bytes = delivery.plan.payload_bytes
         windows, candidates = answer.windows, answer.candidates

@@ -10,6 +10,7 @@ from cuesta.domain.airtime import LEASE_DURATION_S
 from cuesta.domain.clock import Clock
 from cuesta.reconciler.airtime.ledger import LEASE_CHARGE_DURATION_S, RESERVE_FRACTION, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation
+from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -36,6 +37,7 @@ class AirtimeLeases:
         self._renewals: Batcher[tuple[str, Reservation], None] = Batcher(
             self._renew_leases, tasks, min_interval_s=0.0
         )
+        self._scan_times: dict[str, float] = {}  # Only a lease that was used since then can have become low.
         self._reserve_fraction = 0.0
         self._reserve_renewed_at = 0.0
 
@@ -60,13 +62,17 @@ class AirtimeLeases:
         in_use: set[AirtimeAccount] = set()
         for ranch_id, gateways in self._ranches.gateways.items():
             now = self._clock.get_time(ranch_id) if gateways.account_use_times else 0.0
+            scanned_at = self._scan_times.get(ranch_id, 0.0)
+            self._scan_times[ranch_id] = now - MAX_WEBHOOK_LATENCY_S
             for account, used_at in list(gateways.account_use_times.items()):
                 if ranch_id not in active_ranch_ids or now > used_at + LEASE_DURATION_S:
                     del gateways.account_use_times[account]
                     due[account] = ranch_id
                     continue
                 in_use.add(account)
-                if account.needs_report(now, used_at):
+                if account.needs_report(now, used_at) or (
+                    used_at >= scanned_at and account.is_lease_low(now)
+                ):
                     due[account] = ranch_id
         await self._exchange_batches(due, in_use)
 
