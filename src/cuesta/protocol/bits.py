@@ -75,5 +75,5 @@ class BitReader:
 
     def read_padding(self) -> None:
         """Require that only the zero bits of a final partial byte remain."""
-        if self._remaining_bits >= 8 or self.read(self._remaining_bits):
+        if self._remaining_bits >= 8 or self._value & (1 << self._remaining_bits) - 1:
             raise DecodeError("payload has trailing data")

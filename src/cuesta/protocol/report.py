@@ -1,6 +1,7 @@
 """The collar's uplink report, in both protocols. A section is absent (None) only for lack of space."""
 
 from enum import IntEnum
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -196,19 +197,9 @@ def _write_protocol_2(writer: BitWriter, report: Report, status: StatusSection) 
 
 
 def _read_protocol_2(reader: BitReader) -> Report:
-    has_valid_time = bool(reader.read(1))
-    handover = reader.read(2)
-    group_label = 0
-    has_heard_group = False
-    if handover == _GROUP_MARKER:
-        group_label = reader.read(LABEL_BITS)
-        has_heard_group = bool(reader.read(1))
-        handover = reader.read(2)
-        if not group_label:
-            raise DecodeError("group label 0 is reserved")
+    status_fields = reader.read(3)
+    group_fields = reader.read(LABEL_BITS + 3) if status_fields & 3 == _GROUP_MARKER else None
     kind = reader.read(2)
-    if handover >= len(_HANDOVER_STATES):
-        raise DecodeError(f"handover state {handover} is reserved")
     active = progress = stored = telemetry = None
     earlier_stored: tuple[Receipt, ...] = ()
     if kind != _ANNOUNCEMENT:
@@ -221,11 +212,29 @@ def _read_protocol_2(reader: BitReader) -> Report:
             earlier_stored = tuple(_read_small_receipt(reader, is_tagged) for _ in range(reader.read(3)))
         position, offset = _read_position(reader)
         telemetry = TelemetrySection(position, _read_battery(reader) if kind == _FULL else None, offset)
-    capabilities = Capabilities.from_int(reader.read(CAPABILITY_BITS)) if kind >= _FULL else None
-    status = StatusSection(
-        has_valid_time, _HANDOVER_STATES[handover], capabilities, group_label, has_heard_group
+    status = _decode_status(
+        status_fields, group_fields, reader.read(CAPABILITY_BITS) if kind >= _FULL else None
     )
     return Report(active, progress, stored, telemetry, status, earlier_stored)
+
+
+@lru_cache(maxsize=4096)  # A fleet reports few distinct values, and its collars share the result.
+def _decode_status(
+    status_fields: int, group_fields: int | None, capability_field: int | None
+) -> StatusSection:
+    """`status_fields` has the valid-time bit and the handover state, unless `group_fields` ends with that."""
+    has_valid_time, handover = divmod(status_fields, 4)
+    group_label = has_heard_group = 0
+    if group_fields is not None:
+        group_label, has_heard_group, handover = group_fields >> 3, group_fields >> 2 & 1, group_fields & 3
+        if not group_label:
+            raise DecodeError("group label 0 is reserved")
+    if handover >= len(_HANDOVER_STATES):
+        raise DecodeError(f"handover state {handover} is reserved")
+    capabilities = None if capability_field is None else Capabilities.from_int(capability_field)
+    return StatusSection(
+        bool(has_valid_time), _HANDOVER_STATES[handover], capabilities, group_label, bool(has_heard_group)
+    )
 
 
 def _write_receipt(writer: BitWriter, receipt: Receipt) -> None:

@@ -183,7 +183,8 @@ class RanchGateways(dict[str, GatewayLink]):
         for reception in receptions:
             link = self[reception.gateway_id]
             if now > link.last_seen_at:
-                self.heard_count += not link.last_seen_at
+                if not link.last_seen_at:
+                    self.heard_count += 1
                 link.last_seen_at = link.gateway.last_seen_at = now
                 link.gateway.location = reception.location
         if receptions:

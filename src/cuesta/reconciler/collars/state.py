@@ -89,12 +89,16 @@ class CollarState(Struct, gc=False):
 
     @property
     def active_version(self) -> int:
-        return max(self.record.confirmed_version, self.active.receipt.version if self.active else 0)
+        # Code that runs for every uplink compares instead of calling `max`, which costs five times as much.
+        version, active = self.record.confirmed_version, self.active
+        return active.receipt.version if active and active.receipt.version > version else version
 
     @property
     def newest_version(self) -> int:
         """The collar ignores fragments up to this version."""
-        return max(self.active_version, self.stored.version if self.stored else self.record.stored_version)
+        active_version = self.active_version
+        stored_version = self.stored.version if self.stored else self.record.stored_version
+        return stored_version if stored_version > active_version else active_version
 
     @property
     def holds_withdrawn_move(self) -> bool:
@@ -139,7 +143,8 @@ class CollarState(Struct, gc=False):
 
     def apply_uplink(self, uplink: Uplink, report: Report | None, received_at: float) -> None:
         """Apply an uplink that `order` has accepted. `report` is None if it has none."""
-        self.last_seen_at = max(received_at, self.last_seen_at + _MIN_CONTACT_INTERVAL_S)
+        min_seen_at = self.last_seen_at + _MIN_CONTACT_INTERVAL_S
+        self.last_seen_at = received_at if received_at > min_seen_at else min_seen_at
         if not ((report and report.status) or self.progress.bitmap):
             self.duration_without_status_s += min(received_at - self.uplink_at, _MAX_REPORT_INTERVAL_S)
         self.uplink_at = received_at
@@ -163,8 +168,11 @@ class CollarState(Struct, gc=False):
 
     def _normalize_receptions(self, uplink: Uplink) -> list[Reception]:
         """Return the receptions of `uplink`, with the `signal_dbm` that full transmit power would give."""
-        is_escaped = self.observation.containment is Containment.ESCAPED
-        if uplink.frame_counter not in self.low_power_counters or self.progress.bitmap or is_escaped:
+        if (
+            uplink.frame_counter not in self.low_power_counters
+            or self.progress.bitmap
+            or self.observation.containment is Containment.ESCAPED
+        ):
             return uplink.receptions
         receptions = list(map(copy, uplink.receptions))
         for reception in receptions:
@@ -196,7 +204,7 @@ class CollarState(Struct, gc=False):
             self.is_status_outdated = True
         if report.active and not (self.active and _is_repeated(report.active.receipt, self.active.receipt)):
             self.active = report.active
-        elif report.active and self.active:
+        elif report.active and self.active and report.active.containment is not self.active.containment:
             self.active = ActiveSection(self.active.receipt, report.active.containment)
         self.progress = report.progress or NO_TRANSFER  # A transfer in progress is in every report.
         self.reports_without_active = 0 if report.active else self.reports_without_active + 1

@@ -18,8 +18,9 @@ class UnverifiedVersions:
     def record_report(self, collar: CollarState, report: Report) -> None:
         """Count a new report, which `collar` already reflects."""
         record = collar.record
-        if collar.newest_version <= max(record.confirmed_version, record.stored_version):
-            self.remove_collar(record.dev_eui)
+        version = collar.newest_version
+        if version <= record.confirmed_version or version <= record.stored_version:
+            self._report_counts.pop(record.dev_eui, None)
         elif report.active or report.stored:
             self._report_counts[record.dev_eui] += 1
 

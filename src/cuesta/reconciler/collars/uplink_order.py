@@ -98,7 +98,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
         session = crc32(uplink.session_id.encode())
         counter = uplink.frame_counter
         fingerprint = _compute_fingerprint(uplink, session)
-        frame_gap = max(counter - self.frame_counter, 0) if session == self.session else 0
+        frame_gap = counter - self.frame_counter
+        if frame_gap < 0 or session != self.session:
+            frame_gap = 0
         max_counter = self.max_frame_counter if session == self.session else self._get_ended_counter(session)
         is_unseen = counter > max_counter
         # The live session continues at once after a replay of another session has displaced it.
@@ -120,8 +122,9 @@ class UplinkOrder(Struct, gc=False, array_like=True):
             self.ended_frame_counters = ended_counters[:_ENDED_SESSION_COUNT]
         self.session = session
         self.frame_counter = counter
-        self.max_frame_counter = max(max_counter, counter)
-        self.max_timestamp = max(self.max_timestamp, uplink.received_at)
+        self.max_frame_counter = counter if is_unseen else max_counter
+        if uplink.received_at > self.max_timestamp:
+            self.max_timestamp = uplink.received_at
         self.fingerprints = (fingerprint + self.fingerprints)[: _FINGERPRINT_COUNT * _FINGERPRINT_BYTES]
         return frame_gap
 

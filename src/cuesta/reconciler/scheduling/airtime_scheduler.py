@@ -61,7 +61,7 @@ class AirtimeScheduler(Scheduler):
         if delivery.collar.link.is_webhook_late and opportunity.backlog_s > MINUTE_S:
             return False  # The item would leave with the next uplink, in a slot that was not reserved for it.
         priority = _compute_priority(opportunity)
-        is_admitted = any(_may_use_route(opportunity, route, priority) for route in routes)
+        is_admitted = bool(routes) and any(_may_use_route(opportunity, route, priority) for route in routes)
         is_polling = is_admitted or opportunity.has_started  # Then only an urgent one is worth a free slot.
         is_waiting = delivery.missing_count > is_admitted and delivery.condition is None
         if is_waiting and (delivery.assignment.urgent or not is_polling):
@@ -122,7 +122,7 @@ def _may_use_route(opportunity: Opportunity, route: Route, priority: float) -> b
     next_slot_at = min(gateway.get_next_slot_time(route.start), now + MINUTE_S)
     urgent_count = total_lead_s = 0.0
     for other in gateway.expected_uplinks.list_uplinks(now, now + MINUTE_S):
-        if other.is_urgent > is_urgent:
+        if other.is_urgent and not is_urgent:
             urgent_count += other.success_probability * other.compute_arrival_probability(now, now + MINUTE_S)
         elif other.priority > priority and other.earliest_at < next_slot_at and other.is_urgent == is_urgent:
             lead_s = min(other.priority - priority, MAX_LEAD_S)

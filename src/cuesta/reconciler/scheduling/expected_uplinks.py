@@ -19,8 +19,10 @@ class ExpectedUplink(Struct, gc=False):
 
     def compute_arrival_probability(self, now: float, until: float) -> float:
         """Return the chance that it comes by `until`, given that it has not come by `now`."""
-        start = max(self.earliest_at, now)
-        return min(max((until - start) / (self.latest_at - start), 0.0), 1.0)
+        start = self.earliest_at if self.earliest_at > now else now
+        if until >= self.latest_at:
+            return 1.0
+        return (until - start) / (self.latest_at - start) if until > start else 0.0
 
 
 class ExpectedUplinks:
