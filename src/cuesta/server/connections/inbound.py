@@ -23,7 +23,11 @@ from cuesta.server.webhooks.webhook import Webhook
 
 
 class _Connection:
-    """Collects what there is to send in `response`."""
+    """Collects what there is to send in `response`.
+
+    A message follows each batch of webhooks. Later answers wait for the next one, for at most one batch
+    interval, because waking up to send them costs as much as handling several webhooks.
+    """
 
     def __init__(self, is_peer: bool, admission: Admission) -> None:
         self.is_peer = is_peer
@@ -31,6 +35,7 @@ class _Connection:
         self.has_output = asyncio.Event()
         self._admission = admission
         self._received_count = self._dequeued_count = 0
+        self._send_timer: asyncio.TimerHandle | None = None
 
     def admit_webhooks(self, request: Request, now: float) -> None:
         add_webhook = self._admission.add_webhook
@@ -45,23 +50,36 @@ class _Connection:
             while True:
                 await self.has_output.wait()
                 self.has_output.clear()
+                if self._send_timer:
+                    self._send_timer.cancel()
+                    self._send_timer = None
                 response, self.response = self.response, Response()
                 response.credit_limit = self._dequeued_count + self._admission.credit
-                # A forwarded webhook has already waited for one batch.
-                response.batch_interval_s = 0.0 if self.is_peer else self._admission.batch_interval_s
+                response.batch_interval_s = self._get_batch_interval()
                 await send({"type": "websocket.send", "bytes": messages.encode_message(response)})
-                await asyncio.sleep(response.batch_interval_s)
+
+    def _get_batch_interval(self) -> float:
+        """A forwarded webhook has already waited for one batch."""
+        return 0.0 if self.is_peer else self._admission.batch_interval_s
+
+    def _start_send_timer(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._send_timer = loop.call_later(self._get_batch_interval(), self.has_output.set)
 
     def _return_credit(self) -> None:
         self._dequeued_count += 1
-        self.has_output.set()
+        if self._dequeued_count == self._received_count:
+            self.has_output.set()
+        elif not self._send_timer:
+            self._start_send_timer()
 
     def _answer_webhook(self, number: int, error: HttpError | None) -> None:
         if error:
             self.response.refusals.append(Refusal(number, error.status, error.code, str(error)))
         else:
             self.response.accepted_numbers.append(number)
-        self.has_output.set()
+        if not self._send_timer:
+            self._start_send_timer()
 
 
 class InboundConnections:

@@ -21,6 +21,9 @@ from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.pending import WebhookOutcome, build_store_error
 from cuesta.server.webhooks.webhook import Priority, Webhook
 
+# These priorities of an uplink show whether its sender believes that the collar awaits a fragment.
+_IS_PENDING_BY_PRIORITY = {Priority.IDLE: False, Priority.DELIVERY: True}
+
 
 def build_clock_error(fault: str) -> HttpError:
     return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, "clock_skew", fault)
@@ -116,9 +119,9 @@ class WebhookRouter:
         if owner != self._ownership.own_address and not webhook.is_forwarded:
             return self._send_to_peer(owner, ranch_id, webhook)
         handling = self._ingestion.ingest_event(ranch_id, event)
-        if Priority.IDLE <= priority <= Priority.DELIVERY and isinstance(event, Uplink):
+        if priority in _IS_PENDING_BY_PRIORITY and isinstance(event, Uplink):
             is_pending = self._ranches.is_pending(ranch_id, event.dev_eui)
-            if is_pending != (priority is Priority.DELIVERY):
+            if is_pending != _IS_PENDING_BY_PRIORITY[priority]:
                 self._hints.is_pending[event.dev_eui] = is_pending
         return handling
 
