@@ -36,7 +36,7 @@ class LibraryHttpClient:
 
 
 class LibraryGrpcClient:
-    def __init__(self, url, token, timeout_s):
+    def __init__(self, url, token, timeout_s, read_delay_s=0.0):
         self._get_method = cache(grpc.aio.insecure_channel(urlsplit(url).netloc).unary_unary)
         self._options = {"timeout": timeout_s, "metadata": (("authorization", f"Bearer {token}"),)}
 

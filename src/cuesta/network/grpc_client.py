@@ -51,9 +51,13 @@ def _read_response(exchange: Exchange) -> bytes:
 
 
 class GrpcClient:
-    """Connects on first use, with TLS if `url` is https. Every call has `token` as its bearer token."""
+    """Connects on first use, with TLS if `url` is https. Every call has `token` as its bearer token.
 
-    def __init__(self, url: str, token: str, timeout_s: float) -> None:
+    After a write, nothing is read for `read_delay_s`, so that its responses wake the process only once.
+    """
+
+    def __init__(self, url: str, token: str, timeout_s: float, read_delay_s: float = 0.0) -> None:
+        self._read_delay_s = read_delay_s
         self._origin = Origin(url, alpn_protocol="h2")
         self._token = token
         self._timeout_s = timeout_s
@@ -115,6 +119,8 @@ class GrpcClient:
             self._waiting.popleft()
             output.append(frames)
         connection.transport.write(b"".join(output))
+        if output and self._read_delay_s:
+            connection.pause_reading(self._read_delay_s)
 
     async def _connect(self) -> None:
         try:

@@ -95,6 +95,15 @@ class Http2Connection(asyncio.Protocol):
         headers = _encode_frame(_HEADERS, _END_HEADERS, stream_id, exchange.request_headers)
         return headers + _encode_frame(_DATA, _END_STREAM, stream_id, exchange.request_body)
 
+    def pause_reading(self, duration_s: float) -> None:
+        def resume_reading() -> None:
+            if not self.transport.is_closing():
+                self.transport.resume_reading()
+
+        if not self.transport.is_closing():
+            self.transport.pause_reading()
+            asyncio.get_running_loop().call_later(duration_s, resume_reading)
+
     def expire_exchanges(self, now: float) -> None:
         """Cancel late requests. If the server has been silent since one of them, retire the connection."""
         for stream_id in [key for key, exchange in self.exchanges.items() if exchange.deadline < now]:

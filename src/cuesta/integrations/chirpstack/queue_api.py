@@ -18,6 +18,7 @@ from cuesta.lorawan.server_records import DownlinkCounters, FrameLog, GatewayHou
 from cuesta.network.grpc_client import GrpcClient, GrpcError
 
 _ACTIVATION_PATH = "/api.DeviceService/GetActivation"
+_COUNTER_READ_DELAY_S = 0.003
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 
 
@@ -25,6 +26,7 @@ class ChirpStackQueueApi:
     def __init__(self, url: str, key: str, timeout_s: float) -> None:
         self._url = url
         self._client = GrpcClient(url, key, timeout_s)
+        self._counter_client = GrpcClient(url, key, timeout_s, _COUNTER_READ_DELAY_S)
         self._open_records_api = cache(partial(ChirpStackApi, url, key, timeout_s))
 
     def get_application_id(self, queue_address: str) -> None:
@@ -38,7 +40,7 @@ class ChirpStackQueueApi:
 
     async def fetch_counters(self, dev_euis: list[str]) -> list[DownlinkCounters | NetworkServerError]:
         requests = [api.GetDeviceActivationRequest(dev_eui=dev_eui.lower()) for dev_eui in dev_euis]
-        calls = [self._client.call(_ACTIVATION_PATH, request.SerializeToString()) for request in requests]
+        calls = [self._counter_client.call(_ACTIVATION_PATH, each.SerializeToString()) for each in requests]
         return list(
             map(self._decode_counters, requests, await asyncio.gather(*calls, return_exceptions=True))
         )
@@ -51,6 +53,7 @@ class ChirpStackQueueApi:
 
     async def aclose(self) -> None:
         self._client.close()
+        self._counter_client.close()
         if self._open_records_api.cache_info().currsize:
             await self._open_records_api().aclose()
 

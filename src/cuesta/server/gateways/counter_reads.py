@@ -21,8 +21,8 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 
 # A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
 MAX_BATCH_SIZE = 8
-_MIN_BATCH_INTERVAL_S = 0.002
-_PHASE_COUNT = 64  # A power of two makes the fractions of a second exact.
+_READ_INTERVAL_S = 2
+_PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.
 
 
 class CounterReads:
@@ -69,11 +69,14 @@ class CounterReads:
             self._tasks.start(self._read_due_counters(ranch_id, downlinks))
 
     async def _read_due_counters(self, ranch_id: str, downlinks: OtherDownlinks) -> None:
-        """Read once a second. Each ranch has its own phase, so that no enqueue meets a burst of reads."""
-        phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT
+        """The ranches of one phase share batches. With only one, enqueues would meet a burst of reads."""
+        phase_s = crc32(ranch_id.encode()) % _PHASE_COUNT / _PHASE_COUNT * _READ_INTERVAL_S
         try:
             while downlinks.due_reads:
-                due_at = ceil(downlinks.due_reads[0][0] - phase_s) + phase_s
+                due_at = (
+                    ceil((downlinks.due_reads[0][0] - phase_s) / _READ_INTERVAL_S) * _READ_INTERVAL_S
+                    + phase_s
+                )
                 async with await self._clock.start_timer(ranch_id, due_at):
                     now = max(due_at, self._clock.get_time(ranch_id))
                     await self._read_counters(ranch_id, downlinks, downlinks.pop_due_reads(now), now)
@@ -103,6 +106,6 @@ class CounterReads:
         if url not in self._batchers:
             fetch_batch = partial(self._server.fetch_counters, ranch_id)
             self._batchers[url] = Batcher(
-                fetch_batch, self._tasks, _MIN_BATCH_INTERVAL_S, max_batch_size=MAX_BATCH_SIZE
+                fetch_batch, self._tasks, min_interval_s=0.0, max_batch_size=MAX_BATCH_SIZE
             )
         return self._batchers[url]

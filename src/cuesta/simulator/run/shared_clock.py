@@ -7,6 +7,7 @@ A ranch whose time was never set therefore follows the system clock.
 
 import hashlib
 import mmap
+import os
 import sys
 import time
 from dataclasses import replace
@@ -46,7 +47,7 @@ class SharedClock:
 
     def get_timer_address(self, ranch_id: str) -> str:
         """Return the abstract Unix socket on which the process that sets the time must serve timers."""
-        return "\0" + hashlib.sha256(bytes(self.directory / ranch_id)).hexdigest()
+        return "\0" + hashlib.sha256(os.fsencode(f"{self.directory}/{ranch_id}")).hexdigest()
 
     def set_time(self, ranch_id: str, now: float, *, is_running: bool = True) -> None:
         """Set the Unix time of `ranch_id`. A running clock advances from `now` in real time."""
