@@ -104,11 +104,12 @@ class OwnerView:
         """Answer from this node's memory, or return None if the ranch cannot be loaded in time."""
         ranch = self._ranches.activate(query.ranch_id)
         if ranch.is_stale or query.min_version > ranch.loaded_version:
-            done, _ = await asyncio.wait([self._ranches.start_load(ranch)], timeout=LIVE_VIEW_TIMEOUT_S)
-            if not done or ranch.revision is None:
+            try:
+                await asyncio.wait_for(self._ranches.load_version(ranch, query.min_version), LIVE_VIEW_TIMEOUT_S)
+            except TimeoutError:
                 return None
-            if self._ranches.is_store_available:
-                ranch.loaded_version = max(ranch.loaded_version, query.min_version)
+            if ranch.revision is None:
+                return None
         reconciler = ranch.reconciler
         now = self._clock.get_time(query.ranch_id)
         if query.traced_dev_eui:

@@ -146,6 +146,13 @@ class Ranches:
             ranch.load_task = self._tasks.start(self._run_requested_loads(ranch))
         return ranch.load_task
 
+    async def load_version(self, ranch: LoadedRanch, version: int) -> None:
+        """Attempt to load the committed `version`. Its notification has usually started such a load."""
+        if ranch.load_task:
+            await asyncio.wait([ranch.load_task])
+        if ranch.is_stale or version > ranch.loaded_version:
+            await asyncio.wait([self.start_load(ranch)])
+
     def apply_records(self, ranch: LoadedRanch, dev_euis: list[str]) -> None:
         """Pass on the loaded records of `dev_euis`. An event must not find its collar missing or outdated."""
         records = [record for dev_eui in dev_euis if (record := ranch.unapplied_records.pop(dev_eui, None))]
@@ -279,6 +286,7 @@ class Ranches:
         records = {each.dev_eui: each async for batch in iterate_batches(changes.collars) for each in batch}
         self._store_changes(ranch, changes, records)
         await self._apply_all_records(ranch)
+        ranch.loaded_version = changes.groups.last_version
         # A load that was in progress at an invalidation may have read its rows before the pause or takeover.
         ranch.is_stale = ranch.invalidation_count != invalidation_count
         ranch.needs_complete_load &= ranch.is_stale
