@@ -53,6 +53,7 @@ CASES = {
     **{f"pause-{duration_s}": build_pause_case(duration_s) for duration_s in (4, 8, 30)},
     "ingress-restart": Case([1100] * 2, 10, ((disturbances.restart_ingress, 5, 0),)),
     "peak": Case([1100] * 3, 15, ((disturbances.kill_node, 15, 0),)),
+    "takeover": Case([2700] * 3, 10, ((disturbances.kill_node, 10, 0),), collar_count=300_000, core_count=7),
     "million": build_million_case([18_000] * 3, 20, ((disturbances.kill_node, 40, 0),)),
     "million-copies": build_million_case([18_000] * 2, 20, is_deduplicated=False),
     "million-large-ranch": build_million_case([18_000] * 2, 20, large_ranch_size=50_000),

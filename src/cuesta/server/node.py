@@ -35,7 +35,7 @@ from cuesta.server.ranches import contact_writes, periodic_writes
 from cuesta.server.ranches.foreign_versions import FOREIGN_VERSION_INTERVAL_S, check_foreign_versions
 from cuesta.server.ranches.groups import GroupRunner
 from cuesta.server.ranches.owner_view import RANCH_VIEW_PROCEDURE, SURVEY_PROCEDURE, OwnerView, RanchQuery
-from cuesta.server.ranches.registry import POLL_INTERVAL_S, LoadedRanch, Ranches
+from cuesta.server.ranches.registry import POLL_INTERVAL_S, STANDBY_LOAD_TIME_S, LoadedRanch, Ranches
 from cuesta.server.runtime.clock import MEASUREMENT_INTERVAL_S, VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.store_monitor import STORE_CHECK_INTERVAL_S, StoreMonitor
@@ -312,7 +312,7 @@ class Node:
         return [ranch_id for ranch_ids in replies.values() for ranch_id in ranch_ids]
 
     async def _poll_store(self) -> None:
-        await self.ranches.poll_store()
+        await self.ranches.poll_store(STANDBY_LOAD_TIME_S)
         statuses = self.peers.get_statuses().values()
         if not self.ranches.is_store_available and statuses and not any(statuses):
             self.ranches.invalidate_all()  # Nothing answers, so this node is probably the partitioned one.

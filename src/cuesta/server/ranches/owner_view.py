@@ -105,7 +105,9 @@ class OwnerView:
         ranch = self._ranches.activate(query.ranch_id)
         if ranch.is_stale or query.min_version > ranch.loaded_version:
             try:
-                await asyncio.wait_for(self._ranches.load_version(ranch, query.min_version), LIVE_VIEW_TIMEOUT_S)
+                await asyncio.wait_for(
+                    self._ranches.load_version(ranch, query.min_version), LIVE_VIEW_TIMEOUT_S
+                )
             except TimeoutError:
                 return None
             if ranch.revision is None:

@@ -36,6 +36,8 @@ from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import NotFoundError, StoreUnavailableError
 
 POLL_INTERVAL_S = 1.0
+# A node's failure creates twice as many standby copies as takeovers, and no webhook waits for those.
+STANDBY_LOAD_TIME_S = 0.25 * POLL_INTERVAL_S
 # A peer with another view of the live nodes can send the uplinks of a ranch that this node does not own.
 UNOWNED_IDLE_TIMEOUT_S = 5.0
 
@@ -203,8 +205,11 @@ class Ranches:
         for ranch in previously_owned.symmetric_difference(self.list_owned()):
             ranch.set_active(False)
 
-    async def poll_store(self) -> None:
-        """Load, one at a time, each held ranch that is behind the database, and release the other ranches."""
+    async def poll_store(self, standby_load_time_s: float = inf) -> None:
+        """Load, one at a time, each held ranch that is behind the database, and release the other ranches.
+
+        After `standby_load_time_s`, the complete loads of standby copies are left for the next call.
+        """
         try:
             revisions = await list_revisions(self._database)
         except StoreUnavailableError as error:
@@ -213,11 +218,14 @@ class Ranches:
         self._set_store_error(None)
         self._ownership.add_ranches(revisions.keys())
         self._release_unowned()
+        standby_deadline = time.monotonic() + standby_load_time_s
         for ranch_id in self._ownership.list_held():
             if not self.is_store_available or not self._ownership.is_held(ranch_id):
                 continue
             is_owned = self._ownership.is_owned(ranch_id)
             ranch = self.activate(ranch_id) if is_owned else self._get_or_add(ranch_id)
+            if ranch.is_stale and not is_owned and time.monotonic() >= standby_deadline:
+                continue
             if ranch.is_stale or ranch.revision != revisions.get(ranch_id):
                 load = ranch.load_task or self.start_load(ranch)
                 if ranch_id not in self._load_slots.failing_ranch_ids:

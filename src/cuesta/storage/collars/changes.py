@@ -23,13 +23,13 @@ from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import AWAITS_REPORT, JOIN_CONTACTS, CollarPlan, fetch_collar_plans
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
-from cuesta.storage.connection.database import Connection, Database
+from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
 from cuesta.storage.groups import fetch_groups
 from cuesta.storage.plans.possible_versions import fetch_possible_versions
 from cuesta.storage.plans.versions import fetch_assignments
 from cuesta.storage.ranches.ranch_records import RanchNotFoundError
 
-_PAGE_SIZE = 5000  # Reading or freeing a page blocks the event loop for a few milliseconds.
+_PAGE_SIZE = 2000  # Reading or freeing a page blocks the event loop for a few milliseconds.
 
 _Versions = tuple[int, ...]
 
@@ -80,7 +80,9 @@ async def load_ranch(
     database: Database, ranch_id: str, fleet_key: bytes, since_revision: int = 0
 ) -> RanchChanges:
     """Return what has changed after `since_revision`, which is 0 or an earlier result's `revision`."""
-    async with database.read(reuses_plans=True) as connection:
+    async with database.read(
+        TIMEOUT_S if since_revision else BULK_TIMEOUT_S, reuses_plans=True
+    ) as connection:
         ranch = await connection.fetchrow(
             """
             SELECT revision, plan_time, last_version, $2 <= counter_floor AS is_complete, ARRAY(

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import TypeVar
 
 BATCH_SIZE = 1000  # One query handles this many rows.
-_SLICE_SIZE = 100
+_SLICE_SIZE = 50
 _MAX_BLOCKING_TIME_S = 0.004
 _PAUSE_S = 0.001  # A request takes several loop iterations, and sleep(0) would run only one.
 
