@@ -1,7 +1,7 @@
 """Which contacts a node writes during an overload, and after it."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -37,7 +37,7 @@ class Node:
             Mock(delivery=DeliverySettings()), Mock(), Ownership("node:1"), Mock(), Mock(), Mock()
         )
         ranches.activate("north").reconciler = self.ranch.reconciler
-        self._writes = contact_writes.ContactWrites(Mock(), ranches, self)
+        self._writes = contact_writes.ContactWrites(Mock(), ranches, AsyncMock(), self)
 
     def send_reports(self, collars, after_s=1):
         for collar in collars:

@@ -2,7 +2,7 @@
 
 import asyncio
 from contextlib import asynccontextmanager
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
@@ -60,7 +60,7 @@ async def test_locked_ranch_delays_only_its_own_contacts(database, ranch, south)
         dev_eui: build_contact(dev_eui, START + 1, battery_percent=50, ranch_id=driver.id)
         for driver, dev_eui in [(ranch, COW_1), (south, SPARE)]
     }
-    writes = ContactWrites(database, MagicMock(unwritten_contacts=contacts), None)
+    writes = ContactWrites(database, MagicMock(unwritten_contacts=contacts), AsyncMock(), None)
     async with lock_collar(ranch, COW_1):
         await writes.write_contacts()
         assert list(contacts) == [COW_1]

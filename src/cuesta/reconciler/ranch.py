@@ -160,10 +160,14 @@ class RanchReconciler:
             collar.observation.remove_saved_reports(contact.containment_reports)
             collar.record = structs.replace(collar.record, is_escaped=is_escaped)
 
-    def find_first_contact(self, dev_eui: str) -> Contact | None:
-        """Return the collar's latest contact, unless one of its contacts is known to be durable."""
+    def awaits_first_contact(self, dev_eui: str) -> bool:
+        """Return whether the collar exists, and none of its contacts is known to be durable."""
         collar = self._collars.get(dev_eui)
-        return self._build_contact(collar) if collar and not collar.record.last_seen_at else None
+        return collar is not None and not collar.record.last_seen_at
+
+    def find_first_contact(self, dev_eui: str) -> Contact | None:
+        """Return the collar's latest contact, if `awaits_first_contact`."""
+        return self._build_contact(self._collars[dev_eui]) if self.awaits_first_contact(dev_eui) else None
 
     def resolve_first_contact(self, contact: Contact) -> None:
         if collar := self._collars.get(contact.dev_eui):

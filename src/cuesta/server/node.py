@@ -112,14 +112,17 @@ class Node:
         self._writes = periodic_writes.PeriodicWrites(
             database, ranches, tasks, self._loop_monitor, self.clock
         )
-        self._contact_writes = contact_writes.ContactWrites(database, ranches, self._loop_monitor)
+        first_contacts = FirstContacts(database, ranches, tasks)
+        self._contact_writes = contact_writes.ContactWrites(
+            database, ranches, first_contacts, self._loop_monitor
+        )
         receipts = Receipts(database, settings.fleet_key, tasks, metrics, settings.batch_interval_s)
         self._leases = leases.AirtimeLeases(database, ranches, tasks, self.clock)
         self._links = links.GatewayLinks(database, ranches, self._coordinator, self.clock)
         self.queue_writers: QueueWriters = QueueWriters(
             self.network_server,
             self._leases,
-            FirstContacts(database, ranches, tasks),
+            first_contacts,
             self.clock,
             tasks,
             metrics,

@@ -12,6 +12,7 @@ from cuesta.server import overload
 from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
+from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import LockTimeoutError
@@ -21,9 +22,12 @@ CONTACT_BATCH_SIZE = 500  # Encoding a batch blocks the event loop for about two
 
 
 class ContactWrites:
-    def __init__(self, database: Database, ranches: Ranches, loop_monitor: LoopMonitor) -> None:
+    def __init__(
+        self, database: Database, ranches: Ranches, first_contacts: FirstContacts, loop_monitor: LoopMonitor
+    ) -> None:
         self._database = database
         self._ranches = ranches
+        self._first_contacts = first_contacts
         self._loop_monitor = loop_monitor
         self._deferred_count = 0.0  # The next call may leave this many routine contacts unwritten.
 
@@ -78,4 +82,5 @@ class ContactWrites:
         for contact in batch:
             if contacts.get(contact.dev_eui) is contact:
                 del contacts[contact.dev_eui]
+        await self._first_contacts.record_saved_contacts(batch)
         return True

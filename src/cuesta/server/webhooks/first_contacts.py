@@ -5,6 +5,8 @@ The assessment of risk relies on this: a collar without a saved contact holds no
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
+from math import inf
 
 from msgspec import structs
 
@@ -14,6 +16,7 @@ from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S, RanchBatc
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import LockTimeoutError
 from cuesta.storage.ranches.transactions import wait_for_changes
 
 
@@ -37,6 +40,25 @@ class FirstContacts:
             self._ranches.apply_records(ranch, [contact.dev_eui])
         ranch.reconciler.resolve_first_contact(contact)
         return True
+
+    async def record_saved_contacts(self, contacts: Sequence[Contact]) -> None:
+        """Call after another transaction has committed `contacts`, so that no later downlink repeats that."""
+        ranches = {ranch.ranch_id: ranch for ranch in self._ranches.list_all()}
+        first_contacts = [
+            (ranch, contact)
+            for contact in contacts
+            if (ranch := ranches.get(contact.ranch_id))
+            and ranch.reconciler.awaits_first_contact(contact.dev_eui)
+        ]
+        if ranch_ids := {ranch.ranch_id for ranch, _ in first_contacts}:
+            with suppress(LockTimeoutError):
+                revisions = await wait_for_changes(self._database, ranch_ids, BATCH_LOCK_TIMEOUT_S)
+                for ranch, contact in first_contacts:
+                    if (
+                        revisions.get(ranch.ranch_id, inf) <= (ranch.revision or 0)
+                        and not ranch.unapplied_records
+                    ):
+                        ranch.reconciler.resolve_first_contact(contact)
 
     async def _commit_contacts(self, contacts: list[Contact]) -> Sequence[int | None]:
         await write_contacts(self._database, contacts, BATCH_LOCK_TIMEOUT_S)
