@@ -141,7 +141,7 @@ async def test_commands_manage_people_and_staff_by_name(server, ranch, run_comma
     for name, expected in [
         ("ana-hook", "for Ana."),
         ("barn --person ana", "for Ana."),
-        ("office", "the ranch"),
+        ("office", "nobody yet"),
     ]:
         assert expected in await run_command(f"notifications add {name} --to {server.url} --ranch {ranch.id}")
     assert "continue: office." in await run_command(f"people remove Ana --ranch {ranch.id}")
