@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import re
+import ssl
 import subprocess
 import sys
 
@@ -11,6 +12,7 @@ import pytest
 
 from cuesta.client.api import CuestaClient
 from cuesta.client.transport import ApiError, InvalidArgumentError, RetryPolicy, UnavailableError
+from cuesta.deploy.credentials import TlsIdentity
 
 DISCONNECT = b""
 NO_RESPONSE = None
@@ -24,7 +26,7 @@ def build_response(status, body=None, retry_after=None):
 
 
 @contextlib.asynccontextmanager
-async def serve_responses(*responses):
+async def serve_responses(*responses, tls_context=None):
     """Yield a URL that answers with `responses` in order, and the list of the request heads that it got."""
     heads = []
 
@@ -37,7 +39,7 @@ async def serve_responses(*responses):
             else:
                 writer.write(response)
 
-    async with await asyncio.start_server(handle_connection, "127.0.0.1") as server:
+    async with await asyncio.start_server(handle_connection, "127.0.0.1", ssl=tls_context) as server:
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", heads
 
 
@@ -182,3 +184,19 @@ async def test_a_refusal_that_ignores_the_key_does_not_decide_an_unanswered_writ
         with pytest.raises(UnavailableError):
             await send_write([url])
     assert len(set(re.findall(r"(?i)attempt-time: (\S+)", "".join(heads)))) == 3
+
+
+async def test_an_invalid_certificate_is_refused_at_once_unless_another_url_works(tmp_path):
+    identity = TlsIdentity.generate(["127.0.0.1"])
+    (tmp_path / "identity.pem").write_text(identity.certificate + identity.private_key)
+    tls_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    tls_context.load_cert_chain(tmp_path / "identity.pem")
+    async with (
+        serve_responses(tls_context=tls_context) as (url, _),
+        serve_responses(build_response(200)) as (working_url, _),
+    ):
+        untrusted_url = url.replace("http:", "https:")
+        with pytest.raises(ApiError, match="invalid peer certificate"):
+            await send_write([untrusted_url], timeout_s=5)
+        attempts, _ = await send_write([untrusted_url, working_url])
+    assert [attempt.status for attempt in attempts] == [None, 200]

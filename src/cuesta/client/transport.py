@@ -88,6 +88,10 @@ class Attempt:
         """Return whether the request may or may not have taken effect, so that it should be repeated."""
         return self.status in _INDEFINITE_STATUSES
 
+    @property
+    def has_invalid_certificate(self) -> bool:
+        return (self.error or "").startswith("invalid peer certificate")
+
     def parse_problem(self) -> Problem:
         """Return the response's problem details, or equivalent ones if the API did not produce it."""
         try:
@@ -113,7 +117,7 @@ class ClientError(Exception):
 
 
 class ApiError(ClientError):
-    """The server refused the request."""
+    """The server refused the request, or it was not sent because no server has a valid certificate."""
 
 
 class UnavailableError(ClientError):
@@ -157,6 +161,7 @@ class Transport:
         deadline = time.monotonic() + self._retry.timeout_s
         attempt_count = 0
         may_be_saved = False
+        is_unsent = True
         timeout_s = self._retry.attempt_timeout_s
         if len(self._base_urls) > 1 and self._retry.failover_timeout_s < self._retry.timeout_s:
             timeout_s = min(timeout_s, self._retry.failover_timeout_s)
@@ -167,6 +172,9 @@ class Transport:
             attempt_count += 1
             if attempt.status is not None and attempt.status < HTTPStatus.MULTIPLE_CHOICES:
                 return attempt.body
+            is_unsent = is_unsent and attempt.has_invalid_certificate
+            if is_unsent and attempt_count == len(self._base_urls):
+                raise ApiError(attempt)
             is_unknown = attempt.is_indefinite or (
                 may_be_saved and attempt.parse_problem().code in _UNRECORDED_REFUSAL_CODES
             )
