@@ -3,13 +3,14 @@
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from cuesta.server.connections.messages import INGRESS_PATH
 from cuesta.server.http.asgi import HttpError, send_problem
 from cuesta.server.node import PEER_PATH, Node
+from cuesta.server.observability.exposition import encode_metrics
 from cuesta.server.settings import AcceptedTokens
 from cuesta.server.webhooks.endpoint import WEBHOOK_PREFIX
 from cuesta.server.webhooks.forwarding import build_clock_error
@@ -64,7 +65,7 @@ class NodeApp:
         return JSONResponse({"status": "ready", "store_available": self._node.ranches.is_store_available})
 
     async def _get_metrics(self, scope: Scope, receive: Receive) -> Response:
-        return Response(generate_latest(self._node.metrics.registry), media_type=CONTENT_TYPE_LATEST)
+        return Response(await encode_metrics(self._node.metrics.registry), media_type=CONTENT_TYPE_LATEST)
 
     async def _accept_connection(self, scope: Scope, receive: Receive, send: Send) -> None:
         await receive()

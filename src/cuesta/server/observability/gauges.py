@@ -9,12 +9,13 @@ from prometheus_client.registry import Collector
 from cuesta.domain.clock import Clock
 from cuesta.server.connections.inbound import InboundConnections
 from cuesta.server.membership.peers import Peers
-from cuesta.server.ranches.registry import Ranches
+from cuesta.server.ranches.registry import LoadedRanch, Ranches
 from cuesta.server.runtime.clock import VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.storage.connection.database import Database
 
+_RANCHES_PER_PART = 16  # `encode_metrics` joins the parts of a family.
 # Each entry maps a metric name to a field of GatewayLoad and a description.
 _GATEWAY_GAUGES = {
     "pending_fragments": ("pending_fragment_count", "Fragments to deliver through this gateway."),
@@ -63,12 +64,13 @@ class StateCollector(Collector):
         for ranch in owned:
             pending.add_metric([ranch.ranch_id], ranch.reconciler.pending_count)
         yield pending
-        yield from self._collect_gateways()
+        for start in range(0, len(owned), _RANCHES_PER_PART):
+            yield from self._collect_gateways(owned[start : start + _RANCHES_PER_PART])
 
-    def _collect_gateways(self) -> Iterator[GaugeMetricFamily]:
+    def _collect_gateways(self, ranches: list[LoadedRanch]) -> Iterator[GaugeMetricFamily]:
         loads = [
             (ranch.ranch_id, load)
-            for ranch in self.ranches.list_owned()
+            for ranch in ranches
             for load in ranch.reconciler.get_gateway_loads(self.clock.get_time(ranch.ranch_id))
         ]
         for name, (field_name, description) in _GATEWAY_GAUGES.items():

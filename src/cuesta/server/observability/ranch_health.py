@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 
 from cuesta.domain.clock import Clock
 from cuesta.server.ranches.registry import LoadedRanch, Ranches
+from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import Database
 from cuesta.storage.ranches.health import check_health
 
@@ -65,7 +66,11 @@ class RanchHealthMonitor(Collector):
 
         health = await check_health(self._database, ranch.ranch_id, now, estimate_completion)
         roster = ranch.reconciler.groups.roster
-        members = [roster.collars[dev_eui] for dev_eui in roster.members if dev_eui in roster.collars]
+        member_count = joined_count = 0
+        async for dev_euis in iterate_batches(list(roster.members)):
+            for collar in filter(None, map(roster.collars.get, dev_euis)):
+                member_count += 1
+                joined_count += roster.find_joined_member(collar) is not None
         return {
             "escaped_animals": health.escaped_count,
             "unfenced_animals": health.unfenced_count,
@@ -73,6 +78,6 @@ class RanchHealthMonitor(Collector):
             "delayed_herds": health.delayed_herd_count,
             "failing_recipients": health.failing_recipient_count,
             "suspended_destinations": health.suspended_destination_count,
-            "group_members": len(members),
-            "joined_group_members": sum(roster.find_joined_member(collar) is not None for collar in members),
+            "group_members": member_count,
+            "joined_group_members": joined_count,
         }
