@@ -3,8 +3,8 @@
     python -m benchmarks.load.targets [--checkout DIRECTORY] [--dialect chirpstack] CASE...
 
 Each line is one phase: the offered and the answered uplinks per second; failed webhooks; failed receipts and
-escapes; the p99 of enqueues and the slowest emergency release, in ms; the cores of the nodes, the ingress and
-the store; and the busiest node's main process.
+escapes; the p99 of enqueues, the slowest emergency release and the p99 of edits and reads, in ms; the cores
+of the nodes, the ingress and the store; and the busiest node's main process.
 """
 
 import argparse
@@ -121,6 +121,7 @@ def print_phase(phase, duration_s):
         f"f{operations['webhook'].failure_count}",
         f"r{receipts.failure_count}/{receipts.failure_count + receipts.success_count}",
         f"e{format_ms(operations['enqueue'].p99_ms)} R{format_ms(operations['release'].p999_ms)}",
+        f"a{format_ms(operations['edit'].p99_ms)}/{format_ms(operations['read'].p99_ms)}",
         f"{nodes:.1f}+{ingress:.1f}+{store:.1f}",
         f"{max(each.main_process_cpu_cores for name, each in services.items() if 'backend' in name):.2f}",
     )

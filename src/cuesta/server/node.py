@@ -52,6 +52,7 @@ from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.priorities import Classifier
 from cuesta.server.webhooks.receipts import Receipts
 from cuesta.server.webhooks.webhook import Webhook
+from cuesta.server.workers.admission import ApiAdmission
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import list_nodes, register_node, remove_node
 from cuesta.storage.connection.replication import count_streaming_standbys
@@ -107,6 +108,7 @@ class Node:
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
         self.get_running_duration = self._loop_monitor.get_running_duration
+        self.api_admission = ApiAdmission(lambda: self._loop_monitor.overloaded_at)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
         self._writes = periodic_writes.PeriodicWrites(

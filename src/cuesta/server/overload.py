@@ -55,7 +55,12 @@ MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below th
 CONTACT_BACKLOG_TIME_S = 0.05  # After an overload, deferred contacts are written for a tenth of the time.
 DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
 
-# The following limits apply to the public API.
+# The following limits apply to the public API. While a node sheds webhooks, it runs one read and one write at
+# a time, apart from urgent requests. The longest wait for either is below the load balancer's read timeout.
+MAX_API_SLOT_TIME_S = 0.05 * WEBHOOK_BUDGET_S
+MAX_WAITING_API_REQUESTS = 16
+MAX_WAITING_API_REQUESTS_PER_RANCH = 8
+MAX_RETRY_AFTER_S = round(WEBHOOK_BUDGET_S)
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 BULK_WORKER_NICENESS = 5
 WORKER_POOL_SIZE = 4  # This counts database connections.

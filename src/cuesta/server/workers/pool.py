@@ -153,18 +153,19 @@ class WorkerPool:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         ranch_id = match[1] if (match := _RANCH_PATH.match(scope["path"])) else ""
-        is_interactive = not overload.is_bulk_request(scope)
-        worker = self._select_interactive_worker(ranch_id) if is_interactive else self._bulk_worker
         try:
             is_urgent, receive = await detect_urgency(scope, receive)
-            refuse_stalled_write(scope, self._node.get_running_duration())
-            worker = self._urgent_worker if is_urgent else worker
-            await worker.relay_request(ranch_id, scope, receive, send)
+            async with self._node.api_admission.admit_request(ranch_id, scope, is_urgent):
+                refuse_stalled_write(scope, self._node.get_running_duration())
+                worker = self._urgent_worker if is_urgent else self._select_worker(ranch_id, scope)
+                await worker.relay_request(ranch_id, scope, receive, send)
         except HttpError as error:
             self._node.metrics.api_responses.labels(error.status.value).inc()
             await send_problem(send, error)
 
-    def _select_interactive_worker(self, ranch_id: str) -> _Worker:
+    def _select_worker(self, ranch_id: str, scope: Scope) -> _Worker:
+        if overload.is_bulk_request(scope):
+            return self._bulk_worker
         return min(
             self._interactive_workers,
             key=lambda worker: (ranch_id not in worker.request_counts, worker.compute_load()),

@@ -1,0 +1,70 @@
+"""Limits the API's share of the CPUs while the node sheds webhooks.
+
+Every request in progress competes with the node through a worker and a database session. Without a limit,
+they multiply as they slow down, until receipts are shed too (journal/ingress.md).
+"""
+
+import asyncio
+import random
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+
+from starlette.types import Scope
+
+from cuesta.server import overload
+
+
+class _RequestSlot:
+    """Runs one request at a time. A slow one gives up the slot, since it may wait for a lock or a client."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._waiting_counts: Counter[str] = Counter()  # The key is the ranch id.
+
+    @asynccontextmanager
+    async def acquire(self, ranch_id: str) -> AsyncIterator[None]:
+        self._check_capacity(ranch_id)
+        self._waiting_counts[ranch_id] += 1
+        try:
+            await self._lock.acquire()
+        finally:
+            self._waiting_counts -= Counter([ranch_id])
+        holding = asyncio.create_task(asyncio.sleep(overload.MAX_API_SLOT_TIME_S))
+        holding.add_done_callback(lambda _: self._lock.release())
+        try:
+            yield
+        finally:
+            holding.cancel()
+
+    def _check_capacity(self, ranch_id: str) -> None:
+        if (
+            self._waiting_counts.total() >= overload.MAX_WAITING_API_REQUESTS
+            or self._waiting_counts[ranch_id] >= overload.MAX_WAITING_API_REQUESTS_PER_RANCH
+        ):
+            error = overload.build_overload_error("the node is overloaded, and has not run this request")
+            # Clients that are refused together must not return together.
+            error.headers = [(b"retry-after", b"%d" % random.randint(1, overload.MAX_RETRY_AFTER_S))]
+            raise error
+
+
+class ApiAdmission:
+    """`get_overloaded_at` returns the monotonic time at which the node last shed webhooks."""
+
+    def __init__(self, get_overloaded_at: Callable[[], float]) -> None:
+        self._get_overloaded_at = get_overloaded_at
+        self._read_slot = _RequestSlot()
+        self._write_slot = _RequestSlot()
+
+    def admit_request(
+        self, ranch_id: str, scope: Scope, is_urgent: bool
+    ) -> AbstractAsyncContextManager[None]:
+        """Entering the result waits for the request's turn, or raises HttpError.
+
+        The limit outlasts the overload by the time in which the refused requests return.
+        """
+        is_limited = time.monotonic() < self._get_overloaded_at() + overload.MAX_RETRY_AFTER_S
+        if is_urgent or not is_limited or not scope["path"].startswith("/v1/"):
+            return nullcontext()
+        return (self._read_slot if scope["method"] in ("GET", "HEAD") else self._write_slot).acquire(ranch_id)

@@ -1,0 +1,78 @@
+"""The limit on API requests while a node sheds webhooks."""
+
+import asyncio
+import time
+
+import pytest
+
+from cuesta.server import overload
+from cuesta.server.http.asgi import HttpError
+from cuesta.server.workers.admission import ApiAdmission
+
+
+class Requests:
+    """Runs requests that each stay in progress until `may_finish` is set."""
+
+    def __init__(self):
+        self.overloaded_at = time.monotonic()
+        self.started = []
+        self.refusals = []
+        self.may_finish = asyncio.Event()
+        self._admission = ApiAdmission(lambda: self.overloaded_at)
+        self._tasks = []
+
+    async def send_requests(self, count, method="GET", ranch_id="north", is_urgent=False):
+        self._tasks += [asyncio.create_task(self._run(method, ranch_id, is_urgent)) for _ in range(count)]
+        await asyncio.sleep(0)
+
+    async def finish_requests(self):
+        self.may_finish.set()
+        await asyncio.gather(*self._tasks)
+
+    async def _run(self, method, ranch_id, is_urgent):
+        scope = {"method": method, "path": f"/v1/ranches/{ranch_id}"}
+        try:
+            async with self._admission.admit_request(ranch_id, scope, is_urgent):
+                self.started.append((method, ranch_id))
+                await self.may_finish.wait()
+        except HttpError as error:
+            self.refusals.append(error)
+
+
+@pytest.fixture
+async def requests():
+    running_requests = Requests()
+    yield running_requests
+    await running_requests.finish_requests()
+
+
+async def test_a_flood_of_reads_is_refused_and_spares_writes_and_other_ranches(requests):
+    await requests.send_requests(100)
+    await requests.send_requests(1, "POST")
+    await requests.send_requests(1, ranch_id="south")
+    assert requests.started == [("GET", "north"), ("POST", "north")]
+    await requests.finish_requests()
+    assert requests.started[-1] == ("GET", "south")
+    assert len(requests.refusals) == 99 - overload.MAX_WAITING_API_REQUESTS_PER_RANCH
+    assert {(error.status, error.code) for error in requests.refusals} == {(503, "overloaded")}
+    assert len({dict(error.headers)[b"retry-after"] for error in requests.refusals}) > 1
+
+
+async def test_an_urgent_request_never_waits(requests):
+    await requests.send_requests(100, "PUT")
+    await requests.send_requests(3, "POST", is_urgent=True)
+    assert requests.started.count(("POST", "north")) == 3
+
+
+async def test_a_stalled_request_gives_up_its_slot(requests):
+    await requests.send_requests(2)
+    await asyncio.sleep(overload.MAX_API_SLOT_TIME_S)
+    await asyncio.sleep(0.05)
+    assert len(requests.started) == 2
+
+
+async def test_the_limit_ends_after_the_overload_although_requests_were_just_refused(requests):
+    await requests.send_requests(100)
+    requests.overloaded_at -= overload.MAX_RETRY_AFTER_S
+    await requests.send_requests(100)
+    assert len(requests.started) == 101
