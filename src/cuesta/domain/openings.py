@@ -25,6 +25,7 @@ def has_walkable_opening(previous: Fence, following: Fence) -> bool:
     return (center is not None and previous.contains(center)) or _has_passage(previous, following)
 
 
+@lru_cache(4096)
 def is_redrawing(previous: Fence, following: Fence) -> bool:
     """Return whether the fences differ, and share more than half of the smaller one's land."""
     if not _are_bounds_near(previous, following) or previous == following:

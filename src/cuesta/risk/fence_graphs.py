@@ -7,7 +7,7 @@ move, or whose animal is still in an earlier fence.
 
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from math import inf
 from operator import attrgetter
 from typing import NamedTuple
@@ -34,6 +34,7 @@ class CohortPlan:
         self._now = plans.now
         self._individual_moves = cohort.individual_moves
         self._contents = contents
+        self.get_transition = cache(self._build_transition)
 
     def find_index(self, time: float) -> int:
         """Return the index of the step that applies at `time`, which is 0 for any time that has come."""
@@ -42,7 +43,7 @@ class CohortPlan:
     def get_fence(self, index: int) -> Fence:
         return self._contents[self.steps[index].move.edit_id].fence
 
-    def get_transition(self, index: int) -> Transition:
+    def _build_transition(self, index: int) -> Transition:
         """Return the planned transition into the step at `index`. That of the due step has no origin."""
         step = self.steps[index]
         content = self._contents[step.move.edit_id]

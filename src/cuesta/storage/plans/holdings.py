@@ -43,7 +43,7 @@ _SELECT_REPORTS = f"""
         SELECT CASE WHEN reported_version < active_version AND capabilities IS NOT NULL THEN NULL
             ELSE coalesce(handover, 0) END AS open_count
     ) AS open
-    WHERE c.ranch_id = $1 AND {{condition}}
+    WHERE {{condition}}
 """
 
 # Collars with equal reports, receipts and periods hold the same, so one of them stands for its group.
@@ -68,8 +68,13 @@ _SELECT_GROUPS = f"""
             FROM periods WHERE dev_eui = reports.dev_eui AND last_version >= oldest_version
         ), ' ') END
 """
-_SELECT_GROUPS_OF_COLLARS = _SELECT_GROUPS.format(condition="dev_eui = ANY (string_to_array($2, ','))")
-_SELECT_GROUPS_OF_HERDS = _SELECT_GROUPS.format(condition="herd_id = ANY ($2) AND retired_at IS NULL")
+# The concatenation rules out a scan of the ranch, which would split $2 again for each collar.
+_SELECT_GROUPS_OF_COLLARS = _SELECT_GROUPS.format(
+    condition="c.ranch_id || '' = $1 AND dev_eui = ANY (string_to_array($2, ','))"
+)
+_SELECT_GROUPS_OF_HERDS = _SELECT_GROUPS.format(
+    condition="c.ranch_id = $1 AND herd_id = ANY ($2) AND retired_at IS NULL"
+)
 
 
 class _Report(NamedTuple):
