@@ -2,7 +2,7 @@
 
 import pytest
 
-from cuesta.protocol.report import Containment, HandoverState
+from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration, CollarTransfer
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
@@ -102,7 +102,8 @@ async def test_route_of_a_straggler_into_a_distant_move_is_assessed(farmer):
 
 
 async def test_redraw_warns_of_a_fence_that_the_animal_can_have_entered_since_its_report(farmer):
-    await deliver_plan(farmer, containment=Containment.NOT_ENTERED)
+    await farmer.move(None)
+    await deliver_plan(farmer)
     await farmer.move("AB")
     await save_road(farmer, (250, 190), (290, 190))
     body = {"herd_id": HERD_ID, "geometry": make_polygon(make_rectangle(200, 0, 300, 120))}
