@@ -46,6 +46,53 @@ A return that lasts only for the first reports after a counter reset stays undec
 followed by a reset during one escape, give the same uplinks, so a split could state a return that never happened. The proof's page
 now says of all escapes that the animal may have returned earlier or in between, if reports were lost or their order is unknown.
 
+## One log
+
+By then a bitmap, the latest inside report, the possible returns and a case for stepped clocks each ordered some late reports, and the
+stored escapes were split and ended in place. Seed 601101 of the model-based test still merged two escapes. Now the owner classifies each report
+once, and a pure function derives all escapes from the stored reports. [The manual](../docs/reference/time.md#escapes) has the rules.
+
+| Option | Assessment |
+|---|---|
+| Commit every inside report after a gap before its webhook succeeds | It is exact. But each lost or shed uplink then costs a row, so an overload would feed itself. |
+| Hold that webhook until the next batch of contacts | It costs no row, but a tenth of the idle webhooks would wait for the database. |
+| Number the sequences of frame counters, and order by sequence and counter | Two owners, or a restore, give one sequence different numbers. |
+| Order by time, let counters correct late reports, and mark what a crash can have lost | Built. An idle report builds no record, except after a gap and once an hour. |
+
+`tests/reconciler/test_escape_order.py` sends 40 reports through a reconciler and a log in memory, in about 15 ms. The animal crosses its fence
+before 30% of the reports. Loss, delay, duplication and restamping each affect 15% of the reports, and every other fault has a probability of
+4% at each, which is far above any real rate. These are the runs, of 1,000, in which the result differed from the truth. Every row
+includes loss, delay and duplicates. The earlier design was not measured in this way.
+
+| Further faults | One more event | Two escapes as one | An escape was not shown for a time | Another end, and no `is_uncertain` |
+|---|---|---|---|---|
+| Restamped replays | 1 | 0 | 0 | 0 |
+| Rejoins | 4 | 0 | 0 | 1 |
+| Takeovers | 18 | 0 | 0 | 0 |
+| Crashes | 12 | 0 | 0 | 0 |
+| Restores | 79 | 0 | 0 | 16 |
+| Clock steps | 23 | 1 | 0 | 1 |
+| Counter resets | 21 | At most 25 | 2 | 13 |
+| All but resets and clock steps | At most 157 | 0 | 26 | 30 |
+| All | At most 409 | At most 34 | 89 | 56 |
+
+In every run, each escaped report was in an escape with an event, and the status was right once the faults had ended. Five of the six traced merges
+after resets had two resets within a few reports. Those give the same uplinks as a replay during one escape, which must raise no event. The sixth
+had a delayed report from before the reset. The escapes that were not shown under combined faults were not traced to the end. The probable cause is a
+restamped replay from a session that a restore had erased, which looks like a rejoin. A challenge after every rejoin would decide that, and was not built.
+
+| Wrong guess | In fact |
+|---|---|
+| An uplink with the latest session and counter is a copy | After a reset it can be an escape, which was dropped. The payload is now compared too. |
+| A misdated report belongs at the nearest time that fits | After a clock step of a day, that was next to another escape. The nearest counter is used. |
+| An escape that is in progress in a backup continues after the restore | The restore can have lost a return, and the next escape then had no event. |
+| The log in memory tests all of the logic | The query returned each new report a second time, which looked like a reset. Only a test with PostgreSQL showed it. |
+
+## Fences that a restore has lost
+
+A proof for a time after a restore had no sign of that restore, although a collar can keep a lost fence for weeks (seed 613001). It now has
+`unknown_fence` until the collar confirms a newer version. A report of a known version could end that period sooner, but it has no tag.
+
 ## Possible fences
 
 A report of an old version could narrow the uncertain period, and so could a silent period, in which nothing can be delivered. Both were

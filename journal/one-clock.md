@@ -47,7 +47,8 @@ or a restore. Such a collar was unfenced and `not_receiving` until the next edit
 | Send a whole malformed body of a version above all others | Every collar reports the failure, which blocks nothing. The version is a hash of the confirmed and last versions, so the answer cannot predate the confirmation. |
 
 This challenge replaced the rule about stored moves. It did not replace the probe: a healthy collar that answers it discards a partial
-transfer, and sends about 4 more bytes in each report until its next fragment.
+transfer, and sends about 4 more bytes in each report until its next fragment. Release 0.3.0 accepts those costs and has no probe, because a
+healthy collar is tested only when an old report is taken for its latest.
 
 Two wrong guesses concerned 11-byte reports. The answer and the active section take 95 bits, so they cannot be required in one frame.
 And a collar that acknowledges downlinks sends the answer first, so further probes kept the active section out of the reports that

@@ -86,17 +86,20 @@ imports modules that no longer exist. All 45 other instances of those kinds of d
 ### Open
 
 - Two escapes counted as one if the first one's webhook was late, and a takeover lost the return between them: twice in about 40 runs.
-  [The contact now holds that return](escapes-and-proofs.md#returns-before-a-late-escape), so only a crash before the contact is saved loses it.
-- Two escapes count as one if a return lasts only for the first reports after a counter reset, before any challenge is answered.
-  The backend cannot decide that case, and the proof's page says so.
+  [The contact now holds that return](escapes-and-proofs.md#returns-before-a-late-escape), and [one that a crash loses](escapes-and-proofs.md#one-log) separates them too.
+- Two escapes counted as one if a return lasted only for the first reports after a counter reset, before any challenge was answered.
+  The backend cannot decide that case, so it now raises a second event and marks the first escape as uncertain.
 - If the network server's clock steps back and a collar rejoins, its uplinks look old until the restart is detected. An escape in that time
   was backdated and counted as returned, so the animal was shown as contained. The model-based test found it with seed 392031.
   Such an escape is now dated at its arrival. The cost is that an old escape from a forgotten session shows until the next inside report.
 - A collar that lost its storage after two unreported moves never got a fence (seed 411024). The backend kept sending the first
   move as a missed step, whose version the collar ignores. A collar with a proven loss now gets the due fence directly.
-- One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown.
-- A late escape now ends at the first report after it. A proof still overstates it if the contact no longer holds that report.
+- One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown. Two possible
+  causes were found by reading and removed: a delayed report from before the reset ended the escape, and two owners could write it without a lock.
+- A late escape now ends at the first report after it. If the contact no longer holds that report, the proof marks the escape as uncertain.
 - Three stragglers or collars that skipped a move got no handover although a fence that held them joined the new one. Each operation had warned of an unfenced walk.
+  Those runs were not repeated. One cause was found by reading and fixed: a stored move that did not join the preceding fence named the first
+  predecessor of its set, instead of the collar's latest fence that joins. One ranking of fences now serves stored and due moves.
 
 ### Wrong guesses and changes of the checker
 

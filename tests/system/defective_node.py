@@ -91,7 +91,7 @@ def omit_handovers():
 
 
 def discard_escapes():
-    escapes.update_escapes = lambda *_: None
+    escapes.ContainmentLog.list_escapes = lambda _: []
 
 
 def hide_unfenced_animals():
