@@ -14,6 +14,7 @@ from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.runtime.ranch_batching import BATCH_LOCK_TIMEOUT_S
 from cuesta.server.webhooks.first_contacts import FirstContacts
 from cuesta.storage.collars.contacts import write_contacts
+from cuesta.storage.connection.batches import iterate_with_pauses
 from cuesta.storage.connection.database import Database
 from cuesta.storage.errors import LockTimeoutError
 
@@ -54,7 +55,7 @@ class ContactWrites:
         """Write the urgent contacts first. Those of a ranch with locked rows remain for the next call."""
         locked_ranch_ids: set[str] = set()
         for fraction in (0.0, routine_fraction):
-            for ranch in self._ranches.list_all():
+            async for ranch in iterate_with_pauses(self._ranches.list_all()):
                 if len(self._ranches.unwritten_contacts) >= CONTACT_BATCH_SIZE:
                     await self._write_batches(CONTACT_BATCH_SIZE, locked_ranch_ids)
                 self._ranches.drain_contacts(ranch, fraction)

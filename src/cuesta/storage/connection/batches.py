@@ -13,17 +13,18 @@ _PAUSE_S = 0.001  # A request takes several loop iterations, and sleep(0) would 
 Item = TypeVar("Item")
 
 
-async def iterate_with_pauses(items: Iterable[Item]) -> AsyncIterator[Item]:
-    """Yield `items` in order, and first run the event loop whenever it has been blocked for a few ms."""
-    pause_at = time.monotonic() + _MAX_BLOCKING_TIME_S
+async def iterate_with_pauses(items: Iterable[Item], max_blocking_s: float = 0.001) -> AsyncIterator[Item]:
+    """Yield `items` in order, and run the event loop whenever it was blocked for `max_blocking_s`."""
+    pause_at = time.monotonic() + max_blocking_s
     for item in items:
         if time.monotonic() > pause_at:
             await asyncio.sleep(_PAUSE_S)
-            pause_at = time.monotonic() + _MAX_BLOCKING_TIME_S
+            pause_at = time.monotonic() + max_blocking_s
         yield item
 
 
 def iterate_batches(items: Sequence[Item]) -> AsyncIterator[list[Item]]:
     """Apply `iterate_with_pauses` to consecutive slices of `items`."""
     starts = range(0, len(items), _SLICE_SIZE)
-    return iterate_with_pauses(list(items[start : start + _SLICE_SIZE]) for start in starts)
+    slices = (list(items[start : start + _SLICE_SIZE]) for start in starts)
+    return iterate_with_pauses(slices, _MAX_BLOCKING_TIME_S)
