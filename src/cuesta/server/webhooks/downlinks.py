@@ -7,7 +7,6 @@ because its receive windows close within seconds, and the collar's next uplink p
 import asyncio
 import time
 from collections.abc import Iterator
-from weakref import WeakValueDictionary
 
 from cuesta.domain.clock import Clock, Timer
 from cuesta.reconciler.downlinks.machine import Signal
@@ -40,13 +39,13 @@ class QueueWriters:
         self._clock = clock
         self._tasks = tasks
         self._metrics = metrics
-        # The key is the ranch id and the queue key. The locks outlive a reload of the ranch, as a request in
-        # flight does.
-        self._locks: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
+        # Each future is done when the writer for its ranch id and queue key ends. A writer outlives a reload
+        # of the ranch, as a request in flight does.
+        self._writers: dict[tuple[str, str], asyncio.Future[None]] = {}
 
     @property
     def writer_count(self) -> int:
-        return len(self._locks)
+        return len(self._writers)
 
     def start_writes(self, ranch: LoadedRanch) -> asyncio.Task[None]:
         """Return a task that ends once each new downlink of `ranch` is written, or its timer is set."""
@@ -71,9 +70,11 @@ class QueueWriters:
             if wakeup.due_at is not None:
                 timer = await self._clock.start_timer(ranch.ranch_id, wakeup.due_at)
                 self._tasks.start(self._write_when_due(ranch, wakeup, timer))
-        queue_keys = dict.fromkeys(wakeup.queue_key for wakeup in wakeups)
-        writes = [self._write_queue(ranch, queue_key) for queue_key in queue_keys]
-        await (writes[0] if len(writes) == 1 else asyncio.gather(*writes))
+        if len(wakeups) == 1:
+            await self._write_queue(ranch, wakeups[0].queue_key)
+        else:
+            queue_keys = dict.fromkeys(wakeup.queue_key for wakeup in wakeups)
+            await asyncio.gather(*(self._write_queue(ranch, queue_key) for queue_key in queue_keys))
 
     async def _write_when_due(self, ranch: LoadedRanch, wakeup: Wakeup, timer: Timer) -> None:
         async with timer:
@@ -84,7 +85,11 @@ class QueueWriters:
         """Send requests until the queue needs none. Return False if a removal has failed."""
         started_at = time.monotonic()
         ranch_id = ranch.ranch_id
-        async with self._locks.setdefault((ranch_id, queue_key), asyncio.Lock()):
+        key = ranch_id, queue_key
+        while key in self._writers:
+            await asyncio.wait([self._writers[key]])
+        self._writers[key] = asyncio.Future()
+        try:
             while ranch.is_active:
                 tracker = ranch.reconciler.downlinks
                 now = self._clock.get_time(ranch_id)
@@ -106,4 +111,6 @@ class QueueWriters:
                     return False
                 if signal is Signal.WRITE_ACCEPTED and write.request.payload:
                     self._metrics.enqueue_duration.observe(time.monotonic() - started_at)
+        finally:
+            self._writers.pop(key).set_result(None)
         return True
