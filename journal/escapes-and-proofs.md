@@ -90,8 +90,12 @@ restamped replay from a session that a restore had erased, which looks like a re
 
 ## Fences that a restore has lost
 
-A proof for a time after a restore had no sign of that restore, although a collar can keep a lost fence for weeks (seed 613001). It now has
+A proof for a time after a restore had no sign of that restore, although a collar can keep a lost fence for weeks. It now has
 `unknown_fence` until the collar confirms a newer version. A report of a known version could end that period sooner, but it has no tag.
+
+Four failures of the model-based test were attributed to restores. In seeds 406122 and 611106, the test delivered a lost downlink and read the status
+before any further uplink. The other two had no restore, because the step is skipped without a backup. In seed 394109, one body took a collar through a
+planned removal. In seed 613001, a proof lacked the release that a reused collar had received while it was retired, and now has it.
 
 ## Possible fences
 

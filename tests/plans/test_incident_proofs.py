@@ -50,6 +50,21 @@ async def test_a_cancelled_move_is_possible_only_for_a_collar_that_missed_the_ca
     }
 
 
+async def test_a_reused_collar_has_the_release_that_it_received_while_retired(farmer, collars):
+    await farmer.send("DELETE", f"/collars/{collars[0]}")
+    farmer.set_day(1)
+    await farmer.post("/release")
+    await farmer.deliver()
+    await farmer.post("/release/undo")
+    farmer.set_day(2)
+    await farmer.post(f"/collars/{collars[1]}/replace", {"dev_eui": collars[0]})
+    statement = await fetch_statement(farmer, dev_eui=collars[0])
+    assert list_fences(farmer, statement, "due_from", "possible_from") == {
+        ("NZ-1", None, None, 1),
+        ("NZ-1", "A", 2, 2),
+    }
+
+
 async def test_a_stored_replacement_rules_out_a_withdrawn_move(farmer, collars):
     await farmer.move("B", day=2)
     await farmer.deliver()

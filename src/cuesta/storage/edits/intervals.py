@@ -6,10 +6,12 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import pairwise
 from operator import attrgetter
 
 from cuesta.domain.enforcement import find_earliest_activations
 from cuesta.domain.history import CohortVersion, Interval, Membership, Period, list_intervals
+from cuesta.protocol.fence import MAX_VERSION
 from cuesta.storage.collars.history import fetch_periods
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.threads import compute_in_transaction
@@ -84,6 +86,7 @@ async def fetch_histories(
             (history.confirmed_times if is_confirmed else history.stored_times)[version] = received_at
 
     periods = await fetch_periods(ranch, "dev_eui = ANY ($2)", list(end_times))
+    periods = await _add_retirements(ranch, periods)
     memberships: defaultdict[str, tuple[Membership, ...]] = defaultdict(tuple)
     for period in periods:
         memberships[period.dev_eui] += period.memberships
@@ -114,6 +117,21 @@ async def fetch_histories(
 
     await compute_in_transaction(ranch.connection, add_activation_times)
     return histories, get_intervals
+
+
+async def _add_retirements(ranch: RanchSnapshot, periods: list[Period]) -> list[Period]:
+    """Prepend a period with the releases that each reused collar can have received while it was retired."""
+    reused_dev_euis = {
+        earlier.dev_eui
+        for earlier, later in pairwise(periods)
+        if earlier.dev_eui == later.dev_eui and earlier.end_reason in ("retired", "replaced")
+    }
+    query = "SELECT dev_eui, build_retired_cohort_id(dev_eui) FROM unnest($1::text[]) AS dev_eui"
+    retirements = [
+        Period(dev_eui, None, None, None, None, (Membership(cohort_id, 0, MAX_VERSION, 0, math.inf),))
+        for dev_eui, cohort_id in await ranch.connection.fetch(query, reused_dev_euis)
+    ]
+    return retirements + periods
 
 
 async def load_intervals(
