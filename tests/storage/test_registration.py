@@ -19,7 +19,7 @@ from cuesta.storage.errors import (
     ConflictError,
     InvalidInputError,
 )
-from cuesta.storage.plans.herd_states import list_herds
+from cuesta.storage.plans.herd_states import list_herd_ids
 from cuesta.storage.plans.reverting import undo_edit
 from cuesta.storage.plans.submissions import Submission
 from cuesta.storage.ranches.ranch_records import get_ranch, put_ranch
@@ -70,7 +70,7 @@ async def test_refused_registration_registers_nothing(database, ranch):
     with pytest.raises(InvalidInputError, match=f"{SPARE} is listed twice"):
         await south.register(cows=[SPARE], bulls=[SPARE])
     assert await find_ranch_ids(database, [SPARE, COW_1]) == {COW_1: ranch.id}
-    assert await south.read(list_herds, limit=9) == []
+    assert await south.read(list_herd_ids, limit=9) == []
 
 
 async def test_registration_of_several_batches_is_atomic_and_shares_the_herds_version(database, ranch):

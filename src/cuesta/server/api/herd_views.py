@@ -21,7 +21,9 @@ from cuesta.server.ranches.live_view import RanchView
 from cuesta.storage.edits.edit_records import Edit, fetch_planned_edits
 from cuesta.storage.edits.progress import EditStatus, update_previous_fences
 from cuesta.storage.plans.change_records import ChangeHeader, fetch_last_changes
-from cuesta.storage.plans.herd_states import HerdStatus, fetch_herds, list_herds
+from cuesta.storage.plans.herd_states import HerdStatus, list_herd_ids, summarize_herds
+from cuesta.storage.plans.holdings import fetch_herd_collars
+from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.risks import StandingRisks, assess_herds
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
@@ -46,21 +48,20 @@ async def read_herds(
 ) -> list[HerdRecord]:
     """Return the herd `herd_id`, or a page of herds."""
     async with context.read_ranch(ranch_id, reuses_plans=True) as ranch:
-        statuses = await (
-            fetch_herds(ranch, [herd_id]) if herd_id else list_herds(ranch, after=after, limit=limit)
-        )
-        records = await fetch_herd_records(ranch, statuses, move_limit)
+        herd_ids = [herd_id] if herd_id else await list_herd_ids(ranch, after=after, limit=limit)
+        records = await fetch_herd_records(ranch, herd_ids, move_limit)
     if herd_id and not records:
         raise HerdNotFoundError(herd_id)
     return records
 
 
 async def fetch_herd_records(
-    ranch: RanchSnapshot, statuses: Sequence[HerdStatus], move_limit: int | None = None
+    ranch: RanchSnapshot, herd_ids: Sequence[str], move_limit: int | None = None
 ) -> list[HerdRecord]:
-    """`statuses` must be the result of one call of `fetch_herds` or `list_herds`."""
-    if not statuses:
-        return []
+    """Return the herds of `herd_ids` that exist, in the order of their ids."""
+    plans = await load_plans(ranch, herd_ids, with_collars=False)
+    holdings, animal_groups = await fetch_herd_collars(ranch, herd_ids)
+    statuses = await summarize_herds(ranch, plans, animal_groups)
     move_lists = [
         [
             (move, status.count_progress(move))
@@ -70,7 +71,7 @@ async def fetch_herd_records(
     ]
     edits = await fetch_planned_edits(ranch, {move.edit_id for moves in move_lists for move, _ in moves})
     changes = await fetch_last_changes(ranch, [status.herd.key for status in statuses])
-    risks = await assess_herds(ranch, statuses[0].plans)
+    risks = await assess_herds(ranch, plans, holdings)
     edit_statuses = await update_previous_fences(
         ranch,
         [

@@ -39,7 +39,6 @@ from cuesta.server.api.paging import Cursor, Limit, build_page
 from cuesta.server.api.route_class import create_router
 from cuesta.storage.plans import editing, herds
 from cuesta.storage.plans.change_records import find_changed_herd_id
-from cuesta.storage.plans.herd_states import fetch_herds
 from cuesta.storage.plans.submissions import Outcome, Submission
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -124,7 +123,7 @@ async def put_plan(operation: Operation, herd_id: ResourceId, request: PlanReque
         """After the commit, the plan can already be another request's. A dry run has no commit."""
         version = request.version if request.expected_version is None else request.expected_version
         outcome = await editing.save_plan(ranch, submission, herd_id, drafts, version)
-        records[:] = await fetch_herd_records(ranch, await fetch_herds(ranch, [herd_id]))
+        records[:] = await fetch_herd_records(ranch, [herd_id])
         return outcome
 
     async def prepare_and_save() -> Outcome:

@@ -1,7 +1,7 @@
 """Counts collars in groups of equal facts, so that a status is derived once for each group."""
 
-from collections.abc import Collection
-from typing import NamedTuple
+from collections.abc import Collection, Iterable
+from typing import Any, NamedTuple
 
 from cuesta.domain.status import AnimalFacts, CollarFacts
 from cuesta.storage.collars.collar_states import ANIMAL_FACTS, FACT_COLUMNS, FACT_NAMES, JOIN_CONTACTS
@@ -16,12 +16,15 @@ _COUNT_COLLARS = f"""
     GROUP BY cohort_id, {FACT_NAMES}
 """
 
+ANIMAL_COLUMNS = f"{ANIMAL_FACTS} AS animal_facts, {FACT_COLUMNS}"
+# This selects the `AnimalGroup`s of a table `reports`, which has `cohort_id` and ANIMAL_COLUMNS.
+GROUP_ANIMALS = f"""
+    SELECT cohort_id, count(*), animal_facts, {FACT_NAMES} FROM reports
+    GROUP BY cohort_id, animal_facts, {FACT_NAMES}
+"""
 _COUNT_ANIMALS = f"""
-    SELECT cohort_id, count(*), animal_facts, {FACT_NAMES}
-    FROM (
-        SELECT cohort_id, {ANIMAL_FACTS} AS animal_facts, {FACT_COLUMNS}
-        {_FROM_COLLARS} AND herd_id = ANY ($3)
-    ) AS facts GROUP BY cohort_id, animal_facts, {FACT_NAMES}
+    WITH reports AS (SELECT cohort_id, {ANIMAL_COLUMNS} {_FROM_COLLARS} AND herd_id = ANY ($3))
+    {GROUP_ANIMALS}
 """
 
 
@@ -48,9 +51,12 @@ async def fetch_animal_groups(
     connection: Connection, ranch_id: str, now: float, herd_ids: Collection[str]
 ) -> list[AnimalGroup]:
     rows = await connection.fetch(_COUNT_ANIMALS, ranch_id, now, herd_ids)
-    return [
-        AnimalGroup(row[0], row[1], AnimalFacts._make(row[2]), CollarFacts._make(row[3:])) for row in rows
-    ]
+    return list(map(parse_animal_group, rows))
+
+
+def parse_animal_group(row: Iterable[Any]) -> AnimalGroup:
+    cohort_id, collar_count, animal_facts, *facts = row
+    return AnimalGroup(cohort_id, collar_count, AnimalFacts._make(animal_facts), CollarFacts._make(facts))
 
 
 async def sample_herd(database: Database, ranch_id: str, herd_id: str, count: int) -> list[str]:

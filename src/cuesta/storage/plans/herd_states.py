@@ -18,7 +18,7 @@ from cuesta.domain.status import (
 )
 from cuesta.domain.timelines import Move, Timeline, get_due_move, list_pending_moves
 from cuesta.storage.collars.animals import count_animals
-from cuesta.storage.collars.groups import fetch_animal_groups
+from cuesta.storage.collars.groups import AnimalGroup, fetch_animal_groups
 from cuesta.storage.edits.progress import Progress
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -75,18 +75,24 @@ class HerdStatus:
         return progress
 
 
-async def list_herds(ranch: RanchSnapshot, *, after: str | None = None, limit: int) -> list[HerdStatus]:
+async def list_herd_ids(ranch: RanchSnapshot, *, after: str | None = None, limit: int) -> list[str]:
     query = "SELECT herd_id FROM herds WHERE ranch_id = $1 AND herd_id > $2 ORDER BY herd_id LIMIT $3"
     rows = await ranch.connection.fetch(query, ranch.ranch_id, after or "", limit)
-    return await fetch_herds(ranch, [row["herd_id"] for row in rows])
+    return [row["herd_id"] for row in rows]
 
 
 async def fetch_herds(ranch: RanchSnapshot, herd_ids: Collection[str] | None) -> list[HerdStatus]:
     """Return the herds of `herd_ids` that exist, or all herds, in the order of their ids."""
     state = await load_plans(ranch, herd_ids, with_collars=False)
+    groups = await fetch_animal_groups(ranch.connection, ranch.ranch_id, ranch.now, list(state.herds_by_id))
+    return await summarize_herds(ranch, state, groups)
+
+
+async def summarize_herds(
+    ranch: RanchSnapshot, state: PlanState, groups: Sequence[AnimalGroup]
+) -> list[HerdStatus]:
     cohorts = {cohort.cohort_id: cohort for cohort in state.cohorts}
     members: defaultdict[str, dict[str, Counter[CollarFacts]]] = defaultdict(dict)
-    groups = await fetch_animal_groups(ranch.connection, ranch.ranch_id, ranch.now, list(state.herds_by_id))
     for group in groups:
         cohort = cohorts[group.cohort_id]
         members[cohort.herd_key].setdefault(group.cohort_id, Counter())[group.facts] += group.collar_count

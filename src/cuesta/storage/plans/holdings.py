@@ -1,10 +1,8 @@
 """Reads what collars hold, from their receipts, their latest reports and the versions assigned to them."""
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import compress
-from typing import NamedTuple
-
-from asyncpg import Record
+from typing import Any, NamedTuple
 
 from cuesta.domain.holdings import Holding, HoldingGroup, Holdings, Transition
 from cuesta.geometry.polygons import group_by_containment
@@ -14,14 +12,15 @@ from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.risk.inputs import MoveContent
 from cuesta.storage.collars.collar_states import JOIN_CONTACTS
+from cuesta.storage.collars.groups import ANIMAL_COLUMNS, GROUP_ANIMALS, AnimalGroup, parse_animal_group
 from cuesta.storage.plans.contents import fetch_contents
 from cuesta.storage.plans.possible_versions import PossibleVersion, fetch_possible_versions
 from cuesta.storage.plans.versions import fetch_version_fences
 from cuesta.storage.ranches.transactions import RanchSnapshot
 
-_SELECT_REPORTS = f"""
-    SELECT dev_eui, longitude, latitude, c.cohort_id, cohort_version, desired_version, stored_version,
-        active_version,
+# This is the end of a select list, with its FROM clause.
+_REPORTS = f"""
+    dev_eui, longitude, latitude, c.cohort_id, cohort_version, active_version,
         CASE WHEN open_count = 0 THEN active_version ELSE least(settled_version, active_version) END
             AS oldest_version,
         open_count, CASE
@@ -43,11 +42,10 @@ _SELECT_REPORTS = f"""
         SELECT CASE WHEN reported_version < active_version AND capabilities IS NOT NULL THEN NULL
             ELSE coalesce(handover, 0) END AS open_count
     ) AS open
-    WHERE {{condition}}
 """
 
 # Collars with equal reports, receipts and periods hold the same, so one of them stands for its group.
-_SELECT_GROUPS = f"""
+_GROUP_REPORTS = """
     SELECT min(dev_eui) AS first_dev_eui, cohort_id,
         string_agg(dev_eui, ' ') FILTER (WHERE longitude IS NULL) AS unlocated,
         string_agg(dev_eui, ' ') FILTER (WHERE longitude IS NOT NULL) AS located,
@@ -60,8 +58,8 @@ _SELECT_GROUPS = f"""
             SELECT (version, 0::bigint, edit_id, ranch_id <> $1)
             FROM unnest(ARRAY[oldest_version, active_version]) AS number,
                 find_assignment(min(reports.dev_eui), number)
-        ) AS reported
-    FROM ({_SELECT_REPORTS}) AS reports
+        ) AS reported_versions
+    FROM reports
     GROUP BY active_version, oldest_version, open_count, capabilities, has_entered, cohort_id, stored_version,
         CASE WHEN least(desired_version, cohort_version) > oldest_version THEN array_to_string(ARRAY(
             SELECT concat_ws(' ', cohort_id, greatest(first_version, oldest_version), last_version)
@@ -69,12 +67,32 @@ _SELECT_GROUPS = f"""
         ), ' ') END
 """
 # The concatenation rules out a scan of the ranch, which would split $2 again for each collar.
-_SELECT_GROUPS_OF_COLLARS = _SELECT_GROUPS.format(
-    condition="c.ranch_id || '' = $1 AND dev_eui = ANY (string_to_array($2, ','))"
-)
-_SELECT_GROUPS_OF_HERDS = _SELECT_GROUPS.format(
-    condition="c.ranch_id = $1 AND herd_id = ANY ($2) AND retired_at IS NULL"
-)
+_SELECT_GROUPS_OF_COLLARS = f"""
+    WITH reports AS (
+        SELECT desired_version, stored_version, {_REPORTS}
+        WHERE c.ranch_id || '' = $1 AND dev_eui = ANY (string_to_array($2, ','))
+    ) {_GROUP_REPORTS}
+"""
+# Looking up the contacts is most of the cost of a herd's status and of its holdings, so the two share it.
+_SELECT_GROUPS_OF_HERDS = f"""
+    WITH reports AS MATERIALIZED (
+        SELECT {ANIMAL_COLUMNS}, {_REPORTS}
+        WHERE c.ranch_id = $1 AND herd_id = ANY ($3) AND retired_at IS NULL
+    )
+    SELECT ARRAY(SELECT held FROM ({_GROUP_REPORTS}) AS held),
+        ARRAY(SELECT animals FROM ({GROUP_ANIMALS}) AS animals)
+"""
+
+
+class _GroupRow(NamedTuple):
+    first_dev_eui: str
+    cohort_id: str | None
+    unlocated: str | None
+    located: str | None
+    longitudes: list[int]
+    latitudes: list[int]
+    report: tuple[Any, ...]
+    reported_versions: list[tuple[Any, ...]]
 
 
 class _Report(NamedTuple):
@@ -98,20 +116,26 @@ async def fetch_holdings(ranch: RanchSnapshot, dev_euis: Collection[str]) -> Hol
     return await _resolve_groups(ranch, rows)
 
 
-async def fetch_herd_holdings(ranch: RanchSnapshot, herd_ids: Collection[str]) -> Holdings:
-    rows = await ranch.connection.fetch(_SELECT_GROUPS_OF_HERDS, ranch.ranch_id, herd_ids)
-    return await _resolve_groups(ranch, rows)
+async def fetch_herd_collars(
+    ranch: RanchSnapshot, herd_ids: Collection[str]
+) -> tuple[Holdings, list[AnimalGroup]]:
+    """Return the holdings of the herds' collars, and the result of `fetch_animal_groups`."""
+    [(rows, animal_rows)] = await ranch.connection.fetch(
+        _SELECT_GROUPS_OF_HERDS, ranch.ranch_id, ranch.now, herd_ids
+    )
+    return await _resolve_groups(ranch, rows), list(map(parse_animal_group, animal_rows))
 
 
-async def _resolve_groups(ranch: RanchSnapshot, rows: Sequence[Record]) -> Holdings:
-    """Look up the fences for `rows` of `_SELECT_GROUPS`."""
-    reports = {row["first_dev_eui"]: _Report._make(row["report"]) for row in rows}
+async def _resolve_groups(ranch: RanchSnapshot, records: Iterable[Iterable[Any]]) -> Holdings:
+    """Look up the fences for `records` of `_GROUP_REPORTS`."""
+    rows = list(map(_GroupRow._make, records))
+    reports = {row.first_dev_eui: _Report._make(row.report) for row in rows}
     since_versions = {dev_eui: report.oldest_version for dev_eui, report in reports.items()}
     possible = await fetch_possible_versions(
         ranch.connection, ranch.ranch_id, since_versions, ranch.plan_time, is_exhaustive=True
     )
     version_lists = [
-        sorted({*possible.get(row["first_dev_eui"], ()), *map(PossibleVersion._make, row["reported"])})
+        sorted({*possible.get(row.first_dev_eui, ()), *map(PossibleVersion._make, row.reported_versions)})
         for row in rows
     ]
     edit_ids = {each.edit_id for versions in version_lists for each in versions}
@@ -122,9 +146,9 @@ async def _resolve_groups(ranch: RanchSnapshot, rows: Sequence[Record]) -> Holdi
     groups: list[HoldingGroup] = []
     positions: dict[str, Point] = {}
     for report, row, versions in zip(reports.values(), rows, version_lists, strict=True):
-        located, unlocated = (row["located"] or "").split(), (row["unlocated"] or "").split()
+        located, unlocated = (row.located or "").split(), (row.unlocated or "").split()
         if located:
-            points = zip(row["longitudes"], row["latitudes"], strict=True)
+            points = zip(row.longitudes, row.latitudes, strict=True)
             positions.update(zip(located, points, strict=True))
         holding = _build_holding(report, versions, contents)
         passed = [contents[each.edit_id].fence for each in versions if each.version <= report.active_version]
@@ -137,7 +161,7 @@ async def _resolve_groups(ranch: RanchSnapshot, rows: Sequence[Record]) -> Holdi
         for alternative, members in _select_alternatives(
             alternatives, frozenset(located + unlocated), positions
         ):
-            groups.append(HoldingGroup(alternative, row["cohort_id"], members))
+            groups.append(HoldingGroup(alternative, row.cohort_id, members))
     return Holdings(groups, positions)
 
 

@@ -17,7 +17,7 @@ from cuesta.storage.connection.threads import compute_in_transaction
 from cuesta.storage.edits.edit_records import Edit
 from cuesta.storage.plans.change_records import fetch_patches
 from cuesta.storage.plans.contents import convert_edit, fetch_contents
-from cuesta.storage.plans.holdings import fetch_herd_holdings
+from cuesta.storage.plans.holdings import fetch_herd_collars
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.ranches.ranch_maps import load_ranch_map
 from cuesta.storage.ranches.transactions import RanchSnapshot
@@ -50,16 +50,17 @@ async def assess_map_change(
     ranch: RanchSnapshot, saved_features: Sequence[MapFeature], deleted_paddock_ids: Set[str]
 ) -> list[Finding]:
     plans = await load_plans(ranch, with_collars=False)
-    holdings = await fetch_herd_holdings(ranch, list(plans.herds_by_id))
+    holdings, _ = await fetch_herd_collars(ranch, list(plans.herds_by_id))
     plans, circumstances = await load_assessment_inputs(ranch, plans, holdings)
     return await compute_in_transaction(
         ranch.connection, assess_features, plans, saved_features, deleted_paddock_ids, circumstances
     )
 
 
-async def assess_herds(ranch: RanchSnapshot, plans: PlanState) -> dict[str, StandingRisks]:
+async def assess_herds(
+    ranch: RanchSnapshot, plans: PlanState, holdings: Holdings
+) -> dict[str, StandingRisks]:
     """Return the risks that last, by herd id. The cohorts of `plans` need no DevEUIs."""
-    holdings = await fetch_herd_holdings(ranch, list(plans.herds_by_id))
     plans, circumstances = await load_assessment_inputs(ranch, plans, holdings)
     ranch_map = await load_ranch_map(ranch)
     risks = {herd_id: StandingRisks([], []) for herd_id in plans.herds_by_id}
