@@ -25,7 +25,14 @@ ETCD_ENVIRONMENT = {"GOMAXPROCS": "1"}
 POSTGRESQL_PARAMETERS = {
     "unix_socket_directories": "",  # Socket paths are limited to 107 bytes; every client uses TCP.
     "max_connections": "500",
-    "shared_buffers": "256MB",
+    # journal/store-cost.md has the gains of the next five. The cache fits a million collars' contacts.
+    "shared_buffers": "1GB",
+    # A page is logged whole after each checkpoint. With 1GB, those contacts at once cause the next one.
+    "max_wal_size": "4GB",
+    # While another transaction is writing, a commit waits 4 ms, so that both can share the disks' flushes.
+    "commit_delay": "4000",
+    "commit_siblings": "1",
+    "default_statistics_target": "20",  # Contacts change so fast that they are analyzed every minute.
     "jit": "off",  # Compilation takes longer than the backend's queries do.
     "random_page_cost": "1.1",  # This cost assumes solid-state storage.
     "wal_init_zero": "off",  # Filling a new 16 MiB segment stalls all commits (journal/plan-model.md).

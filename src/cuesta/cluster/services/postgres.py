@@ -48,6 +48,7 @@ class StandalonePostgres(DatabaseNode):
             await self._initialize_data_directory()
         host, port = self.endpoint.listen_address.split(":")
         parameters = {**POSTGRESQL_PARAMETERS, "listen_addresses": host, "port": port}
+        parameters["shared_buffers"] = "256MB"  # This server is for development, with small fleets.
         options = [f"--{name}={value}" for name, value in parameters.items()]
         return Command(
             [await find_program("postgres"), *options], {"PGDATA": WORKING_DIRECTORY_LINK}, data_directory

@@ -17,6 +17,7 @@ from cuesta.storage.notifications.off_plan_collars import announce_off_plan_coll
 
 ROLLOUT_INTERVAL_S = 2.0
 CONDITION_PASS_DURATION_S = 59.0
+MAX_CHECKED_COLLARS_PER_S = 500  # This lengthens the pass of a node with over 30,000 collars.
 CONDITION_INTERVAL_S = 1.0  # This is the interval between passes.
 
 
@@ -55,10 +56,11 @@ class PeriodicWrites:
     async def write_condition_events(self) -> None:
         """A pass reads every collar. In one burst, it would delay the commits of all nodes."""
         ranches = self._ranches.list_owned()
+        min_duration_s = sum(ranch.reconciler.collar_count for ranch in ranches) / MAX_CHECKED_COLLARS_PER_S
         for ranch in ranches:
             is_overloaded = self._loop_monitor.is_overloaded
             pass_duration_s = overload.MAX_CONTACT_DEFERRAL_S if is_overloaded else CONDITION_PASS_DURATION_S
-            await asyncio.sleep(pass_duration_s / len(ranches))
+            await asyncio.sleep(max(pass_duration_s, min_duration_s) / len(ranches))
             if not ranch.is_active:
                 continue
             now = self._clock.get_time(ranch.ranch_id)
