@@ -108,7 +108,8 @@ async def _load_circumstances(
 async def _find_uncertain_collars(ranch: RanchSnapshot, groups: Sequence[HoldingGroup]) -> frozenset[str]:
     query = """
         SELECT EXISTS (
-            SELECT FROM collars c JOIN contacts USING (dev_eui) WHERE c.ranch_id = $1 AND capabilities IS NULL
+            SELECT FROM collars c
+            WHERE ranch_id = $1 AND (SELECT capabilities IS NULL FROM contacts WHERE dev_eui = c.dev_eui)
         )
     """
     unheard = frozenset[str]().union(*(each.dev_euis for each in groups if each.holding.capabilities is None))
