@@ -69,3 +69,20 @@ no lost row:
 | Primary | 10.0 s | 12.5 s | 12.1 s | 10.2 s |
 | A standby | 0.6 s | 5.6 s | 6.3 s | 2.4 s |
 | The primary's machine | 10.2 s | 12.0 s | 14.7 s | 10.5 s |
+
+## The gap of 35 s was the client's
+
+A [run on separate machines](placement.md#on-separate-machines) had a write gap of 35 s at its end, with one host down and
+another overloaded. Its logs were not kept, so this is the explanation that fits, and not a trace of that run.
+
+The wrong guess was Patroni. With a machine down, etcd needs both other members and the failsafe mode cannot help, so a short
+stall demotes the primary. `python -m benchmarks.degraded_store` does show that demotion. But in 48 stalls of 2 to 8 s, with
+eight clusters on 8 cores, the longest gap was 11.1 s.
+
+Two other things explain the figure:
+
+- The probe merged the save times of four clients. One client that stalled was invisible until the other three had reached their
+  deadline, which is why the gap came at the end. It now reports each client's gaps.
+- The client skipped a URL for 30 s after a timeout, which was 3 s for the probe. A dead host refuses at once, so it never times
+  out. Once both live hosts had been slow, the client therefore tried only the dead one, for 30 s and a backoff of up to 3.2 s. A test
+  reproduces that choice. The client now skips no URL when most of them have failed.

@@ -42,4 +42,4 @@ frozen for about 10 s and lost its power.
 Its probe ranches got no enqueue for 3.3 to 3.6 s, and no edit was saved for 6.4 s. The 1,776 edits and 11,457 reads of the promise probe
 had no violation, and every collar ended correct. But 8% of all webhooks got 503, from the first second on.
 The ingress's log names one node, whose host also had the database primary and the network's tunnel. Balancing assumes equal capacities,
-so it did not relieve that node. Also, no edit was saved for 35 s at the end of the run, which is not explained.
+so it did not relieve that node. Also, no edit was saved for 35 s at the end of the run, [probably because of the client](database-failover.md#the-gap-of-35-s-was-the-clients).
