@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from math import inf
-from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -11,19 +10,29 @@ from cuesta.lorawan.data_rate_index import encode_downlink_data_rate
 from cuesta.lorawan.regions import Channel, Region, SubBand
 
 
-class DownlinkCounters(NamedTuple):
+class DownlinkCounters(Struct, frozen=True, gc=False):
     """A session's next FCntDown values. LoRaWAN 1.0 counts all frames in `network`."""
 
     network: int
     application: int
 
+    @property
+    def total(self) -> int:
+        return self.network + self.application
+
     def count_frames_since(self, previous: "DownlinkCounters", reported_counters: Sequence[int]) -> float:
         """Count the frames that have no sent event; inf if a new session has begun."""
+        if self == previous:
+            return 0
         if self.network < previous.network or self.application < previous.application:
             return inf
-        index = self.application > 0
-        reported = {counter for counter in reported_counters if previous[index] <= counter < self[index]}
-        return sum(self) - sum(previous) - len(reported)
+        if self.application:
+            used_counters = range(previous.application, self.application)
+        else:
+            used_counters = range(previous.network, self.network)
+        return (
+            self.total - previous.total - len({each for each in reported_counters if each in used_counters})
+        )
 
 
 class LoggedDownlink(Struct):

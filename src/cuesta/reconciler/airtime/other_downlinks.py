@@ -8,6 +8,7 @@ charged to every gateway that may have sent it (journal/unreported-downlinks.md)
 
 from collections import deque
 from collections.abc import Sequence
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -26,6 +27,7 @@ READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 MAX_DEVICE_COUNT = 200_000
 _MAC_FRAME_PAYLOAD_BYTES = 51  # More than 15 bytes of MAC commands are sent as a payload, on port 0.
 _UPLINKS_PER_HOUR = 12
+_MAX_INTERNED_TUPLE_COUNT = 4096
 
 
 class _UnreadUplink(Struct, gc=False):
@@ -76,6 +78,8 @@ class OtherDownlinks:
         self._settings = settings
         self._gateways = gateways
         self._devices: dict[str, _Device] = {}
+        # Devices share equal tuples. One for each would lengthen every full garbage collection.
+        self._intern_gateways = lru_cache(_MAX_INTERNED_TUPLE_COUNT)(tuple[Gateway, ...])
 
     def record_uplink(
         self,
@@ -103,7 +107,8 @@ class OtherDownlinks:
                 received_at, uplink.received_at, uplink.frame_counter, gateways, windows[0], reservation
             )
             unread.add_unread_airtime(1)
-            _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
+            if device.unread_uplinks:
+                _pop_unread_uplinks(device, received_at - FRAME_CHARGE_DURATION_S)
             device.unread_uplinks += (unread,)
             device.latest_uplink = unread
             self.due_reads.append((received_at + READ_DELAY_S, uplink.dev_eui))
@@ -144,7 +149,7 @@ class OtherDownlinks:
         end = device.unread_uplinks[0].frame_counter if device.unread_uplinks else device.frame_counter + 1
         uplink_counters = range(device.first_unread_counter, end)
         if previous is None:  # The missed uplinks were answered like those of the whole session.
-            frame_count = len(uplink_counters) * min(sum(counters) / max(device.frame_counter, 1), 1.0)
+            frame_count = len(uplink_counters) * min(counters.total / max(device.frame_counter, 1), 1.0)
         else:
             frame_count = min(counters.count_frames_since(previous, reported_counters), len(uplink_counters))
             # A fragment stays charged for as long as its sent event is missing.
@@ -211,7 +216,8 @@ class OtherDownlinks:
 
     def _list_gateways(self, receptions: Sequence[Reception], spreading_factor: int) -> tuple[Gateway, ...]:
         candidates = list_candidates(self._settings, receptions, spreading_factor)
-        return tuple([self._gateways.table[reception.gateway_id] for reception in candidates])
+        gateways = tuple([self._gateways.table[reception.gateway_id] for reception in candidates])
+        return self._intern_gateways(gateways)
 
     def _record_sent(self, device: _Device, event: DownlinkSent, now: float, is_charged: bool) -> None:
         if event.downlink_counter is not None:

@@ -87,7 +87,7 @@ TRANSITIONS = {
 }
 
 
-class FragmentKey(NamedTuple):
+class FragmentKey(Struct, frozen=True, gc=False):
     transfer: Transfer
     fragment_index: int
 
