@@ -132,6 +132,7 @@ def test_contact_shows_that_a_collar_waits_for_airtime():
     driver.account.others.add_charge(driver.now + 3600, 36)
     assert driver.send_uplink() is None
     assert driver.reconciler.drain_contacts()[0].fragment_count == 2
+    assert driver.reconciler.build_trace(driver.collar.dev_eui).waiting_reason == "no_airtime"
 
 
 def test_new_owner_recovers_from_missed_windows_before_collars_report_twice():

@@ -117,21 +117,11 @@ def test_backend_keeps_the_duty_cycle_where_the_network_does_not():
 
 
 @pytest.mark.parametrize("poll_hints", [True, False])
-def test_congestion_slows_strong_collars_and_repeats_the_acknowledgements_of_weak_ones(poll_hints):
+def test_last_fragment_asks_for_a_repeated_acknowledgement(poll_hints):
     ranch = Ranch(poll_hints=poll_hints)
-    weak_link = {"receptions": [Reception("near", -108, 7)], "frame_gap": 6}
-    strong, weak, *others = (ranch.add_collar() for _ in range(100))
-    for _ in range(10):
-        ranch.exchange_frames(weak, **weak_link)
-        for collar in (strong, *others[:4]):
-            ranch.exchange_frames(collar)
-    for collar in others:
-        ranch.exchange_frames(collar)
-    for collar in (strong, weak, *others):
-        ranch.update_record(collar, assignments=(NEW,))
-    payloads = [ranch.exchange_frames(strong), *(ranch.exchange_frames(weak, **weak_link) for _ in range(2))]
-    hints = [decode_fragment(payload).hint for payload in payloads]
-    assert hints == ([PollHint(300, 1), NO_HINT, PollHint(None, 8)] if poll_hints else [NO_HINT] * 3)
+    collar = ranch.add_collar(NEW)
+    hints = [decode_fragment(ranch.exchange_frames(collar)).hint for _ in range(2)]
+    assert hints == [NO_HINT, PollHint(None, 2) if poll_hints else NO_HINT]
 
 
 def test_gateway_load_and_estimates_follow_the_backlog():
@@ -176,14 +166,11 @@ def test_limit_that_lost_events_imitated_is_dropped_within_minutes():
     assert (min(limits), set(limits[200:])) == (1, {inf})
 
 
-def test_collars_are_told_to_report_at_different_free_slots():
+def test_collars_are_told_to_report_promptly_only_while_their_gateway_has_free_slots():
     ranch = Ranch()
-    report_times = []
-    for _ in range(6):
-        collar = ranch.add_collar(NEW, capabilities=REFERENCE_CAPABILITIES)
-        payload = ranch.exchange_frames(collar, after_s=3)
-        report_times.append(ranch.now - START + decode_fragment(payload, True).hint.next_uplink_s)
-    assert report_times == [13, 16, 19, 22, 64, 67]
+    collars = [ranch.add_collar(NEW, capabilities=REFERENCE_CAPABILITIES) for _ in range(6)]
+    hints = [decode_fragment(ranch.exchange_frames(collar, after_s=3), True).hint for collar in collars]
+    assert [hint.next_uplink_s for hint in hints] == [10, 10, 10, 10, None, None]
 
 
 def test_collar_behind_a_gateway_with_a_slow_clock_gets_an_item_that_has_not_expired():

@@ -30,7 +30,7 @@ from cuesta.reconciler.collars.unsaved_contacts import UnsavedContacts
 from cuesta.reconciler.collars.unverified_versions import UnverifiedVersions
 from cuesta.reconciler.collars.uplink_order import convert_timestamp
 from cuesta.reconciler.downlinks.group_frames import GroupFrames
-from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES
+from cuesta.reconciler.downlinks.machine import UNWRITTEN_STATES, DownlinkState
 from cuesta.reconciler.downlinks.server_events import ServerEvents
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.estimates.estimator import CompletionEstimator
@@ -249,14 +249,13 @@ class RanchReconciler:
 
     def _record_answer(self, collar: CollarState, uplink: Uplink, frame_gap: int) -> None:
         """Call once it is decided whether a downlink answers the new `uplink`."""
-        queue = self.downlinks.get_queue(uplink.dev_eui)
-        answer = (
-            queue.downlinks[-1] if queue.downlinks and queue.downlinks[-1].state in UNWRITTEN_STATES else None
-        )
-        collar.order.queue_address = uplink.queue_address if answer or queue.may_hold_item else ""
+        queue = self.downlinks.queues.get(uplink.dev_eui)
+        last = queue.downlinks[-1] if queue and queue.downlinks else None
+        has_item = (last and last.state in UNWRITTEN_STATES) or (queue and queue.may_hold_item)
+        collar.order.queue_address = uplink.queue_address if has_item else ""
         if self.other_downlinks:
             missed_count = frame_gap - 1 if frame_gap else uplink.frame_counter
-            reservation = answer.reservation if answer and not queue.advance_items else None
+            reservation = last.reservation if last and last.state is DownlinkState.READY else None
             self.other_downlinks.record_uplink(uplink, collar.uplink_at, missed_count, reservation)
 
     def _apply_new_uplink(
@@ -267,7 +266,7 @@ class RanchReconciler:
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
         collar.apply_uplink(uplink, report, received_at)
-        self._dispatcher.measure_link(collar, uplink, frame_gap, previous_timestamp)
+        self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)
         self.link_survey.record_uplink(collar, frame_gap)
         self._uplink_log.record_uplink(collar)
         collar.is_malformed = report is None and uplink.port == PORT

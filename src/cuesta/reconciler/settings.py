@@ -52,6 +52,10 @@ class DeliverySettings:
         """Return a gateway's limit in downlinks per second."""
         return self.max_downlinks_per_minute / 60 or inf
 
+    @property
+    def has_off_times(self) -> bool:
+        return self.basics_station or self.duty_cycle_model == "off_time"
+
     @cached_property
     def profile(self) -> ServerProfile:
         return SERVER_PROFILES[self.network_server]

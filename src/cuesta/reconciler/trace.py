@@ -58,7 +58,6 @@ class UplinkLog:
         self._gateway_indices: dict[str, int] = {}
 
     def record_uplink(self, collar: CollarState) -> None:
-        link = collar.link
         signal = (0, 0.0, 0.0)
         if collar.receptions:
             best = collar.receptions[0]
@@ -68,15 +67,15 @@ class UplinkLog:
             collar.uplink_at,
             collar.order.frame_counter,
             collar.spreading_factor,
-            link.is_webhook_late,
+            collar.is_webhook_late,
             len(collar.receptions),
             *signal,
         )
-        link.uplink_records = (record + link.uplink_records)[: HISTORY_LENGTH * _UPLINK_RECORD.size]
+        collar.uplink_records = (record + collar.uplink_records)[: HISTORY_LENGTH * _UPLINK_RECORD.size]
 
     def list_uplinks(self, collar: CollarState) -> list[TracedUplink]:
         gateway_ids = list(self._gateway_indices)
-        records = _UPLINK_RECORD.iter_unpack(collar.link.uplink_records)
+        records = _UPLINK_RECORD.iter_unpack(collar.uplink_records)
         return [
             TracedUplink(
                 time,

@@ -103,6 +103,6 @@ class ChirpStackApplication:
         response = await self._send_request(self._profiles.Get, api.GetDeviceProfileRequest(id=profile_id))
         profile = response.device_profile
         if profile.rx1_delay > findings.RECOMMENDED_RX1_DELAY_S:
-            advice = f"Fragments expire before the server reads the queue. {_RX1_REMEDY}"
+            advice = f"The backend waits only for the windows of a shorter delay. {_RX1_REMEDY}"
             return Finding("RX1 delay", "change", f"{profile.rx1_delay} s (profile {profile.name})", advice)
         return findings.check_rx1_delay(profile.rx1_delay or 1, f"profile {profile.name}", _RX1_REMEDY)

@@ -13,12 +13,14 @@ from cuesta.lorawan.regions import SubBand
 from cuesta.reconciler.airtime.downlink_limit import DownlinkLimitEstimator
 from cuesta.reconciler.airtime.ledger import AirtimeAccount
 from cuesta.reconciler.airtime.transmit_schedule import Frame, TransmitSchedule
-from cuesta.reconciler.links.uplink_loss import RecentMean
+from cuesta.reconciler.links.recent_mean import RecentMean
+from cuesta.reconciler.links.survey import MAX_LOSS_RUN
 from cuesta.reconciler.scheduling.expected_uplinks import ExpectedUplinks
 from cuesta.reconciler.settings import DeliverySettings
 
 _IDLE_SHARE = 2 / 3
 _LONG_BACKLOG_S = 1800.0
+SAMPLE_LIMIT = 100  # A gateway's means follow about this many uplinks.
 
 
 class GatewayLoad(Struct, frozen=True):
@@ -48,7 +50,7 @@ class Gateway:
         self.pending_fragment_count = 0  # This counts the fragments of all ranches.
         # These gateways have heard an uplink that this one could answer.
         self.neighbours: set[Gateway] = set()
-        self.schedule = TransmitSchedule(settings.basics_station or settings.duty_cycle_model == "off_time")
+        self.schedule = TransmitSchedule(settings.has_off_times)
         self.accounts: dict[SubBand, AirtimeAccount] = {}
         self.limit_estimator = DownlinkLimitEstimator()
         # This is the interval between fragments, if only the duty cycle limits them.
@@ -178,8 +180,8 @@ class RanchGateways(dict[str, GatewayLink]):
         for link in self.values():
             link.add_pending(-link.pending_collar_count, -link.pending_fragment_count)
 
-    def record_receptions(self, receptions: Sequence[Reception], now: float) -> None:
-        """`receptions` are in the network server's order."""
+    def record_receptions(self, receptions: Sequence[Reception], frame_gap: int, now: float) -> None:
+        """`receptions` are in the server's order, `frame_gap` frames after the collar's previous ones."""
         for reception in receptions:
             link = self[reception.gateway_id]
             if now > link.last_seen_at:
@@ -188,7 +190,10 @@ class RanchGateways(dict[str, GatewayLink]):
                 link.last_seen_at = link.gateway.last_seen_at = now
                 link.gateway.location = reception.location
         if receptions:
-            self[receptions[0].gateway_id].last_preferred_at = now
+            link = self[receptions[0].gateway_id]
+            link.last_preferred_at = now
+            if 0 < frame_gap <= MAX_LOSS_RUN:
+                link.gateway.frame_gap.add_sample(frame_gap, SAMPLE_LIMIT)
 
     def use_account(self, gateway: Gateway, sub_band: SubBand, now: float) -> AirtimeAccount:
         account = gateway.accounts.get(sub_band) or gateway.get_account(sub_band)

@@ -25,7 +25,6 @@ from cuesta.protocol.reporter import FULL_REPORT_INTERVAL_S
 from cuesta.protocol.tags import ReceiptKind
 from cuesta.reconciler.collars.observations import Observation
 from cuesta.reconciler.collars.uplink_order import UplinkOrder, decode_order, encode_order
-from cuesta.reconciler.links.uplink_loss import LinkHistory
 
 _MIN_CONTACT_INTERVAL_S = 1e-6  # The database keeps the contact with the highest time.
 _NO_COUNTERS = range(0)
@@ -44,7 +43,10 @@ class CollarState(Struct, gc=False):
     uplink_at: float = 0.0  # This is the time of the latest uplink that this node accepted.
     # This is the time of the latest accepted uplink on the network server's clock.
     uplink_timestamp: float = 0.0
-    link: LinkHistory = field(default_factory=LinkHistory)
+    uplink_interval_s: float = 0.0
+    timestamp_age_s: float = 0.0  # The latest uplink arrived with this age, or with 0 if it was prompt.
+    is_webhook_late: bool = False  # The latest webhook arrived after the receive windows had closed.
+    uplink_records: bytes = b""  # The delivery trace reads these records.
     # The reception that the server prefers is first. Unlike a list, a tuple of them is not tracked by the
     # garbage collector.
     receptions: tuple[Reception, ...] = ()

@@ -6,12 +6,13 @@ the item again after the next uplink, so an item expires before two uplinks can 
 """
 
 from collections.abc import Sequence
+from math import inf
 
 from msgspec import Struct
 
 from cuesta.lorawan.events import QueueUpdate, Reception, Uplink
 from cuesta.protocol.fragment import PORT
-from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.gateways import Gateway, RanchGateways
 from cuesta.reconciler.airtime.ledger import FRAME_CHARGE_DURATION_S, MAX_ITEM_LIFETIME_S, AirtimeAccount
 from cuesta.reconciler.airtime.reservation import Reservation, build_reservation
 from cuesta.reconciler.collars.state import CollarState
@@ -36,6 +37,7 @@ class Answer(Struct, gc=False):
     arrived_at: float  # This is the arrival time of the uplink's webhook.
     windows: tuple[Window, ...]
     candidates: Sequence[Reception]  # The network server considers these receptions, in this order.
+    gateways: Sequence[Gateway]  # These are the gateways of `candidates`.
     routes: Sequence[Route] = ()  # There are none if no gateway has capacity.
 
 
@@ -59,13 +61,13 @@ class Answers:
         downlink = _build_downlink(answer, payload, fragment, answer.collar.uplink_at)
         must_enforce = self._settings.must_enforce_duty_cycle
         # After a late webhook, the item leaves with the next uplink, whose route nothing predicts.
-        if not answer.routes or answer.collar.link.is_webhook_late:
+        if not answer.routes or answer.collar.is_webhook_late:
             if not must_enforce:
                 self._tracker.add_answer(downlink)
             return not must_enforce
         route = answer.routes[0]
         reservation = downlink.reservation = build_reservation(answer.routes)
-        reservation.candidates = [self._gateways.table[each.gateway_id] for each in answer.candidates]
+        reservation.candidates = answer.gateways
         reservation.is_delayed = route.enqueue_delay_s > 0
         if must_enforce:
             can_expire = self._settings.profile.can_expire_items
@@ -93,8 +95,10 @@ class Answers:
         missed_count = uplink.frame_counter - queue.advance_frame_counter
         timestamp = uplink.get_server_time(collar.uplink_at)
         items = queue.pop_advance_items()
+        # Each write has deleted the earlier items.
+        last_id = max((item.downlink_id for item in items if item.accepted_at < inf), default=0)
         for item in items[missed_count:] if frame_gap and missed_count >= 0 else ():
-            if item is not items[-1] or item.uplink_timestamp + item.lifetime_s < timestamp:
+            if item.downlink_id < last_id or item.uplink_timestamp + item.lifetime_s < timestamp:
                 item.apply_signal(Signal.EXPIRED_UNSENT)
             elif item.reservation:
                 item.reservation.limit_airtimes(self._bound_airtimes(collar, item.payload_bytes, False))
@@ -102,7 +106,7 @@ class Answers:
     def _add_advance_items(self, answer: Answer, payload: bytes, fragment: FragmentKey | None) -> None:
         """Enqueues miss their windows, so let successive items wait while the next uplink is expected."""
         collar = answer.collar
-        interval_s = collar.link.interval_s
+        interval_s = collar.uplink_interval_s
         if not 2 * ITEM_LIFETIME_S < interval_s < 2 * IDLE_INTERVAL_S:
             interval_s = IDLE_INTERVAL_S
         charged_until = answer.arrived_at + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S

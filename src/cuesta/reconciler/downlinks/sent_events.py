@@ -64,10 +64,8 @@ class SentEvents:
         # With a slow API or another RX1 delay, every delayed item misses RX2.
         if not reservation.is_delayed or self._has_sent_delayed_item:
             self.learn_limits(reservation.candidates, reservation.transmissions[0].start, is_sent=False)
-        # Where events name no gateway, one wrongly released slot makes the following predictions wrong too.
-        # A single missing event there means that the gateway was full (journal/gateway-prediction.md).
-        is_unsent = self.are_enqueues_late or not settings.profile.tries_all_gateways
-        return Signal.TIMED_OUT_UNSENT if is_unsent else Signal.TIMED_OUT
+        # One wrongly released slot makes the following predictions wrong too (journal/gateway-prediction.md).
+        return Signal.TIMED_OUT_UNSENT if self.are_enqueues_late else Signal.TIMED_OUT
 
     def learn_limits(self, gateways: Sequence[Gateway], time: float, is_sent: bool) -> None:
         """Record whether one of `gateways` sent a frame. A server that draws one has not tried the others."""

@@ -61,6 +61,27 @@ class DownlinkQueue(Struct, gc=False):
         """Act like `may_hold_item`, but assume that a collar that needs `fragment` has received any other."""
         return self.may_hold_item and (not self.downlinks or self.downlinks[-1].fragment == fragment)
 
+    def record_uplink(self, timestamp: float, has_sent_events: bool) -> None:
+        """Call for each new uplink, before deciding its answer.
+
+        An item that missed its windows leaves with this uplink, possibly before the webhook is handled.
+        Writing the same fragment again could send it twice, so the item gets this one uplink.
+        """
+        self.carried_over = None
+        if not self.downlinks or (last := self.downlinks[-1]).sent_timestamp is not None:
+            return
+        if (
+            last.state in (DownlinkState.QUEUED, DownlinkState.OVERDUE)
+            and not last.is_superseded
+            and (has_sent_events or last.lifetime_s < inf)
+            and timestamp < last.uplink_timestamp + last.lifetime_s
+        ):
+            self.carried_over = last
+            self.unsent_count += last.reservation is not None
+        elif self.unsent_count >= _PERSISTENT_FAILURE_COUNT:
+            self.is_displaced = True
+        last.apply_signal(Signal.NEXT_UPLINK)
+
     def pop_advance_items(self) -> list[Downlink]:
         """Return those that were written, and forget the others."""
         for item in self.advance_items:
@@ -94,42 +115,17 @@ class DownlinkTracker:
         self.sent_events = SentEvents(settings)
         self.wakeups: list[Wakeup] = []
         self._can_delete_items = settings.profile.can_delete_items
-        self._queues: dict[str, DownlinkQueue] = {}
+        self.queues: dict[str, DownlinkQueue] = {}
         self._timeouts: list[tuple[float, int, Downlink]] = []  # This list is a heap.
         self._last_id = 0
 
     def get_queue(self, queue_key: str) -> DownlinkQueue:
         """A queue that has never been written takes no memory, so changes to it are not kept."""
-        return self._queues.get(queue_key) or DownlinkQueue()
+        return self.queues.get(queue_key) or DownlinkQueue()
 
     def inherit_queue(self, queue_key: str, address: str) -> None:
         """Record that an earlier owner may have left an item. `address` is empty if it is not known."""
-        self._queues.setdefault(queue_key, DownlinkQueue(address, may_hold_unknown_item=True))
-
-    def record_uplink(self, dev_eui: str, timestamp: float, now: float) -> None:
-        """Call for each new uplink, before deciding its answer.
-
-        An item that missed its windows leaves with this uplink, possibly before the webhook is handled.
-        Writing the same fragment again could send it twice, so the item gets this one uplink.
-        """
-        self.expire_downlinks(now)
-        queue = self._queues.get(dev_eui)
-        if not (queue and queue.downlinks):
-            return
-        last = queue.downlinks[-1]
-        if last.sent_timestamp is not None:
-            queue.carried_over = None
-            return
-        is_carried_over = (
-            last.state in (DownlinkState.QUEUED, DownlinkState.OVERDUE)
-            and not last.is_superseded
-            and (self.sent_events.are_enabled or last.lifetime_s < inf)
-            and timestamp < last.uplink_timestamp + last.lifetime_s
-        )
-        queue.carried_over = last if is_carried_over else None
-        queue.is_displaced |= queue.unsent_count >= _PERSISTENT_FAILURE_COUNT and not is_carried_over
-        queue.unsent_count += is_carried_over and last.reservation is not None
-        last.apply_signal(Signal.NEXT_UPLINK)
+        self.queues.setdefault(queue_key, DownlinkQueue(address, may_hold_unknown_item=True))
 
     def estimate_arrival(self, dev_eui: str, since_timestamp: float) -> float | None:
         """Return the chance that the collar heard a downlink sent since then, or None if none was sent."""
@@ -147,7 +143,7 @@ class DownlinkTracker:
         """Give `downlink` its id, and reserve its capacity."""
         # Microseconds make the ids of successive owners differ too.
         self._last_id = downlink.downlink_id = max(self._last_id + 1, int(downlink.decided_at * 1e6))
-        queue = self._queues.setdefault(downlink.queue_key, DownlinkQueue())
+        queue = self.queues.setdefault(downlink.queue_key, DownlinkQueue())
         if queue.downlinks and queue.downlinks[-1].fragment != downlink.fragment:
             queue.unsent_count = 0
         queue.unsent_count += downlink.gateway_id is not None
@@ -225,11 +221,8 @@ class DownlinkTracker:
                 return Write(queue_key, downlink.downlink_id, QueueUpdate(queue.address, PORT, None))
             else:
                 queue.needs_removal = False
-                unpaid = (
-                    downlink.reservation
-                    if downlink.reservation and not downlink.reservation.is_paid
-                    else None
-                )
+                is_paid = not downlink.reservation or downlink.reservation.is_paid
+                unpaid = None if is_paid else downlink.reservation
                 return Write(queue_key, downlink.downlink_id, downlink.request, unpaid)
         return Write(queue_key, 0, QueueUpdate(queue.address, PORT, None)) if queue.needs_removal else None
 

@@ -3,8 +3,8 @@
 from collections.abc import Sequence, Sized
 from math import inf
 
-from cuesta.reconciler.estimates.model import CellSummary, Estimate, QueuedVersion, estimate_versions
-from cuesta.reconciler.estimates.workload import summarize_deliveries
+from cuesta.reconciler.estimates.model import CellSummary, Estimate, estimate_workloads
+from cuesta.reconciler.estimates.workload import Workload, summarize_deliveries
 from cuesta.reconciler.groups.coordinator import GroupCoordinator
 from cuesta.reconciler.links.survey import LinkSurvey, sum_counts
 from cuesta.reconciler.scheduling.dispatcher import Dispatcher
@@ -32,7 +32,7 @@ class CompletionEstimator:
         self._groups = groups
         self._survey = survey
         self._collars = collars
-        self._versions: dict[int, list[QueuedVersion]] = {}
+        self._versions: dict[int, list[Workload]] = {}
         self._estimates: dict[int, Estimate] = {}
         self._computed_at = -inf
         dispatcher.gateways.table.estimators[id(dispatcher.gateways)] = self
@@ -55,7 +55,7 @@ class CompletionEstimator:
         versions = {
             version: parts
             for version, parts in self._describe_versions(now).items()
-            if sum(part.workload.collar_count for part in parts) / 2
+            if sum(part.collar_count for part in parts) / 2
             > collar_count * replaced_versions.count(version) / len(sample)
         }
         return self._serve_versions(versions | {0: proposal}, now)[0]
@@ -72,14 +72,14 @@ class CompletionEstimator:
                     versions.append(version)
         return versions
 
-    def _serve_versions(self, versions: dict[int, list[QueuedVersion]], now: float) -> dict[int, Estimate]:
+    def _serve_versions(self, versions: dict[int, list[Workload]], now: float) -> dict[int, Estimate]:
         gateways = self._dispatcher.gateways
         neighbours = [
             other
             for other in gateways.table.estimators.values()
             if other is not self and not gateways.keys().isdisjoint(other._dispatcher.gateways)
         ]
-        entries: list[tuple[int | None, QueuedVersion]] = [
+        entries: list[tuple[int | None, Workload]] = [
             (version, part) for version, parts in versions.items() for part in parts
         ]
         for other in neighbours:
@@ -95,14 +95,14 @@ class CompletionEstimator:
             max(len(each._survey.frequencies_hz) for each in ranches),
             sum_counts(each._survey.counts for each in ranches),
         )
-        estimates = estimate_versions(self._settings, cell, [queued for _, queued in entries])
+        estimates = estimate_workloads(self._settings, cell, [workload for _, workload in entries], now)
         results: dict[int, Estimate] = {}
         for (version, _), estimate in zip(entries, estimates, strict=True):
             if version is not None:  # A version is complete when its slower part is.
                 results[version] = Estimate._make(map(max, estimate, results.get(version, estimate)))
         return results
 
-    def _describe_versions(self, now: float) -> dict[int, list[QueuedVersion]]:
+    def _describe_versions(self, now: float) -> dict[int, list[Workload]]:
         backlog = self._dispatcher.backlog
         if abs(now - self._computed_at) > _CACHE_LIFETIME_S:
             self._versions = {}
@@ -123,7 +123,7 @@ class CompletionEstimator:
 
     def _describe_deliveries(
         self, sample: Sequence[Delivery], pending_count: int, total_count: int, now: float
-    ) -> list[QueuedVersion]:
+    ) -> list[Workload]:
         """Describe the responsive collars that unicast serves, and those that group frames serve."""
         unicast_sample = []
         group_sample = []
@@ -140,19 +140,15 @@ class CompletionEstimator:
             else:
                 unicast_sample.append(delivery)
 
-        def describe_part(deliveries: list[Delivery]) -> QueuedVersion:
-            collar_count = pending_count * len(deliveries) / len(sample)
-            workload = summarize_deliveries(self._settings, self._dispatcher, deliveries, collar_count)
-            assignment = sample[0].assignment
-            queued_at = max(delivery.queued_at for delivery in sample)
-            age_s = max(now - assignment.assigned_at, 0)
-            return QueuedVersion(assignment.urgent, queued_at, workload, total_count, age_s)
+        def describe_part(part: list[Delivery]) -> Workload:
+            collar_count = pending_count * len(part) / len(sample)
+            return summarize_deliveries(self._settings, self._dispatcher, part, collar_count, total_count)
 
         parts = [describe_part(unicast_sample)] if unicast_sample else []
         if group_sample:
             part = describe_part(group_sample)
-            workload = part.workload._replace(collars_per_frame=part.workload.collar_count / len(addresses))
-            parts.append(part._replace(workload=workload, burst_delays_s=tuple(burst_delays_s)))
+            collars_per_frame = part.collar_count / len(addresses)
+            parts.append(part._replace(collars_per_frame=collars_per_frame, burst_delays_s=burst_delays_s))
         return parts
 
 

@@ -6,7 +6,7 @@ for a day. If many do, as with poor clocks, the others have passed only by chanc
 
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.groups.roster import Member
-from cuesta.reconciler.links.uplink_loss import RecentMean
+from cuesta.reconciler.links.recent_mean import RecentMean
 
 _SUSPENSION_S = 86_400.0
 _MAX_FAILED_TEST_COUNT = 3

@@ -23,9 +23,7 @@ _PREFERRED_MARGIN_DB = 10.0  # This is the default of ChirpStack's `gateway_pref
 # webhook's arrival, which follows the uplink whatever the clocks say, so the enqueue is never early.
 _RX2_ENQUEUE_OFFSET_S = -0.25
 MAX_RX2_WEBHOOK_AGE_S = 0.9
-# RX2 must raise the chance of success by this much, and by more for each second that it blocks the gateway.
-_MIN_RX2_GAIN = 0.05
-_MIN_RX2_GAIN_PER_S = 0.1
+_MIN_RX2_GAIN = 0.05  # RX2 must raise the chance of success by this much.
 _INTERFERED_SUCCESS_FACTOR = 0.3  # Two downlinks on one channel can destroy each other.
 
 
@@ -57,15 +55,12 @@ class Router:
         can_delay = settings.profile.selects_window and not settings.must_enforce_duty_cycle
         self._rx1_delay_s = settings.rx1_delay_s * can_delay
 
-    def select_window(
-        self, reception: Reception, windows: Sequence[Window], payload_bytes: int
-    ) -> tuple[Window, float]:
+    def select_window(self, reception: Reception, windows: Sequence[Window]) -> tuple[Window, float]:
         """Return the window in which a free gateway should answer `reception`, and its chance of success."""
         success = windows[0].predict_success(reception)
         if success < 1 - _MIN_RX2_GAIN and self._rx1_delay_s and self._sent_events.are_delayed_items_sent:
             rx2_success = windows[-1].predict_success(reception)
-            min_gain = _MIN_RX2_GAIN + _MIN_RX2_GAIN_PER_S * windows[-1].compute_airtime_s(payload_bytes)
-            if rx2_success > success + min_gain:
+            if rx2_success > success + _MIN_RX2_GAIN:
                 return windows[-1], rx2_success
         return windows[0], success
 
@@ -86,12 +81,8 @@ class Router:
             return routes
         route = routes[0]
         must_wait = self._would_overtake(route, candidates, now)
-        if (
-            must_wait
-            or route.window
-            is windows[0]
-            is not self.select_window(route.reception, windows, payload_bytes)[0]
-        ):
+        best_window, _ = self.select_window(route.reception, windows)
+        if must_wait or route.window.offset_s < best_window.offset_s:
             rx2_routes = self._list_routes(candidates, windows[-1:], payload_bytes, now)
             if rx2_routes and (must_wait or rx2_routes[0].success_probability > route.success_probability):
                 rx2_routes[0].enqueue_delay_s = self._rx1_delay_s + _RX2_ENQUEUE_OFFSET_S
@@ -142,27 +133,19 @@ class Router:
             // window.compute_airtime_s(payload_bytes)
             for window in windows
         ]
+        # A network that enforces no duty cycle can choose any window, so each needs the airtime.
+        total_slot_count = sum(slot_counts) if self._is_enforced else min(slot_counts)
         for window, slot_count in zip(windows, slot_counts, strict=True):
             start = now + window.offset_s
             airtime_s = window.compute_airtime_s(payload_bytes)
-            frame_count = gateway.get_free_frame_count(start)
+            free_slot_count = min(gateway.get_free_frame_count(start), total_slot_count)
             if (
-                min(frame_count, slot_count) >= 1
+                min(free_slot_count, slot_count) >= 1
                 and payload_bytes <= window.payload_limit
                 and not gateway.schedule.find_overlap(start, airtime_s)
             ):
-                free_slot_count = min(
-                    frame_count, sum(slot_counts) if self._is_enforced else min(slot_counts)
-                )
-                route = Route(
-                    gateway,
-                    window,
-                    start,
-                    airtime_s,
-                    reception,
-                    window.predict_success(reception),
-                    free_slot_count,
-                )
+                success = window.predict_success(reception)
+                route = Route(gateway, window, start, airtime_s, reception, success, free_slot_count)
                 factor = window.off_time_factor
                 if not (factor and gateway.schedule.breaks_off_time(route.frame, factor)):
                     return route

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 from cuesta.lorawan.events import Reception
 from cuesta.reconciler.collars.state import CollarState
 
-_MAX_LOSS_RUN = 20  # A longer run is an outage, or the animal has left the gateway's range.
+MAX_LOSS_RUN = 20  # A longer run is an outage, or the animal has left the gateway's range.
 _SWITCH_MARGIN_DB = 8.0
 _MAX_FRAME_COUNT = 20_000  # This takes about two days. All counts are then halved.
 _SAMPLE_SIZE = 32
@@ -73,7 +73,7 @@ class LinkSurvey:
         strongest = collar.receptions[0]
         if link is None:
             self.frequencies_hz.add(collar.frequency_hz)
-        elif 0 < frame_gap <= _MAX_LOSS_RUN - link.loss_run:
+        elif 0 < frame_gap <= MAX_LOSS_RUN - link.loss_run:
             reception = _find_reception(collar, link.gateway_id)
             if lost_count := frame_gap - (reception is not None):
                 self.counts.lost_count += lost_count

@@ -7,29 +7,20 @@ from cuesta.lorawan.events import Reception, Uplink
 from cuesta.lorawan.regions import MAX_MAC_COMMAND_BYTES
 from cuesta.protocol.capabilities import MAX_DOWNLINK_BYTES
 from cuesta.protocol.fragment import NO_HINT
-from cuesta.reconciler.airtime.gateways import RanchGateways
+from cuesta.reconciler.airtime.gateways import SAMPLE_LIMIT, RanchGateways
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.collars.uplink_order import MAX_WEBHOOK_LATENCY_S
 from cuesta.reconciler.downlinks.answers import Answer, Answers
 from cuesta.reconciler.downlinks.machine import FragmentKey
 from cuesta.reconciler.downlinks.tracker import DownlinkTracker
 from cuesta.reconciler.links.routes import MAX_RX2_WEBHOOK_AGE_S, Router, list_candidates
-from cuesta.reconciler.links.uplink_loss import UplinkLossModel
 from cuesta.reconciler.links.windows import Window, compute_duty_cycle_rate, list_windows
 from cuesta.reconciler.scheduling.airtime_scheduler import AirtimeScheduler
-from cuesta.reconciler.scheduling.scheduler import GreedyScheduler, Opportunity, Scheduler, WindowScheduler
+from cuesta.reconciler.scheduling.scheduler import GreedyScheduler, Scheduler, WindowScheduler
 from cuesta.reconciler.settings import DeliverySettings, SchedulerName
 from cuesta.reconciler.transfers.backlog import Backlog
 from cuesta.reconciler.transfers.delivery import Delivery
 from cuesta.reconciler.transfers.target_selection import select_target
-
-_SCHEDULERS: dict[SchedulerName, type[Scheduler]] = {
-    SchedulerName.AIRTIME: AirtimeScheduler,
-    SchedulerName.GREEDY: GreedyScheduler,
-    SchedulerName.WINDOW: WindowScheduler,
-}
-
-_RATE_SAMPLE_LIMIT = 30
 
 
 class Dispatcher:
@@ -37,28 +28,27 @@ class Dispatcher:
         self.gateways = gateways
         self.backlog = Backlog(gateways)
         self.router = Router(settings, gateways, tracker.sent_events)
-        self.loss_model = UplinkLossModel()
         self.answers = Answers(settings, gateways, tracker)
         self._tracker = tracker
         self._settings = settings
-        self._scheduler = _SCHEDULERS[settings.scheduler]()
+        self._scheduler: Scheduler = {
+            SchedulerName.AIRTIME: AirtimeScheduler(self.router),
+            SchedulerName.GREEDY: GreedyScheduler(),
+            SchedulerName.WINDOW: WindowScheduler(),
+        }[settings.scheduler]
         self._has_uplinks = False
 
-    def measure_link(
-        self, collar: CollarState, uplink: Uplink, frame_gap: int, previous_timestamp: float
-    ) -> None:
+    def record_uplink(self, collar: CollarState, uplink: Uplink, frame_gap: int, elapsed_s: float) -> None:
         """Record the new uplink that `collar` reflects, `frame_gap` frames after the previous one."""
         self._has_uplinks = True
+        collar.uplink_interval_s = elapsed_s / (frame_gap or 1)
         _detect_late_webhook(collar)
-        self.gateways.record_receptions(collar.receptions, collar.last_seen_at)
-        collar.link.interval_s = (uplink.received_at - previous_timestamp) / (frame_gap or 1)
-        if (queue := self._tracker.get_queue(uplink.dev_eui)).advance_items:
-            self.answers.settle_advance_items(queue, collar, uplink, frame_gap)
-        self._tracker.record_uplink(uplink.dev_eui, collar.uplink_timestamp, collar.uplink_at)
-        if collar.receptions:
-            reception = collar.receptions[0]
-            gateway = self.gateways.table[reception.gateway_id]
-            self.loss_model.record_uplink(collar.link, gateway.frame_gap, reception.signal_dbm, frame_gap)
+        self.gateways.record_receptions(collar.receptions, frame_gap, collar.last_seen_at)
+        self._tracker.expire_downlinks(collar.uplink_at)
+        if queue := self._tracker.queues.get(uplink.dev_eui):
+            if queue.advance_items:
+                self.answers.settle_advance_items(queue, collar, uplink, frame_gap)
+            queue.record_uplink(collar.uplink_timestamp, self._tracker.sent_events.are_enabled)
 
     def update_target(self, collar: CollarState) -> None:
         """Start, replace or end the collar's delivery."""
@@ -105,7 +95,7 @@ class Dispatcher:
         """Answer the new `uplink` with `payload` if no fence needs the collar's queue or its gateway."""
         if (
             uplink.dev_eui in self.backlog.by_collar
-            or collar.link.is_webhook_late
+            or collar.is_webhook_late
             or self._tracker.get_queue(uplink.dev_eui).carried_over
         ):
             return False
@@ -141,7 +131,8 @@ class Dispatcher:
         settings = self._settings
         windows = list_windows(settings, uplink.frequency_hz, uplink.spreading_factor, uplink.bandwidth_hz)
         candidates = list_candidates(settings, receptions, uplink.spreading_factor)
-        return Answer(collar, uplink, arrived_at, windows, candidates)
+        gateways = [self.gateways.table[each.gateway_id] for each in candidates]
+        return Answer(collar, uplink, arrived_at, windows, candidates, gateways)
 
     def offer_fragment(
         self, delivery: Delivery, uplink: Uplink, receptions: Sequence[Reception], arrived_at: float
@@ -160,59 +151,42 @@ class Dispatcher:
         # Without radio metadata there is nothing to schedule on, and the network server decides alone.
         if answer.windows and receptions:
             if delivery.condition is None:
-                for reception in answer.candidates:
-                    self.gateways.table[reception.gateway_id].fragment_needed_at = delivery.collar.uplink_at
-            is_prompt = answer.arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
-            may_delay = is_prompt and not queue.may_hold_fragment(fragment)
-            opportunity = self._build_opportunity(delivery, answer, receptions, may_delay)
-            if not (answer.candidates and self._scheduler.admit(opportunity)):
-                return _explain_refusal(answer, has_airtime=bool(opportunity.routes))
-            answer.routes = opportunity.routes
+                for gateway in answer.gateways:
+                    gateway.fragment_needed_at = delivery.collar.uplink_at
+            is_prompt = arrived_at - delivery.collar.uplink_at < MAX_RX2_WEBHOOK_AGE_S
+            self._predict_routes(delivery, answer, is_prompt and not queue.may_hold_fragment(fragment))
+            for route in answer.routes:
+                route.gateway.neighbours.update(self.gateways.table[each.gateway_id] for each in receptions)
+            if not (answer.candidates and self._scheduler.admit(delivery, answer)):
+                return _explain_refusal(answer, has_airtime=bool(answer.routes))
             if self._settings.poll_hints:
-                hint = self._scheduler.choose_hint(opportunity)
+                hint = self._scheduler.choose_hint(delivery, answer)
         if not self.answers.add_downlink(answer, delivery.build_payload(missing_indices[0], hint), fragment):
             return _explain_refusal(answer, has_airtime=False)
         delivery.collar.record_hint(hint)
         return WaitingReason.DOWNLINK_QUEUED
 
-    def _build_opportunity(
-        self, delivery: Delivery, answer: Answer, receptions: Sequence[Reception], may_delay: bool
-    ) -> Opportunity:
-        collar = delivery.collar
+    def _predict_routes(self, delivery: Delivery, answer: Answer, may_delay: bool) -> None:
         payload_bytes = delivery.plan.payload_bytes
-        windows, candidates = answer.windows, answer.candidates
-        routes = self.router.predict_routes(candidates, windows, payload_bytes, collar.uplink_at, may_delay)
-        for route in routes:
-            route.gateway.neighbours.update(self.gateways.table[item.gateway_id] for item in receptions)
-        if (gateway := delivery.gateway) and (routes or not gateway.duty_cycle_interval_s.sample_count):
-            interval_s = 1 / compute_duty_cycle_rate(self._settings, windows, payload_bytes)
-            gateway.duty_cycle_interval_s.add_sample(interval_s, _RATE_SAMPLE_LIMIT)
-        return Opportunity(
-            delivery,
-            collar.uplink_at,
-            self.loss_model.estimate_frames_per_uplink(collar.link),
-            windows,
-            payload_bytes,
-            candidates,
-            routes,
-            self.router,
-            self.gateways.table,
-            len(self.backlog.by_version[delivery.assignment.version]),
+        answer.routes = self.router.predict_routes(
+            answer.candidates, answer.windows, payload_bytes, delivery.collar.uplink_at, may_delay
         )
+        if (gateway := delivery.gateway) and (answer.routes or not gateway.duty_cycle_interval_s.value):
+            interval_s = 1 / compute_duty_cycle_rate(self._settings, answer.windows, payload_bytes)
+            gateway.duty_cycle_interval_s.add_sample(interval_s, SAMPLE_LIMIT)
 
 
 def _explain_refusal(answer: Answer, has_airtime: bool) -> WaitingReason:
     if not answer.candidates:
         return WaitingReason.NO_GATEWAY
-    if answer.collar.link.is_webhook_late:
+    if answer.collar.is_webhook_late:
         return WaitingReason.LATE_WEBHOOK
     return WaitingReason.YIELDED if has_airtime else WaitingReason.NO_AIRTIME
 
 
 def _detect_late_webhook(collar: CollarState) -> None:
     """An old timestamp means a late webhook, unless the collar's last was as old: then a clock is wrong."""
-    link = collar.link
     age_s = collar.uplink_at - collar.uplink_timestamp
-    increase_s = age_s - link.timestamp_age_s
-    link.timestamp_age_s = age_s
-    link.is_webhook_late = (abs(increase_s) if age_s > 0 else increase_s) > MAX_WEBHOOK_LATENCY_S
+    increase_s = age_s - collar.timestamp_age_s
+    collar.timestamp_age_s = age_s
+    collar.is_webhook_late = (abs(increase_s) if age_s > 0 else increase_s) > MAX_WEBHOOK_LATENCY_S

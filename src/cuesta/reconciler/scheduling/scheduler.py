@@ -1,49 +1,11 @@
 """Admission policies: whether a collar that has just transmitted gets its next fragment now."""
 
 from collections import defaultdict
-from collections.abc import Sequence
 from typing import Protocol
 
-from msgspec import Struct
-
-from cuesta.lorawan.events import Reception
 from cuesta.protocol.fragment import NO_HINT, PollHint
-from cuesta.reconciler.airtime.gateways import Gateway, GatewayTable
-from cuesta.reconciler.links.routes import Route, Router
-from cuesta.reconciler.links.windows import Window
+from cuesta.reconciler.downlinks.answers import Answer
 from cuesta.reconciler.transfers.delivery import Delivery
-
-
-class Opportunity(Struct, frozen=True, gc=False):
-    """The receive windows after an uplink of a collar with fragments to receive."""
-
-    delivery: Delivery
-    now: float
-    frames_per_uplink: float
-    windows: tuple[Window, ...]
-    payload_bytes: int
-    candidates: Sequence[Reception]  # The receptions are in the network server's order.
-    routes: list[Route]  # The list is empty if no gateway has capacity.
-    router: Router
-    gateways: GatewayTable
-    version_pending_count: int  # This counts the collars that still await this version.
-
-    @property
-    def has_started(self) -> bool:
-        return self.delivery.missing_count < self.delivery.plan.transfer.fragment_count
-
-    @property
-    def best_gateway(self) -> Gateway:
-        return self.gateways[self.candidates[0].gateway_id]
-
-    @property
-    def backlog_s(self) -> float:
-        """Return the time that the best gateway's waiting fragments take. An urgent edit waits for none."""
-        return 0.0 if self.delivery.assignment.urgent else self.best_gateway.backlog_s
-
-    def predict_success(self, reception: Reception) -> float:
-        """Return the chance that a downlink arrives from the gateway of `reception`, if that is free."""
-        return self.router.select_window(reception, self.windows, self.payload_bytes)[1]
 
 
 class Scheduler(Protocol):
@@ -51,16 +13,16 @@ class Scheduler(Protocol):
         """Note a new delivery, before its collar's first uplink."""
         return
 
-    def admit(self, opportunity: Opportunity) -> bool: ...
+    def admit(self, delivery: Delivery, answer: Answer) -> bool: ...
 
-    def choose_hint(self, opportunity: Opportunity) -> PollHint:
+    def choose_hint(self, delivery: Delivery, answer: Answer) -> PollHint:
         return NO_HINT
 
 
 class GreedyScheduler(Scheduler):
     """The baseline: the next missing fragment on every uplink."""
 
-    def admit(self, opportunity: Opportunity) -> bool:
+    def admit(self, delivery: Delivery, answer: Answer) -> bool:
         return True
 
 
@@ -73,13 +35,14 @@ class WindowScheduler(Scheduler):
     def __init__(self) -> None:
         self._windows: defaultdict[str, dict[str, float]] = defaultdict(dict)
 
-    def admit(self, opportunity: Opportunity) -> bool:
-        window = self._windows[opportunity.candidates[0].gateway_id]
-        dev_eui = opportunity.delivery.collar.record.dev_eui
+    def admit(self, delivery: Delivery, answer: Answer) -> bool:
+        window = self._windows[answer.candidates[0].gateway_id]
+        dev_eui = answer.uplink.dev_eui
+        now = answer.collar.uplink_at
         for member, heard_at in list(window.items()):
-            if member == dev_eui or heard_at < opportunity.now - self.MEMBERSHIP_TIMEOUT_S:
+            if member == dev_eui or heard_at < now - self.MEMBERSHIP_TIMEOUT_S:
                 del window[member]
-        is_admitted = bool(opportunity.routes) and (opportunity.has_started or len(window) < self.WINDOW_SIZE)
-        if opportunity.delivery.missing_count > is_admitted and (is_admitted or opportunity.has_started):
-            window[dev_eui] = opportunity.now
+        is_admitted = bool(answer.routes) and (delivery.has_started or len(window) < self.WINDOW_SIZE)
+        if delivery.missing_count > is_admitted and (is_admitted or delivery.has_started):
+            window[dev_eui] = now
         return is_admitted

@@ -108,6 +108,10 @@ class Delivery(Struct, gc=False):
         assigned_at = self._inherited_queued_at or self.assignment.assigned_at
         return max(assigned_at, (self.assignment.activate_at or 0) - _SCHEDULED_LEAD_S)
 
+    @property
+    def has_started(self) -> bool:
+        return self.missing_count < self.plan.transfer.fragment_count
+
     def inherit_queue_position(self, previous: "Delivery") -> None:
         """Keep the waiting time of a superseded edit, so that a redraw does not queue behind later herds."""
         is_redraw = previous.assignment.activate_at is None and self.assignment.activate_at is None
