@@ -45,7 +45,7 @@ async def test_the_queue_and_each_batch_are_bounded():
     assert max(map(len, batches)) == MAX_BATCH_SIZE
 
 
-@pytest.mark.parametrize(("duration_s", "expected_pause_s"), [(1, 4), (3, 6), (20, 10)])
+@pytest.mark.parametrize(("duration_s", "expected_pause_s"), [(0.5, 4.5), (2, 8), (20, 10)])
 async def test_the_pause_after_a_batch_grows_with_its_duration(monkeypatch, duration_s, expected_pause_s):
     clock = SimpleNamespace(now=0)
     sleep = AsyncMock()

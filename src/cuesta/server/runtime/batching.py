@@ -23,8 +23,8 @@ class Batcher(Generic[Item, Result]):
     """`process_batch` returns one result per item, or an empty sequence if it failed.
 
     A result may be a future, for which the item's callers wait and the next batch does not.
-    A batch is followed by a pause of twice its duration, up to `max_pause_s`, so that batches become fewer
-    when the processors are busy.
+    A batch is followed by a pause of four times its duration, up to `max_pause_s`, so that batches become
+    fewer when the processors are busy.
     """
 
     def __init__(
@@ -70,7 +70,7 @@ class Batcher(Generic[Item, Result]):
             results = await self._process_batch([self._queue[key][0] for key in keys])
         finally:
             now = time.monotonic()
-            pause_s = min(2 * (now - started_at), self._max_pause_s)
+            pause_s = min(4 * (now - started_at), self._max_pause_s)
             self._next_start_time = max(started_at + self._min_interval_s, now + pause_s)
             for key, result in zip_longest(keys, results):
                 resolve_future(self._queue.pop(key)[1], result)

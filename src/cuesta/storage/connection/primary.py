@@ -29,6 +29,9 @@ HEARTBEAT_INTERVAL_S = 5.0
 CHANGE_CHANNEL = "ranch_changed"
 # A transaction that writes no WAL commits without waiting for the standby.
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'cuesta', '')"
+# asyncpg looks up the unknown types of a statement in one query of 10 ms, however many they are.
+_ARRAY_ELEMENT_TYPES = "int4", "int8", "float8", "bytea", "jsonb", "record"
+_SELECT_ARRAY_TYPES = "SELECT " + ", ".join(f"NULL::{name}[]" for name in _ARRAY_ELEMENT_TYPES)
 
 # These errors describe the server or the network, and not the statement. TimeoutError is an OSError.
 SERVER_ERRORS = (
@@ -116,7 +119,10 @@ class Primary:
                 raise ConnectionError(self._failure)
             connection = None
             try:
-                connection = await self._take_connection()
+                if (connection := self._take_idle_connection()) is None:
+                    connection = await open_connection(self.url)
+                    self._connections.add(connection)
+                    await connection.fetch(_SELECT_ARRAY_TYPES)
                 yield connection
                 if self.is_open:
                     self._idle.append(connection)
@@ -145,14 +151,12 @@ class Primary:
                 async with asyncio.timeout(BARRIER_TIMEOUT_S), self.acquire(None) as connection:
                     await connection.execute("SELECT")
 
-    async def _take_connection(self) -> Connection:
+    def _take_idle_connection(self) -> Connection | None:
         while self._idle:
             if not (connection := self._idle.pop()).is_closed():
                 return connection
             self._connections.remove(connection)
-        connection = await open_connection(self.url)
-        self._connections.add(connection)
-        return connection
+        return None
 
     def _schedule_barrier(self) -> asyncio.Task[bool]:
         if self._next_barrier is None:
