@@ -87,11 +87,13 @@ async def test_overload_defers_no_change_of_status(node, idle_collars):
     assert await write_status() == (0, Containment.NO_FENCE)
     node.ranch.run_transfer(collar)
     assert await write_status() == (1, Containment.NOT_ENTERED)
+    node.send_reports([collar])
+    assert await write_status() == (1, Containment.NOT_ENTERED)
     node.ranch.positions[collar.dev_eui] = CENTER
     node.send_reports([collar])
     assert await write_status() == (1, Containment.CONTAINED)
     node.send_reports([collar])
-    assert [contact.dev_eui for contact in await node.write_contacts()] == [idle_collars[3].dev_eui]
+    assert [contact.dev_eui for contact in await node.write_contacts()] == [idle_collars[4].dev_eui]
     node.send_reports([collar], after_s=SILENCE_S)
     assert await write_status() == (1, Containment.CONTAINED)
 

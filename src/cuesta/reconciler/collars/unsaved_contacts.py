@@ -5,6 +5,7 @@ from itertools import islice
 
 from cuesta.domain.status import SILENCE_S
 from cuesta.protocol.records import Condition
+from cuesta.protocol.report import Containment
 from cuesta.reconciler.collars.state import CollarState
 
 
@@ -15,6 +16,9 @@ class UnsavedContacts:
         self._urgent: dict[str, CollarState] = {}
         self._routine: dict[str, CollarState] = {}  # The collar that has waited longest is first.
 
+    def __bool__(self) -> bool:
+        return bool(self._urgent or self._routine)
+
     @property
     def routine_count(self) -> int:
         return len(self._routine)
@@ -23,6 +27,8 @@ class UnsavedContacts:
         """Call after `collar` has applied a new uplink. `condition` is that of its delivery."""
         observation = collar.observation
         status = (
+            collar.record.confirmed_version,  # The first report after a receipt can contradict it.
+            collar.record.stored_version,
             observation.version,
             observation.containment,
             observation.handover,
@@ -36,7 +42,10 @@ class UnsavedContacts:
             condition,
         )
         status_hash = hash(status)
-        if status_hash != collar.status_hash or collar.last_seen_at > previous_seen_at + SILENCE_S / 2:
+        # Whether an animal outside its new fence counts as unfenced depends on the times of its fixes.
+        may_be_unfenced = observation.containment is Containment.NOT_ENTERED
+        ends_silence = collar.last_seen_at > previous_seen_at + SILENCE_S / 2
+        if status_hash != collar.status_hash or may_be_unfenced or ends_silence:
             collar.status_hash = status_hash
             self.add_urgent_contact(collar)
         elif collar.record.dev_eui not in self._urgent:

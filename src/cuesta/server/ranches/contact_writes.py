@@ -54,8 +54,9 @@ class ContactWrites:
     async def write_contacts(self, routine_fraction: float = 1.0) -> None:
         """Write the urgent contacts first. Those of a ranch with locked rows remain for the next call."""
         locked_ranch_ids: set[str] = set()
+        ranches = [ranch for ranch in self._ranches.list_all() if ranch.reconciler.contacts]
         for fraction in (0.0, routine_fraction):
-            async for ranch in iterate_with_pauses(self._ranches.list_all()):
+            async for ranch in iterate_with_pauses(ranches):
                 if len(self._ranches.unwritten_contacts) >= CONTACT_BATCH_SIZE:
                     await self._write_batches(CONTACT_BATCH_SIZE, locked_ranch_ids)
                 self._ranches.drain_contacts(ranch, fraction)
