@@ -53,6 +53,7 @@ class Device:
         # These payloads were sent to this collar, lost or not. Each has its group, or else None.
         self.transmitted_payloads = []
         self.latest_uplink = None
+        self.max_timestamp_s = -inf  # This is the maximum over all webhooks, duplicates included.
         self.is_in_coverage = True
         self.is_off_plan = self.has_foreign_versions = False
         self.has_sent_partial_report = False

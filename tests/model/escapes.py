@@ -24,6 +24,12 @@ async def check_accepted_uplink(world, ranch, name, uplink, is_duplicate):
         require_equal("containment after an escape", name, collar["containment"], "escaped")
 
 
+async def _count_uncertain_escapes(world, ranch, name):
+    start, end = map(ranch.translator.format_time, (0, world.now_s))
+    proof = await world.require_success(ranch, "GET", "/proof", dev_eui=name, start=start, end=end)
+    return sum(each.get("is_uncertain", False) for each in proof["statement"]["incidents"])
+
+
 async def _check_events(world, ranch, name, uplink, is_new):
     device = world.devices[name]
     events = await world.list_events(ranch)
@@ -37,7 +43,10 @@ async def _check_events(world, ranch, name, uplink, is_new):
     # Reports of different sessions are ordered by their timestamps.
     has_clock_stepped = len({each.clock_error_s for each in device.delivered_uplinks}) > 1
     has_rejoined = uplink.frame.session_number > 0
-    if count > device.reports.max_escape_count and not (has_clock_stepped and has_rejoined):
+    excess_count = count - device.reports.max_escape_count
+    if excess_count > 0 and has_clock_stepped and has_rejoined:
+        excess_count -= await _count_uncertain_escapes(world, ranch, name)
+    if excess_count > 0:
         raise MismatchError("two events for one escape", f"{name} reported it at {uplink.sent_s} s")
     if is_new:
         world.counts["escapes"] += 1

@@ -20,6 +20,8 @@ from cuesta.simulator.operations.translation import get_geometry, parse_warnings
 from tests.model.containment import check_needless_warnings
 from tests.model.world import SHAPES
 
+_URGENT_TYPES = operations.ReleaseRanch | operations.UndoRelease
+
 
 def predict_model(model, step):
     try:
@@ -73,7 +75,7 @@ class Farmers:
         requests = list(map(self.build_request, steps))
         for first, second in (steps, steps[::-1]):
             predict_model(predict_model(ranch.model, first), second)
-        replies = await asyncio.gather(*map(self.send_request, steps, requests))
+        replies = await asyncio.gather(*map(self._send_beside, steps, requests, steps[::-1]))
         pairs = list(zip(steps, replies, strict=True))
         if any(reply.refusal for reply in replies):  # Then both orders give the same state.
             try:
@@ -137,6 +139,18 @@ class Farmers:
         return await self.world.send_request(
             request, self.world.ranches[step.ranch_index].tokens[step.author]
         )
+
+    async def _send_beside(self, step, request, other_step):
+        """An urgent `other_step` can end the session of `step` during its commit, so that it is repeated."""
+        try:
+            return await self.send_request(step, request)
+        except MismatchError as error:
+            other = other_step.operation
+            is_urgent = isinstance(other, _URGENT_TYPES) or getattr(other, "urgent", False)
+            if not (is_urgent and error.subject == "status 503 outcome_unknown"):
+                raise
+        self.world.counts["preempted commits"] += 1
+        return await self.send_request(step, request)
 
     async def _save_reviewed(self, step, request, review):
         digest = review.json.get("digest") or review.json["changes"]["digest"]

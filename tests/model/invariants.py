@@ -113,6 +113,8 @@ def _check_collar(world, model, name, collar):
         raise MismatchError("confirmed_version was never enforced", str(collar))
     if collar["status"] == "synced":
         require_equal("synced", name, collar["confirmed_version"], collar["desired_version"])
+    if collar["has_due_fence"] and collar["due_version"] and device.max_timestamp_s < world.restored_s:
+        raise MismatchError("ready after a restore", f"{name} has sent only older uplinks")
     if collar["has_due_fence"]:
         geometry = (
             device.geometries[collar["confirmed_version"]] if device.has_undetected_fault else device.geometry

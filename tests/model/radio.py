@@ -64,7 +64,9 @@ class Radio:
         world = self._world
         ranch = world.find_ranch(name)
         headers = {"authorization": f"Bearer {world.node.webhook_token}"}
-        body = world.devices[name].encode_uplink(ranch.id, uplink.frame, world.epoch + timestamp_s)
+        device = world.devices[name]
+        device.max_timestamp_s = max(device.max_timestamp_s, timestamp_s)
+        body = device.encode_uplink(ranch.id, uplink.frame, world.epoch + timestamp_s)
         status, text = await world.node.send_request(
             "POST", f"/v1/webhooks/tts/{ranch.id}", {}, headers, body
         )

@@ -25,9 +25,11 @@ from cuesta.server.http.app import NodeApp
 from cuesta.server.node import Node
 from cuesta.server.overload import WORKER_POOL_SIZE
 from cuesta.server.runtime.clock import VerifiedClock
+from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
 from cuesta.simulator.run.queue_api import serve_queue_api
 from cuesta.storage.connection.database import Database
+from cuesta.storage.errors import StoreUnavailableError
 from tests.model.timers import Timers
 from tests.model.virtual_database import VirtualDatabase
 from tests.model.virtual_time import SingleThreadedLoop, VirtualTime
@@ -61,6 +63,7 @@ class VirtualNode:
         self.timers = Timers()
         self.response_digest = hashlib.sha256()  # This covers every response and its virtual time.
         self._virtual_time = VirtualTime()
+        self._task_errors = []
         self._entropy = Random(0)
         self._true_time = self._backend_time = float(self.epoch)
 
@@ -83,8 +86,13 @@ class VirtualNode:
         async def skip_measurement(*_):
             """Simulated time jumps, which a node would take for a step of its system clock."""
 
+        def record_failure(_, task_name, error, **__):
+            if not isinstance(error, StoreUnavailableError):
+                self._task_errors.append(error)
+
         return [
-            patch("time.monotonic", lambda: self._virtual_time.now_s),
+            patch.object(BackgroundTasks, "record_failure", record_failure),
+            patch("time.monotonic", self._virtual_time.read_monotonic_clock),
             patch("time.time", lambda: self._true_time),
             patch("os.urandom", self._entropy.randbytes),
             patch("random._urandom", self._entropy.randbytes),
@@ -151,7 +159,9 @@ class VirtualNode:
         return wait_for_expiry()
 
     async def send_request(self, method, path, query, headers, body):
-        """Return the status and the text of the response."""
+        """Return the status and the text of the response, or raise the error of a background task."""
+        if self._task_errors:
+            raise self._task_errors[0]
         headers = headers | {"content-length": str(len(body))}
         scope = {
             "type": "http",

@@ -24,6 +24,12 @@ class VirtualTime(selectors.DefaultSelector):
         self.handle_stall = lambda: None
         self.mean_latency_s = 0.001
         self.latency_stream = Random(0)
+        self._latest_reading_s = 0.0
+
+    def read_monotonic_clock(self):
+        """Return `now_s`, or slightly more, because no two readings of a real clock are equal."""
+        self._latest_reading_s = max(self.now_s, nextafter(self._latest_reading_s, inf))
+        return self._latest_reading_s
 
     def draw_latency_s(self):
         return self.latency_stream.expovariate(1 / self.mean_latency_s)
@@ -70,6 +76,9 @@ class SingleThreadedLoop(asyncio.SelectorEventLoop):
         super().__init__(virtual_time)
         self._virtual_time = virtual_time
         self._expiry_times = set()
+
+    def time(self):
+        return self._virtual_time.now_s
 
     def call_at(self, when, callback, *arguments, context=None):
         """Timers of one time expire in the order of their creation, which the heap alone does not ensure."""

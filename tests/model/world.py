@@ -168,9 +168,11 @@ class World:
             headers,
             self._insert_dev_euis((request.body or b"").decode()).encode(),
         )
-        if status >= 429:
-            raise MismatchError(f"status {status}", f"{request.method} {request.path}: {text}")
         document = json.loads(text.replace(_DEV_EUI_PREFIX, "c") or "{}")
+        if status >= 429:
+            raise MismatchError(
+                f"status {status} {document['code']}", f"{request.method} {request.path}: {text}"
+            )
         return Reply(document["code"] if status >= 400 else None, document, text)
 
     async def send_json(self, ranch, method, path, body=None, **query):
