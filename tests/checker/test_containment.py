@@ -47,7 +47,7 @@ class Ranch:
         )
         return label
 
-    def observe_animal(self, location, containment, shape, *open_shapes, dev_eui="c0", is_protocol_1=False):
+    def observe_animal(self, location, containment, shape, *open_shapes, dev_eui="c0", **fields):
         self.model = self.model.advance_time(self.model.now_s + 100)
         self._version += shape != self._shape
         self._shape = shape
@@ -59,7 +59,7 @@ class Ranch:
             geometry=SHAPES[shape],
             open_geometries=tuple(SHAPES[each] for each in open_shapes),
             supports_handover=self._supports_handover,
-            is_protocol_1=is_protocol_1,
+            **fields,
         )
         return [finding.subject for finding in self.judge.check_observation(self.model, dev_eui, observation)]
 
@@ -106,6 +106,20 @@ def test_pending_move_must_warn_of_an_unheard_collar_on_a_ranch_with_protocol_1(
     ranch.observe_animal("A", "contained", "A", dev_eui="c1", is_protocol_1=has_protocol_1)
     ranch.move_herd("B", activate_at_s=450)
     assert ranch.observe_animal("A", "not_entered", "B") == ["unannounced unfenced walk"] * has_protocol_1
+
+
+@pytest.mark.parametrize(
+    ("code", "follows_removal", "violation_count"),
+    [("fence_removed", True, 0), ("fence_removed", False, 1), ("no_water", True, 1)],
+)
+def test_only_an_announced_removal_that_the_collar_made_ends_its_handover(
+    code, follows_removal, violation_count
+):
+    ranch = Ranch()
+    ranch.move_herd(None, RiskWarning(code, "cows"))
+    ranch.move_herd("B", activate_at_s=450)
+    subjects = ranch.observe_animal("A", "not_entered", "B", follows_removal=follows_removal)
+    assert subjects == ["missing handover"] * violation_count
 
 
 def test_collar_that_missed_a_redrawn_fence_needs_its_handover():

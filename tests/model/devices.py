@@ -10,7 +10,7 @@ from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.regions import Channel
 from cuesta.protocol.capabilities import GROUP_CAPABILITIES, REFERENCE_CAPABILITIES, Capabilities
 from cuesta.protocol.collar import Collar
-from cuesta.protocol.fence import convert_to_degrees
+from cuesta.protocol.fence import NO_FENCE, convert_to_degrees
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.handover import MAX_FIX_ERROR_M, MIN_FIX_ERROR_M
 from cuesta.protocol.report import decode_report
@@ -45,6 +45,7 @@ class Device:
     def __init__(self, index, dev_eui, key):
         self.dev_eui = dev_eui
         self.key = key
+        self._activated_fences = []
         self.install_firmware(_DEFAULT_FIRMWARES[index % len(_DEFAULT_FIRMWARES)])
         self.position = GRAZING_POINTS["A"]  # This is the animal's true position, which every fix equals.
         self.geometries = {0: None}  # These are the geometries of all versions that the collar has enforced.
@@ -53,7 +54,7 @@ class Device:
         # These payloads were sent to this collar, lost or not. Each has its group, or else None.
         self.transmitted_payloads = []
         self.latest_uplink = None
-        self.max_timestamp_s = -inf  # This is the maximum over all webhooks, duplicates included.
+        self.max_timestamp_s = -inf  # This covers the true and the stated time of every webhook.
         self.is_in_coverage = True
         self.is_off_plan = self.has_foreign_versions = False
         self.has_sent_partial_report = False
@@ -89,6 +90,7 @@ class Device:
 
     def install_firmware(self, name):
         self.firmware = Collar(self.dev_eui, self.key, FIRMWARES[name])
+        self.firmware.activation_listener = lambda flash: self._activated_fences.append(flash.active.fence)
 
     def reset_reports(self, event_sequence):
         """Start anew, because the backend may have lost what it knew. Earlier events no longer count."""
@@ -127,6 +129,7 @@ class Device:
             open_geometries=tuple(convert_to_geojson(item.fence) for item in flash.open_fences),
             supports_handover=self.firmware.capabilities.handover,
             is_protocol_1=not self.firmware.is_protocol_2,
+            follows_removal=self._activated_fences[-2:-1] == [NO_FENCE],
             is_off_plan=self.is_off_plan,
         )
 

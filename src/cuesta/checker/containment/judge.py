@@ -12,6 +12,8 @@ from cuesta.checker.model.comparison import Shapes
 from cuesta.checker.model.state import RanchModel
 
 _MAX_OPEN_FENCE_COUNT = 8  # The protocol sets this limit.
+# A collar that makes the dropped first move of an unfenced herd returns to having no fence.
+_REMOVAL_CODES = frozenset({"fence_removed", "may_still_switch"})
 
 
 @dataclass
@@ -135,7 +137,8 @@ class ContainmentJudge:
             causes = [transition for transition in transitions if not transition.allows_handover]
         # One body can make a collar pass through a planned removal, which ends any handover.
         follows_removal = (
-            any("fence_removed" in removal.codes for removal in animal.announcements.list_transitions(None))
+            observation.follows_removal
+            and any(each.codes & _REMOVAL_CODES for each in animal.announcements.list_transitions(None))
             and any(() in transition.planned_origins for transition in transitions)
             and not animal.announcements.is_foreseeable(origin, destination)
         )

@@ -19,6 +19,7 @@ class Observation(NamedTuple):
     open_geometries: tuple[Geometry, ...]
     supports_handover: bool
     is_protocol_1: bool = False
+    follows_removal: bool = False  # The move that the collar activated before this one had no fence.
     # A wrong clock or a restore has separated the collar from its plan, so no operation predicts its fences.
     is_off_plan: bool = False
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 from cuesta.checker import events
@@ -118,7 +119,15 @@ def _build_observation(collar: CollarHistory, sample: _Sample) -> Observation:
         open_geometries=enforcement.open_geometries if enforcement and state.is_handover_open else (),
         supports_handover=state.supports_handover,
         is_protocol_1=state.is_protocol_1,
+        follows_removal=state.containment == "not_entered" and _follows_removal(collar, enforcement),
         is_off_plan=collar.has_wrong_clock,
+    )
+
+
+def _follows_removal(collar: CollarHistory, enforcement: events.Enforcement | None) -> bool:
+    return any(
+        later is enforcement and isinstance(earlier, events.Enforcement) and earlier.geometry is None
+        for earlier, later in pairwise(collar.fence_changes)
     )
 
 
