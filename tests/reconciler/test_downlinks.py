@@ -190,6 +190,23 @@ def test_no_item_lasts_for_two_uplinks_however_many_acknowledgements_are_lost():
     assert delayed_count > 0
 
 
+def test_new_edit_is_answered_at_once_although_one_collar_misses_its_windows():
+    ranch = Ranch(network_server="chirpstack")
+    faulty = ranch.add_collar(FIRST)
+    for _ in range(3):
+        ranch.request_payload(faulty, after_s=300)
+    assert ranch.handle_event(ranch.build_uplink(faulty)).enqueue_at
+    commands = ranch.handle_event(ranch.build_uplink(ranch.add_collar(SECOND)))
+    assert (bool(commands.queue_update), commands.enqueue_at) == (True, None)
+
+
+def test_events_that_an_overload_refuses_cause_no_advance_items():
+    ranch = Ranch(network_server="chirpstack")
+    ranch.is_overloaded = True
+    uplinks = (ranch.build_uplink(ranch.add_collar(FIRST)) for _ in range(10))
+    assert not any(ranch.handle_event(uplink).enqueue_at for uplink in uplinks)
+
+
 @pytest.mark.parametrize(("frame_gap", "charged_count"), [(1, 0), (3, 2)])
 def test_advance_items_stay_charged_only_for_missed_uplinks(frame_gap, charged_count):
     ranch = Ranch(network_server="chirpstack", max_downlinks_per_minute=0)
@@ -201,3 +218,23 @@ def test_advance_items_stay_charged_only_for_missed_uplinks(frame_gap, charged_c
     assert all(item.reservation.is_charged for item in items)
     ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=400, frame_gap=frame_gap), ranch.now)
     assert sum(item.reservation.is_charged for item in items) == charged_count
+
+
+def test_advance_item_stays_charged_if_its_deletion_is_refused():
+    ranch = Ranch(network_server="chirpstack")
+    tracker = ranch.reconciler.downlinks
+    for _ in range(3):
+        ranch.request_payload(ranch.add_collar(FIRST))
+    collar = ranch.add_collar(FIRST)
+    ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=10), ranch.now)
+    for wakeup, result in zip(
+        tracker.drain_wakeups(), (Signal.WRITE_ACCEPTED, Signal.WRITE_REFUSED), strict=False
+    ):
+        ranch.now = wakeup.due_at
+        tracker.record_due(wakeup)
+        write = tracker.get_next_write(collar.dev_eui, ranch.now)
+        for signal in (Signal.WRITE_STARTED, result):
+            tracker.record_write(write, signal, ranch.now)
+    first_item = tracker.get_queue(collar.dev_eui).advance_items[0]
+    ranch.reconciler.handle_event(ranch.build_uplink(collar, after_s=1), ranch.now)
+    assert first_item.reservation.is_charged

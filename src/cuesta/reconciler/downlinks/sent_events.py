@@ -55,11 +55,11 @@ class SentEvents:
     def record_timeout(self, downlink: Downlink) -> Signal:
         """Return the signal for `downlink`, whose sent event is no longer expected."""
         reservation = downlink.reservation
-        settings = self._settings
-        if downlink.state not in AWAITED_STATES or not (reservation and reservation.candidates):
+        is_missing = downlink.state in AWAITED_STATES and not self.may_be_refused
+        if not (is_missing and reservation and reservation.candidates):
             return Signal.TIMED_OUT
         self.record_windows(downlink.decided_at, is_sent=False, is_delayed=reservation.is_delayed)
-        if settings.must_enforce_duty_cycle or self.may_be_refused or not self.are_enabled:
+        if self._settings.must_enforce_duty_cycle or not self.are_enabled:
             return Signal.TIMED_OUT
         # With a slow API or another RX1 delay, every delayed item misses RX2.
         if not reservation.is_delayed or self._has_sent_delayed_item:

@@ -64,6 +64,8 @@ class Dispatcher:
             delivery = Delivery(collar, target, self._settings.encoding)
             if previous:
                 delivery.inherit_queue_position(previous)
+            if target.version not in self.backlog.by_version:
+                self._tracker.sent_events.late_until = 0.0  # A few faulty collars must not delay a new edit.
             self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
             if collar.last_seen_at and not self._has_uplinks:
