@@ -15,8 +15,8 @@ from cuesta.server.webhooks.queue import WebhookQueue
 from cuesta.server.webhooks.webhook import Webhook
 
 # The first webhooks of a batch find the processor's caches cold, and cost twice as much as the later ones.
-# That matters in proportion to the rate, so senders collect webhooks for 20 ms per 1,000 a second.
-_BATCH_INTERVAL_PER_RATE = 2e-5
+# That matters in proportion to the rate, so senders collect webhooks for 12 ms per 1,000 a second.
+_BATCH_INTERVAL_PER_RATE = 1.2e-5
 _RATE_WINDOW_S = 0.25
 _CREDIT_INCREMENT = 8
 _CREDIT_REDUCTION_FACTOR = 0.75
