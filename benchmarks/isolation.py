@@ -63,6 +63,7 @@ async def measure_load(name, generator, loads, cluster, transport):
             [cluster.url], [cluster.webhook_url], cluster.secrets.admin_token, cluster.secrets.webhook_token
         )
     )
+    await generator.send_first_reports(is_whole_fleet=True)
     await asyncio.sleep(2)
     started_at = time.monotonic()
     result, statuses, edits, peak_mib = await asyncio.gather(

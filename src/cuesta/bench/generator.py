@@ -33,6 +33,7 @@ TICK_S = 0.001
 MAX_UPLINKS_PER_TICK = 50  # A generator that is behind must still read responses.
 EXPIRY_INTERVAL_S = 0.25
 WARM_UP_CONCURRENCY = 1000  # This limit applies to all generators together.
+FIRST_REPORT_ATTEMPTS = 3  # The warm-up saturates the nodes, so some of its reports are shed.
 FINAL_REPORT_ATTEMPTS = 30
 # This limit applies to all generators together. Opening a connection becomes slow once half of Linux's 28,000
 # ephemeral ports are in use.
@@ -111,17 +112,29 @@ class Generator:
 
     async def send_first_reports(self, is_whole_fleet: bool) -> None:
         """Let one collar of each herd report, or all of them. A backend in service has heard them before."""
-        self._start_measurement(time.monotonic())
         devices = list(self._fleet.devices.values())
         if not is_whole_fleet:
             devices = list({device.herd: device for device in devices}.values())
+        await self._send_unmeasured_reports(devices)
+
+    async def repeat_pending_reports(self) -> None:
+        """Let the collars that await a fence report again, because a new owner may not have heard them."""
+        await self._send_unmeasured_reports(
+            [d for d in self._fleet.devices.values() if d.herd.latest_edit_id]
+        )
+
+    async def _send_unmeasured_reports(self, devices: list[Device]) -> None:
+        self._start_measurement(time.monotonic())
         self._stream.shuffle(devices)
-        for device in devices:
-            self._send_uplink(device, time.monotonic())
-            device.open_window = None
-            while self._pool.unanswered_count > self._share * WARM_UP_CONCURRENCY:  # noqa: ASYNC110
-                await asyncio.sleep(TICK_S)
-        await self._wait_for_responses()
+        for _ in range(FIRST_REPORT_ATTEMPTS):
+            uplinks = []
+            for device in devices:
+                uplinks.append(self._send_uplink(device, time.monotonic()))
+                device.open_window = None
+                while self._pool.unanswered_count > self._share * WARM_UP_CONCURRENCY:  # noqa: ASYNC110
+                    await asyncio.sleep(TICK_S)
+            await self._wait_for_responses()
+            devices = [uplink.device for uplink in uplinks if not uplink.is_answered]
 
     async def set_queue_delay(self, delay_s: float) -> None:
         """Delay the responses of the queue API, like a slow network server."""
@@ -192,13 +205,15 @@ class Generator:
         if device.queue:
             self._send_downlink(device, scheduled_at)
 
-    def _send_uplink(self, device: Device, scheduled_at: float) -> None:
+    def _send_uplink(self, device: Device, scheduled_at: float) -> _Uplink:
         device.uplink_scheduled_at, now = scheduled_at, self._publish_time(device)
         payload, version, is_escaped = device.build_report(now, self._stream)
-        on_end = partial(self._record_copy, _Uplink(device, version, is_escaped))
+        uplink = _Uplink(device, version, is_escaped)
+        on_end = partial(self._record_copy, uplink)
         target, bodies = self._server.receive_uplink(device, payload, now)
         for body in bodies:
             self._pool.post(target, body, scheduled_at, on_end)
+        return uplink
 
     def _send_downlink(self, device: Device, scheduled_at: float) -> None:
         if sent_event := self._server.transmit_downlink(device, self._publish_time(device)):

@@ -186,6 +186,8 @@ async def _measure_cluster(
             await pool.call_all(Generator.send_first_reports, options.warms_up)
         show_progress("Waiting for the placement", 0)
         await operator.wait_for_placement()
+        if options.warms_up and not options.traffic.group_fraction:
+            await pool.call_all(Generator.repeat_pending_reports)
         started_at = time.monotonic() + START_DELAY_S
         generation = tasks.create_task(pool.call_all(Generator.generate_load, load, started_at))
         releases = tasks.create_task(operator.measure_releases(started_at, duration_s))
