@@ -34,6 +34,8 @@ from tests.model.timers import Timers
 from tests.model.virtual_database import VirtualDatabase
 from tests.model.virtual_time import SingleThreadedLoop, VirtualTime
 
+# Ids, groups and tokens have separate streams, so that a further connection changes no group's phase.
+_ENTROPY_SOURCES = ("os.urandom", "random._urandom", "secrets._sysrand.randbytes")
 _SETTINGS = NodeSettings(
     host="127.0.0.1",
     port=1,  # Nothing binds this port, and no peer exists that would connect to it.
@@ -64,7 +66,7 @@ class VirtualNode:
         self.response_digest = hashlib.sha256()  # This covers every response and its virtual time.
         self._virtual_time = VirtualTime()
         self._task_errors = []
-        self._entropy = Random(0)
+        self._entropy_streams = {name: Random(name) for name in _ENTROPY_SOURCES}
         self._true_time = self._backend_time = float(self.epoch)
 
     def run_coroutine(self, coroutine):
@@ -94,8 +96,7 @@ class VirtualNode:
             patch.object(BackgroundTasks, "record_failure", record_failure),
             patch("time.monotonic", self._virtual_time.read_monotonic_clock),
             patch("time.time", lambda: self._true_time),
-            patch("os.urandom", self._entropy.randbytes),
-            patch("random._urandom", self._entropy.randbytes),
+            *(patch(name, stream.randbytes) for name, stream in self._entropy_streams.items()),
             patch.object(VerifiedClock, "measure_skew", skip_measurement),
             _bypass_subprocess(collar_items, collar_worker.read_collar_list),
             _bypass_subprocess(map_items, map_worker.read_map),
@@ -128,7 +129,8 @@ class VirtualNode:
                 yield
 
     def set_timing(self, seed, mean_latency_s):
-        self._entropy.seed(f"entropy {seed}")
+        for name, stream in self._entropy_streams.items():
+            stream.seed(f"{name} {seed}")
         self._virtual_time.latency_stream.seed(f"latency {seed}")
         self._virtual_time.mean_latency_s = mean_latency_s
 
