@@ -78,8 +78,8 @@ includes loss, delay and duplicates. The earlier design was not measured in this
 
 In every run, each escaped report was in an escape with an event, and the status was right once the faults had ended. Five of the six traced merges
 after resets had two resets within a few reports. Those give the same uplinks as a replay during one escape, which must raise no event. The sixth
-had a delayed report from before the reset. The escapes that were not shown under combined faults were not traced to the end. The probable cause is a
-restamped replay from a session that a restore had erased, which looks like a rejoin. A challenge after every rejoin would decide that, and was not built.
+had a delayed report from before the reset. In 25 of the 26 runs in the eighth row, a restamped inside report ended the escape. One that a restore or
+a crash has erased from the uplink order looks live. A challenge before every return would decide that, but a deaf collar's escape would then never end.
 
 | Wrong guess | In fact |
 |---|---|
