@@ -27,6 +27,12 @@ def _get_levels(rssi_dbm: float, snr_db: float) -> tuple[float, float, float]:
     return float(rssi_dbm), float(snr_db), rssi_dbm + min(correction_db, 0.0)
 
 
+# Decoding a message allocates both anew. Sharing them saves about 180 bytes for each reception.
+@lru_cache(maxsize=16_384)
+def _intern_gateway(gateway_id: str, location: Location | None) -> tuple[str, Location | None]:
+    return gateway_id, location
+
+
 class Reception(Struct, gc=False, array_like=True):
     """One gateway's copy of an uplink."""
 
@@ -40,6 +46,7 @@ class Reception(Struct, gc=False, array_like=True):
     signal_dbm: float = 0.0
 
     def __post_init__(self) -> None:
+        self.gateway_id, self.location = _intern_gateway(self.gateway_id, self.location)
         self.rssi_dbm, self.snr_db, self.signal_dbm = _get_levels(self.rssi_dbm, self.snr_db)
 
 
