@@ -12,6 +12,7 @@ transferred collar. Each had its own idea of what a collar holds, and the [long 
 | 614070 | A collar stored a move before another was inserted ahead of it, and so started from the earlier predecessor |
 | 592079 | The versions of a former ranch counted only in the transfer's own answer, and its stored moves not even there |
 | 388015 | The last report showed the animal outside its fence, so no fence was taken to stay open through a redraw |
+| 3354017, found after the redesign | A cancelled move was ruled out as an open fence by the time at which its replacement was assigned, instead of acknowledged |
 
 Seeds 399061, 594123 and 615081 passed on the unchanged code, so they depended on timing. Reading the code for the same kind found more:
 
@@ -20,6 +21,7 @@ Seeds 399061, 594123 and 615081 passed on the unchanged code, so they depended o
 - Of a collar that was silent for over 32 moves, the last stored one, which it really enforces, was forgotten.
 - After a transfer, the active version was looked up among the new ranch's versions, which can have the same number.
 - A collar that was registered again got no warning of a road that had been recorded in its fence meanwhile.
+- Only the oldest 8 candidates for a straggler's open fences were kept, and only the most probable one without a position.
 - A restore can lose every contact of a collar that holds fences, and a prune deleted the versions of a transferred one.
 
 ## The design

@@ -110,6 +110,20 @@ async def test_redraw_warns_of_a_fence_that_the_animal_can_have_entered_since_it
     assert "hazard_in_open_fence" in list_codes(await farmer.post("/edits", body))
 
 
+async def test_cancelled_move_can_be_open_after_a_later_move_was_stored(farmer):
+    edit = await farmer.move("AB", day=1)
+    await deliver_plan(farmer)
+    await farmer.cancel(edit)
+    await farmer.move("B")
+    await farmer.move("B", handover=False)
+    await farmer.move(None, day=3)
+    await save_road(farmer, (250, 50), (250, 150))
+    farmer.set_day(1.5)
+    for _ in range(2):
+        await deliver_plan(farmer, handover=HandoverState.STRAGGLING)
+    assert "hazard_in_open_fence" in list_codes(await farmer.get_herd())
+
+
 async def test_reissues_of_one_move_hide_no_later_dropped_move(farmer):
     plan = await save_plan(farmer, ["AB", "A"] * 9)
     await farmer.cancel(plan["moves"][-1])

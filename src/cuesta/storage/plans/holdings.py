@@ -8,7 +8,6 @@ from cuesta.domain.holdings import Holding, HoldingGroup, Holdings, Transition
 from cuesta.geometry.polygons import group_by_containment
 from cuesta.protocol.capabilities import NO_CAPABILITIES, Capabilities
 from cuesta.protocol.fence import NO_FENCE, Fence, Point
-from cuesta.protocol.handover import MAX_OPEN_FENCE_COUNT
 from cuesta.protocol.report import Containment, HandoverState
 from cuesta.risk.inputs import MoveContent
 from cuesta.storage.collars.collar_states import JOIN_CONTACTS
@@ -206,10 +205,10 @@ def _list_alternatives(
         return [holding]
     route = [fence for fence in dict.fromkeys(reversed(passed)) if fence.rings and fence != holding.active]
     if open_count is None and route:  # The saved position is older too, so it selects no fence.
-        return [holding._replace(open_fences=tuple(route[-MAX_OPEN_FENCE_COUNT:]))]
+        return [holding._replace(open_fences=tuple(route))]
     if open_count == HandoverState.STRAGGLING:
         open_fences = route if len(route) > 1 else list(dict.fromkeys((*predecessors, *route)))
-        return [holding._replace(open_fences=tuple(open_fences[-MAX_OPEN_FENCE_COUNT:]))]
+        return [holding._replace(open_fences=tuple(open_fences))]
     # A single open fence is a predecessor, and most probably the oldest one that the collar has had.
     candidates = dict.fromkeys(
         (*(fence for fence in reversed(route) if fence in predecessors), *predecessors)
@@ -232,6 +231,7 @@ def _select_alternatives(
             open_fences = tuple(compress(candidates, containments)) or tuple(candidates)
             yield holding._replace(open_fences=open_fences), frozenset(members)
             dev_euis = dev_euis.difference(members)
+        holding = holding._replace(open_fences=tuple(candidates))  # The remaining collars have no position.
     if dev_euis:
         yield holding, dev_euis
 

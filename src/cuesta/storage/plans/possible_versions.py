@@ -10,14 +10,18 @@ from cuesta.storage.connection.database import Connection
 # This limits both the past versions and the future times of each cohort. A collar stores at most 31 moves.
 _VERSION_LIMIT = 32
 
-# A collar that has acknowledged a stored version stores nothing that had been withdrawn by then, and nothing
-# of a cohort that it had left. It can have passed such a version, whose fence can still be open. A collar
-# that has been silent for many moves enforces the last one that it stored. Collars with equal bounds share
-# one lookup of their versions.
+# A collar that has acknowledged a stored version stores nothing that had been withdrawn when that version was
+# assigned, and nothing of a cohort that it had left. Until its receipt, it can have activated such a version,
+# whose fence can still be open. A collar that has been silent for many moves enforces the last one that it
+# stored. Collars with equal bounds share one lookup of their versions.
 _SELECT_POSSIBLE_VERSIONS = f"""
     WITH ranges AS (
         SELECT cohort_id, greatest(first_version, since_version) AS first_version, last_version,
-            stored_version, confirmed_version, is_foreign, array_agg(dev_eui) AS dev_euis
+            stored_version, confirmed_version, is_foreign, array_agg(dev_eui) AS dev_euis, max((
+                SELECT received_at FROM receipts r
+                WHERE since_version < confirmed_version
+                    AND (r.dev_eui, version, kind) = (bounds.dev_eui, stored_version, 'stored')
+            )) AS received_at
         FROM unnest($2::text[], $3::integer[]) AS bounds (dev_eui, since_version)
         CROSS JOIN LATERAL (
             SELECT confirmed_version, stored_version FROM collars WHERE dev_eui = bounds.dev_eui OFFSET 0
@@ -32,7 +36,8 @@ _SELECT_POSSIBLE_VERSIONS = f"""
             SELECT version, coalesce(activate_at, 0) AS activate_at, edit_id FROM versions
             WHERE cohort_id = ranges.cohort_id AND version BETWEEN first_version AND last_version
                 AND (version >= stored_version OR withdrawn_at > coalesce(stored_at, 0)
-                    OR version < confirmed_version AND coalesce(activate_at, 0) <= coalesce(stored_at, 0))
+                    OR version < confirmed_version
+                        AND coalesce(activate_at, 0) <= greatest(stored_at, received_at))
         )
         (SELECT (version, 0::bigint, edit_id, is_foreign) FROM possible WHERE activate_at <= plan_time
             ORDER BY version DESC LIMIT {_VERSION_LIMIT})
