@@ -106,14 +106,14 @@ def build_fence_graph(holding: Holding, plan: CohortPlan) -> FenceGraph:
     late_transitions = [*holding.scheduled, *_list_unconfirmed_transitions(holding, plan.get_fence(0))]
     straggling_transitions: list[Transition] = []
     keeps_open_fences = _keeps_origin(holding, plan.get_transition(0)._replace(origin=holding.active))
-    for origin in holding.present_fences:
-        is_open = keeps_open_fences and origin in holding.open_fences
-        for transition, is_straggling in _list_returns_to_plan(holding, plan, origin, 0, is_open=is_open):
+    for held_from, origin in dict.fromkeys(
+        [*((0, fence) for fence in holding.present_fences), *dropped_moves]
+    ):
+        is_open = keeps_open_fences and not held_from and origin in holding.open_fences
+        for transition, is_straggling in _list_returns_to_plan(
+            holding, plan, origin, held_from, is_open=is_open
+        ):
             (straggling_transitions if is_straggling else late_transitions).append(transition)
-    for activate_at, origin in dropped_moves:
-        if activate_at:
-            returns = _list_returns_to_plan(holding, plan, origin, activate_at, is_open=False)
-            late_transitions += (transition for transition, _ in returns)
     return FenceGraph(
         fences=list(dict.fromkeys(holding.list_possible_fences(inf))),
         dropped_moves=list(dropped_moves),
@@ -151,9 +151,9 @@ def _list_returns_to_plan(
 ) -> Iterator[tuple[Transition, bool]]:
     """Yield the transitions without a handover from `origin`, which is held from `held_from`, into `plan`.
 
-    Each comes with whether handovers keep `origin` open until it. The plan can arrive during the step that
-    applies at `held_from`, the next one, or any imminent one. The later steps follow as time passes. A collar
-    gets the steps that it has missed if their handovers lead to the due one, as a straggler's do.
+    Each comes with whether handovers keep `origin` open from now until it. The plan can arrive during the
+    step that applies at `held_from`, the next one, or any imminent one. The later steps follow as time
+    passes. A collar gets the steps that it has missed if their handovers lead to the due one.
     """
     first_index = plan.find_index(held_from)
     if not origin.rings or origin == plan.get_fence(first_index):
@@ -161,11 +161,11 @@ def _list_returns_to_plan(
     for index in range(first_index, len(plan.steps))[: MAX_OPEN_FENCE_COUNT + 1]:
         planned = plan.get_transition(index)
         is_near = index <= first_index + 1 or plan.is_imminent(planned.activate_at)
-        if not (is_near or (is_open and not is_unfenced(holding, planned))):
+        may_straggle = is_open and not held_from
+        if not (is_near or (may_straggle and not is_unfenced(holding, planned))):
             return
         transition = planned._replace(origin=origin, activate_at=max(held_from, planned.activate_at))
-        was_open = is_open
-        is_open = was_open and (index == 0 or _keeps_origin(holding, planned))
+        is_open = is_open and (index == 0 or _keeps_origin(holding, planned))
         is_open = is_open or _keeps_origin(holding, transition)
         if transition.activate_at and not is_open:
-            yield transition, was_open
+            yield transition, may_straggle
