@@ -68,6 +68,16 @@ async def test_animal_that_an_unannounced_move_unfences_raises_one_event_at_once
         assert await list_unfenced_events(herd) == [(collar.dev_eui, "not_entered")]
 
 
+async def test_unfenced_animal_stays_counted_between_its_receipt_and_its_contact(herd):
+    await herd.farmer.move("Far")
+    await herd.deliver()
+    await herd.farmer.move("C")
+    herd.saves_contacts = False
+    await herd.deliver()
+    assert (await herd.farmer.get_herd())["readiness"] == "ready"
+    assert (await get_counts(herd), await list_unfenced_events(herd)) == ({"unfenced": 3}, [])
+
+
 async def test_collar_that_lost_its_storage_is_unfenced(herd):
     collar = herd.collars[0]
     collar.erase_storage()

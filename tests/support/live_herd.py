@@ -45,6 +45,8 @@ class LiveHerd:
         self._owner = Ranch(max_downlinks_per_minute=600)
         self.frame_counters = self._owner.frame_counters = dict.fromkeys(self.ranch.dev_euis, 0)
         self.positions = self._owner.positions
+        self.max_report_bytes = self._owner.max_report_bytes
+        self.saves_contacts = True  # If this is false, only receipts are saved, as between two batches.
         self.move_animals("A")
 
     def move_animals(self, paddock, collars=None):
@@ -62,12 +64,14 @@ class LiveHerd:
         for record in (await load_ranch(ranch.database, ranch.id, FLEET_KEY)).collars:
             owner.reconciler.update_collar(record)
         owner.now = ranch.now
+        owner.max_report_bytes = self.max_report_bytes
         owner.claims = []
         payload = owner.exchange_frames(collar, is_lost=True, after_s=after_s)
         ranch.set_time(datetime.fromtimestamp(owner.now, UTC))
         if owner.claims:
             assert set(await record_claims(ranch.database, owner.claims, FLEET_KEY)) == {ClaimResult.RECORDED}
-        await write_contacts(ranch.database, owner.reconciler.drain_contacts())
+        if self.saves_contacts:
+            await write_contacts(ranch.database, owner.reconciler.drain_contacts())
         return payload
 
     async def deliver(self, collars=None, round_count=4):

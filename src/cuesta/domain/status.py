@@ -81,7 +81,7 @@ class AnimalFacts(NamedTuple):
 
     reported_version: int | None  # This is None if no report is as recent as the collar's latest receipt.
     is_escaped: bool
-    is_contained: bool
+    is_contained: bool  # This is false while it is unknown whether an earlier fence is open.
     has_open_fence: bool
     is_unenforced: bool  # The collar has no fence, or does not enforce the one that it has.
 

@@ -49,6 +49,8 @@ class Observation(Struct, gc=False):
             self.battery_percent = report.telemetry.battery_percent
         if report.status:
             self.handover = report.status.handover
+        elif report.active and report.active.receipt.version != self.version:
+            self.handover = None  # A small report does not say which fences the activation has left open.
         if active := report.active:
             if is_plausible:
                 self.containment = active.containment

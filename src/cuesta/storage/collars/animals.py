@@ -12,6 +12,7 @@ from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
     HAS_FIX_WHILE_UNFENCED,
+    IS_REPORT_CURRENT,
     IS_UNENFORCED,
     fetch_collar_plans,
 )
@@ -33,7 +34,7 @@ _CLAIM_UNFENCED_PERIODS = f"""
     WITH claimed AS (
         UPDATE contacts SET checked_unfenced_since = unfenced_since FROM collars c
         WHERE contacts.dev_eui = ANY ($1) AND c.dev_eui = contacts.dev_eui
-            AND {_IS_UNCHECKED} AND {IS_UNENFORCED}
+            AND {_IS_UNCHECKED} AND {IS_REPORT_CURRENT} AND {IS_UNENFORCED}
             AND (containment = {Containment.NOT_ENTERED} OR reported_version < confirmed_version)
         RETURNING c.dev_eui, ranch_id, cohort_id, seen_at, longitude, latitude, reported_version, CASE
             WHEN containment = {Containment.NO_FENCE} THEN 'storage_lost'

@@ -53,18 +53,19 @@ FACT_COLUMNS = f"""
 FACT_NAMES = ", ".join(CollarFacts._fields)
 
 # Contacts are saved later than receipts, so the last one can still refer to the previous fence.
-_IS_REPORT_CURRENT = "(reported_version >= confirmed_version OR reported_at > confirmed_at)"
+IS_REPORT_CURRENT = "(reported_version >= confirmed_version OR reported_at > confirmed_at)"
 HAS_FIX_WHILE_UNFENCED = "position_at >= coalesce(unfenced_since, seen_at)"
 IS_UNENFORCED = f"""(CASE
-    WHEN {_IS_REPORT_CURRENT} IS NOT TRUE THEN confirmed_version = 0
+    WHEN reported_version IS NULL THEN confirmed_version = 0
     WHEN containment = {Containment.NOT_ENTERED}
         THEN {HAS_FIX_WHILE_UNFENCED} OR seen_at >= unfenced_since + {NO_FIX_TIMEOUT_S}
     ELSE containment = {Containment.NO_FENCE}
 END IS TRUE)"""
 # This selects the fields of `AnimalFacts` from the same tables as the collar's facts.
 ANIMAL_FACTS = f"""ROW(
-    CASE WHEN {_IS_REPORT_CURRENT} THEN reported_version END, (containment = {Containment.ESCAPED}) IS TRUE,
-    (containment = {Containment.CONTAINED}) IS TRUE, (handover > 0) IS TRUE, {IS_UNENFORCED}
+    CASE WHEN {IS_REPORT_CURRENT} THEN reported_version END, (containment = {Containment.ESCAPED}) IS TRUE,
+    (containment = {Containment.CONTAINED} AND (handover IS NOT NULL OR capabilities IS NULL)) IS TRUE,
+    (handover > 0) IS TRUE, {IS_UNENFORCED}
 )"""
 
 

@@ -84,9 +84,11 @@ _UPSERT_CONTACTS = f"""
             has_valid_time = coalesce(
                 excluded.has_valid_time, stored.has_valid_time OR excluded.capabilities IS NULL
             ),
-            handover = coalesce(
-                excluded.handover, CASE WHEN excluded.capabilities IS NOT NULL THEN stored.handover END
-            ),
+            handover = CASE
+                WHEN excluded.capabilities IS NULL OR excluded.reported_version <> stored.reported_version
+                    THEN excluded.handover
+                ELSE coalesce(excluded.handover, stored.handover)
+            END,
             settled_version = coalesce(excluded.settled_version, stored.settled_version),
             straggling_at = CASE
                 WHEN stored.handover = {HandoverState.STRAGGLING} THEN stored.straggling_at

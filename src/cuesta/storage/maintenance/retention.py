@@ -30,7 +30,7 @@ _SELECT_THRESHOLDS = """
         -- A handover can keep the fence of each version since `settled_version` open.
         SELECT least(
             coalesce(max(version), 0),
-            (SELECT settled_version FROM contacts WHERE dev_eui = p.dev_eui AND handover IS NOT NULL)
+            (SELECT settled_version FROM contacts WHERE dev_eui = p.dev_eui AND capabilities IS NOT NULL)
         ) AS confirmed FROM receipts
         WHERE dev_eui = p.dev_eui AND kind = 'confirmed' AND received_at < $2
     ) r, LATERAL (

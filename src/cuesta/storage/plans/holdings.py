@@ -37,9 +37,13 @@ _REPORTS = f"""
             AND EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version))
             THEN reported_version ELSE confirmed_version END AS active_version OFFSET 0
     ) AS active, LATERAL (
-        -- A receipt is written before its contact. Until then, any number of fences can be open.
-        SELECT CASE WHEN reported_version < active_version AND capabilities IS NOT NULL THEN NULL
-            ELSE coalesce(handover, 0) END AS open_count
+        -- A receipt is written before its contact, and a small report has no handover state or position.
+        -- Until those are known for the active version, any of the earlier fences can be open.
+        SELECT CASE
+            WHEN capabilities IS NULL THEN coalesce(handover, 0)
+            WHEN reported_version < active_version OR (handover > 0 AND position_at < confirmed_at) THEN NULL
+            ELSE handover
+        END AS open_count
     ) AS open
 """
 
@@ -158,7 +162,7 @@ async def _resolve_groups(ranch: RanchSnapshot, records: Iterable[Iterable[Any]]
             holding, report.open_count, passed, active.handover.predecessors if active else ()
         )
         for alternative, members in _select_alternatives(
-            alternatives, frozenset(located + unlocated), positions
+            alternatives, passed, frozenset(located + unlocated), positions
         ):
             groups.append(HoldingGroup(alternative, row.cohort_id, members))
     return Holdings(groups, positions)
@@ -218,7 +222,10 @@ def _list_alternatives(
 
 
 def _select_alternatives(
-    alternatives: Sequence[Holding], dev_euis: frozenset[str], positions: Mapping[str, Point]
+    alternatives: Sequence[Holding],
+    passed: Sequence[Fence],
+    dev_euis: frozenset[str],
+    positions: Mapping[str, Point],
 ) -> Iterator[tuple[Holding, frozenset[str]]]:
     """Overlapping fences that contain a position cannot be told apart, so all of them count as open."""
     holding = alternatives[0]
@@ -226,7 +233,11 @@ def _select_alternatives(
         candidates = [each.open_fences[0] for each in reversed(alternatives)]
         groups = group_by_containment([holding.active, *candidates], positions, dev_euis)
         for (has_arrived, *containments), members in groups.items():
-            containments[-1] |= has_arrived  # An animal in the active fence can have left the open one.
+            if has_arrived:  # The animal can have left the open fence, whichever of `passed` that is.
+                containments = [
+                    is_inside or fence in passed or fence == candidates[-1]
+                    for fence, is_inside in zip(candidates, containments, strict=True)
+                ]
             # The position of an escaped animal rules out no fence.
             open_fences = tuple(compress(candidates, containments)) or tuple(candidates)
             yield holding._replace(open_fences=open_fences), frozenset(members)

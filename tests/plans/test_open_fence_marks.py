@@ -1,0 +1,49 @@
+"""A herd names the hazard of an open fence, also if the reports do not say which fences are open."""
+
+import pytest
+
+from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from tests.support.live_herd import create_live_herd
+from tests.support.risks import list_codes, save_road
+
+
+@pytest.fixture
+async def herd(server):
+    async with create_live_herd(server, REFERENCE_CAPABILITIES) as herd:
+        yield herd
+
+
+async def test_small_report_of_a_new_version_leaves_the_previous_fence_open(herd):
+    await save_road(herd.farmer, (50, 50), (50, 350))
+    herd.max_report_bytes = 11
+    await herd.farmer.move("B")
+    await herd.deliver(round_count=2)
+    assert herd.list_enforced() == ["B+A"] * 3
+    answer = await herd.farmer.get_herd()
+    assert (answer["ready_count"], answer["inside_count"]) == (3, 0)
+    assert list_codes(answer) == ["hazard_in_open_fence"]
+    herd.move_animals("B")
+    await herd.deliver(round_count=8)
+    answer = await herd.farmer.get_herd()
+    assert (answer["inside_count"], list_codes(answer)) == (3, [])
+
+
+async def test_position_in_the_active_fence_rules_out_no_earlier_fence(herd):
+    collar = herd.collars[0]
+    await save_road(herd.farmer, (450, 50), (450, 350))
+    await herd.farmer.move("West")
+    herd.move_animals("West")
+    await herd.deliver()
+    herd.saves_contacts = False  # A later contact replaces those of paddock B within their batch.
+    await herd.farmer.move("B")
+    herd.move_animals("B")
+    await herd.deliver([collar])
+    await herd.farmer.move("A")
+    await herd.deliver([collar])
+    herd.saves_contacts = True
+    herd.move_animals("A")
+    await herd.send_uplink(collar)
+    assert herd.list_enforced()[0] == "A+B"
+    warnings = (await herd.farmer.get_herd())["warnings"]
+    [warning] = [each for each in warnings if each["code"] == "hazard_in_open_fence"]
+    assert collar.dev_eui in warning["dev_euis"]
