@@ -1,14 +1,19 @@
 """Gateways outlive nodes, and ranches share them."""
 
+import json
 import time
 
 import pytest
 import pytest_asyncio
 
 from cuesta.cluster.tasks import wait_until
+from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
+from cuesta.reconciler.settings import DeliverySettings
 from cuesta.schema.gateways import DelayedHerd, GatewayRequest
+from cuesta.server.gateways.expiry import remove_old_links, remove_unlinked_gateways
 from cuesta.server.membership.cells import MAX_CELL_SIZE, assign_cells
 from cuesta.simulator.run.shared_clock import SharedClock
+from cuesta.storage.gateways.links import LINK_LIFETIME_S, MAX_LINKS_PER_RANCH
 from tests.support.node_harness import start_harness
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -61,6 +66,44 @@ async def test_ranches_that_share_a_gateway_get_one_owner_and_both_converge(harn
     for collar in await create_neighbours(harness):
         await collar.confirm_new_edit()
         assert [load.ranch_count async for load in collar.ranch.list_gateways()] == [2]
+
+
+async def test_a_ranch_keeps_a_limited_number_of_gateways(harness):
+    collar = await harness.create_collar()
+    for first_index in range(0, 2 * MAX_LINKS_PER_RANCH, 500):
+        message = json.loads(collar.build_uplink())
+        message["uplink_message"]["rx_metadata"] = [
+            {"gateway_ids": {"gateway_id": f"roaming-{first_index + index}"}} for index in range(500)
+        ]
+        response = await harness.post(harness.cluster.url + collar.path, json.dumps(message).encode())
+        assert response.status == 204
+    await collar.confirm_new_edit()
+
+    async def is_within_limit():
+        metrics = await harness.get_metrics(collar.list_nodes()[0])
+        exported_ids = {
+            key[1] for key in metrics if key[::2] == ("cuesta_gateway_pending_fragments", collar.ranch_id)
+        }
+        listed_ids = {load.gateway_id async for load in collar.ranch.list_gateways()}
+        return all(
+            len(ids) <= MAX_LINKS_PER_RANCH and collar.gateway_id in ids for ids in (exported_ids, listed_ids)
+        )
+
+    await wait_until("the oldest gateways are removed", is_within_limit)
+
+
+async def test_a_gateway_expires_unless_a_pending_collar_depends_on_it():
+    table = GatewayTable(DeliverySettings())
+    gateways = RanchGateways(table)
+    gateways["expired"].last_seen_at = gateways["pending"].last_seen_at = 1.0
+    gateways["pending"].add_pending(1, 3)
+    now = LINK_LIFETIME_S + 2
+    gateways["recent"].last_seen_at = now
+    table["recent"].neighbours.add(table["expired"])
+    remove_old_links(gateways, now)
+    remove_unlinked_gateways(table, [gateways], now)
+    assert gateways.keys() == table.keys() == {"pending", "recent"}
+    assert not table["recent"].neighbours
 
 
 async def test_chain_of_neighbours_is_split_into_bounded_cells():

@@ -6,6 +6,7 @@ from math import inf
 
 from cuesta.domain.clock import Clock
 from cuesta.reconciler.airtime.gateways import GatewayLink
+from cuesta.server.gateways.expiry import remove_old_links, remove_unlinked_gateways
 from cuesta.server.membership.cells import assign_cells
 from cuesta.server.membership.coordinator import Coordinator
 from cuesta.server.ranches.registry import Ranches
@@ -15,6 +16,7 @@ from cuesta.storage.gateways import links
 NEW_LINK_INTERVAL_S = 0.2
 POLL_INTERVAL_S = 2.0
 _CONTACT_RESOLUTION_S = 60.0
+_EXPIRY_INTERVAL_S = 600.0
 # After an outage of the backend, every gateway looks silent until its collars have reported again.
 _MIN_OBSERVATION_S = 330.0
 _MAX_POLL_GAP_S = 60.0  # During a longer one, a pause or clock skew may have kept uplinks from this node.
@@ -31,7 +33,8 @@ class GatewayLinks:
         self._owned_since: dict[str, float] = {}
         self._link_revision: object = None  # This is the revision of the loaded cells.
         self._cell_lock = asyncio.Lock()
-        self._polled_at = 0.0  # This time is on the monotonic clock.
+        self._polled_at = 0.0  # These two times are on the monotonic clock.
+        self._next_expiry_at = 0.0
 
     async def write_contacts(self, min_interval_s: float = _CONTACT_RESOLUTION_S) -> None:
         """Write a ranch's contacts at once if it has a new gateway, and otherwise after `min_interval_s`."""
@@ -69,6 +72,7 @@ class GatewayLinks:
     async def poll_store(self) -> None:
         times = {ranch.ranch_id: self._clock.get_time(ranch.ranch_id) for ranch in self._ranches.list_owned()}
         await self.write_contacts()
+        await self._remove_old_gateways()
         await asyncio.gather(self.load_cells(), self._load_gateways(list(times.keys() - self._owned_since)))
         previous_poll_at = self._polled_at
         self._polled_at = time.monotonic()
@@ -79,6 +83,18 @@ class GatewayLinks:
             key: now for key, now in times.items() if now > self._owned_since[key] + _MIN_OBSERVATION_S
         }:
             await links.announce_silence(self._database, observed)
+
+    async def _remove_old_gateways(self) -> None:
+        ranches = self._ranches.gateways
+        for ranch_id in [key for key, each in ranches.items() if len(each) > links.MAX_LINKS_PER_RANCH]:
+            await links.delete_excess_links(self._database, ranch_id)
+            remove_old_links(ranches[ranch_id], self._clock.get_time(ranch_id))
+        if ranches and time.monotonic() > self._next_expiry_at:
+            self._next_expiry_at = time.monotonic() + _EXPIRY_INTERVAL_S
+            now = min(map(self._clock.get_time, ranches))
+            for gateways in ranches.values():
+                remove_old_links(gateways, now)
+            remove_unlinked_gateways(self._ranches.gateway_table, ranches.values(), now)
 
     async def _load_gateways(self, ranch_ids: list[str]) -> None:
         states = await links.list_gateway_states(self._database, ranch_ids) if ranch_ids else []

@@ -7,15 +7,16 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from cuesta.domain.clock import Clock
+from cuesta.reconciler.airtime.gateways import GatewayLink
 from cuesta.server.connections.inbound import InboundConnections
 from cuesta.server.membership.peers import Peers
-from cuesta.server.ranches.registry import LoadedRanch, Ranches
+from cuesta.server.ranches.registry import Ranches
 from cuesta.server.runtime.clock import VerifiedClock
 from cuesta.server.runtime.loop_monitor import LoopMonitor
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.storage.connection.database import Database
 
-_RANCHES_PER_PART = 16  # `encode_metrics` joins the parts of a family.
+_GATEWAYS_PER_PART = 64  # `encode_metrics` joins the parts of a family.
 # Each entry maps a metric name to a field of GatewayLoad and a description.
 _GATEWAY_GAUGES = {
     "pending_fragments": ("pending_fragment_count", "Fragments to deliver through this gateway."),
@@ -64,15 +65,14 @@ class StateCollector(Collector):
         for ranch in owned:
             pending.add_metric([ranch.ranch_id], ranch.reconciler.pending_count)
         yield pending
-        for start in range(0, len(owned), _RANCHES_PER_PART):
-            yield from self._collect_gateways(owned[start : start + _RANCHES_PER_PART])
-
-    def _collect_gateways(self, ranches: list[LoadedRanch]) -> Iterator[GaugeMetricFamily]:
-        loads = [
-            (ranch.ranch_id, load)
-            for ranch in ranches
-            for load in ranch.reconciler.get_gateway_loads(self.clock.get_time(ranch.ranch_id))
+        links = [
+            (each.ranch_id, link) for each in owned for link in self.ranches.gateways[each.ranch_id].values()
         ]
+        for start in range(0, len(links), _GATEWAYS_PER_PART):
+            yield from self._collect_gateways(links[start : start + _GATEWAYS_PER_PART])
+
+    def _collect_gateways(self, links: list[tuple[str, GatewayLink]]) -> Iterator[GaugeMetricFamily]:
+        loads = [(ranch_id, link.build_load(self.clock.get_time(ranch_id))) for ranch_id, link in links]
         for name, (field_name, description) in _GATEWAY_GAUGES.items():
             family = GaugeMetricFamily(f"cuesta_gateway_{name}", description, labels=["ranch", "gateway"])
             for ranch_id, load in loads:

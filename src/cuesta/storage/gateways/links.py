@@ -10,7 +10,8 @@ SILENCE_S = 900.0  # This spans three idle report intervals.
 # A gateway that has not been the first choice for any of a ranch's uplinks within this time only overhears
 # it.
 _RELIANCE_S = 86_400.0
-_LINK_LIFETIME_S = 30 * 86_400.0
+LINK_LIFETIME_S = 30 * 86_400.0
+MAX_LINKS_PER_RANCH = 1000  # A ranch of 50,000 collars needs about 350 gateways.
 
 
 class GatewayContact(NamedTuple):
@@ -53,10 +54,10 @@ _RESTORE_AGE_S = "(SELECT date_part('epoch', now()) - counter_floor / 1e6 FROM i
 # SKIP LOCKED leaves a link to a concurrent contact or to a second owner.
 _UPDATE_SILENCE = f"""
     WITH due AS (
-        SELECT ranch_id, gateway_id, name, now, l.last_seen_at < now - {_LINK_LIFETIME_S} AS is_expired
+        SELECT ranch_id, gateway_id, name, now, l.last_seen_at < now - {LINK_LIFETIME_S} AS is_expired
         FROM unnest($1::text[], $2::float8[]) AS times (ranch_id, now)
         JOIN gateway_links l USING (ranch_id) JOIN gateways g USING (gateway_id)
-        WHERE l.last_seen_at < now - {_LINK_LIFETIME_S} OR CASE
+        WHERE l.last_seen_at < now - {LINK_LIFETIME_S} OR CASE
             WHEN is_announced_silent THEN g.last_seen_at >= now - {SILENCE_S}
             ELSE g.last_seen_at < now - {SILENCE_S} AND last_preferred_at > g.last_seen_at - {_RELIANCE_S}
                 AND {_RESTORE_AGE_S} > {SILENCE_S}
@@ -106,6 +107,21 @@ async def announce_silence(database: Database, times: Mapping[str, float]) -> No
             for ranch_id, event_type, now, gateway_id, name in rows
         ]
         await append_events(connection, events)
+
+
+async def delete_excess_links(database: Database, ranch_id: str) -> None:
+    """Keep `MAX_LINKS_PER_RANCH` links: those of named gateways, and then the most recent ones."""
+    async with database.write() as connection:
+        await connection.execute(
+            """
+            DELETE FROM gateway_links WHERE ranch_id = $1 AND gateway_id IN (
+                SELECT gateway_id FROM gateway_links l JOIN gateways USING (gateway_id) WHERE ranch_id = $1
+                ORDER BY name IS NULL, l.last_seen_at DESC, gateway_id DESC OFFSET $2
+            )
+            """,
+            ranch_id,
+            MAX_LINKS_PER_RANCH,
+        )
 
 
 async def fetch_link_revision(database: Database) -> object:
