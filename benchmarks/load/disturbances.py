@@ -7,12 +7,14 @@ import time
 
 import psutil
 
+from benchmarks.load.generator import DisturbedGenerator
 from cuesta.bench.generator import Generator
 from cuesta.cluster.tasks import run_concurrently
 
 # A second is normal if none of its webhooks failed, and 99% were answered within this time.
 NORMAL_P99_MS = 250
 RECOVERED_SECOND_COUNT = 3
+BACKLOG_DURATION_S = 600
 
 
 async def pause_services(services, duration_s):
@@ -63,6 +65,24 @@ async def slow_network_server(cluster, generators, duration_s):
     await generators.call_all(Generator.set_queue_delay, 3.0)
     await asyncio.sleep(duration_s)
     await generators.call_all(Generator.set_queue_delay, 0.0)
+
+
+async def send_copies(cluster, generators, duration_s):
+    """Send each gateway's copy of an uplink, in the phases that begin within `duration_s`."""
+    await generators.call_all(DisturbedGenerator.set_deduplication, False)
+    await asyncio.sleep(duration_s)
+    await generators.call_all(DisturbedGenerator.set_deduplication, True)
+
+
+async def collect_backlog(cluster, generators, duration_s):
+    """This blocks the generators, so it needs a phase without load."""
+    await generators.call_all(DisturbedGenerator.collect_backlog, BACKLOG_DURATION_S)
+
+
+async def send_backlog(cluster, generators, duration_s):
+    started_at = time.monotonic()
+    webhook_count = sum(await generators.call_all(DisturbedGenerator.send_backlog))
+    print(f"a backlog of {webhook_count} took {time.monotonic() - started_at:.0f} s")
 
 
 async def withhold_half_of_the_cpus(cluster, generators, duration_s):

@@ -19,7 +19,9 @@ import uvloop
 
 from benchmarks.checkouts import use_checkout
 from benchmarks.load import disturbances
+from benchmarks.load.generator import DisturbedGenerator
 from benchmarks.load.timeline import Timeline
+from cuesta.bench import run
 from cuesta.bench.plan import LoadPlan, Traffic
 from cuesta.bench.run import BenchOptions, LocalSetup, run_bench
 from cuesta.integrations.dialect import Dialect
@@ -35,7 +37,6 @@ class Case:
     node_count: int = 3
     core_count: int = 3
     large_ranch_size: int = 0
-    is_deduplicated: bool = True
 
 
 def build_pause_case(duration_s):
@@ -54,13 +55,25 @@ CASES = {
     "ingress-restart": Case([1100] * 2, 10, ((disturbances.restart_ingress, 5, 0),)),
     "peak": Case([1100] * 3, 15, ((disturbances.kill_node, 15, 0),)),
     "takeover": Case([2700] * 3, 10, ((disturbances.kill_node, 10, 0),), collar_count=300_000, core_count=7),
+    "backlog": Case(
+        [0, *[1100] * 4], 12, ((disturbances.collect_backlog, 0, 0), (disturbances.send_backlog, 24, 0))
+    ),
     "million": build_million_case([18_000] * 3, 20, ((disturbances.kill_node, 40, 0),)),
-    "million-copies": build_million_case([18_000] * 2, 20, is_deduplicated=False),
-    "million-large-ranch": build_million_case([18_000] * 2, 20, large_ranch_size=50_000),
+    "million-large-ranch": build_million_case([18_000] * 2, 15, large_ranch_size=50_000),
+    # Registering a million collars takes minutes, so one run has several disturbances in turn.
     "million-overload": build_million_case(
-        [18_000, *[54_000] * 4, *[18_000] * 4],
-        15,
-        ((disturbances.withhold_half_of_the_cpus, 90, 15), (disturbances.kill_node, 120, 0)),
+        [*[18_000] * 6, *[54_000] * 6, *[18_000] * 5],
+        10,
+        (
+            (disturbances.send_copies, 29, 20),
+            (disturbances.withhold_half_of_the_cpus, 130, 20),
+            (disturbances.kill_node, 160, 0),
+        ),
+    ),
+    "million-capacity": build_million_case(
+        [*range(10_000, 20_001, 2000), *range(18_000, 42_001, 4000)],
+        5,
+        ((disturbances.withhold_half_of_the_cpus, 0, 30),),
     ),
     "ramp-2": build_ramp(2),
     "ramp-8": build_ramp(8),
@@ -73,13 +86,14 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
     schedule = case.schedule
     if prints_timeline:
         schedule += ((timeline.record_usage, 0, len(case.rates) * case.phase_duration_s),)
-    traffic = Traffic(dialect=dialect, is_deduplicated=case.is_deduplicated)
+    os.environ["PYTHONPATH"] = str(Path.cwd())  # A generator's process imports its class by name.
+    run.Generator = DisturbedGenerator
     options = BenchOptions(
         collar_count=case.collar_count,
         seed=seed,
         generator_count=len(cpus) - case.core_count,
-        load=LoadPlan([rate * traffic.copy_count for rate in case.rates], case.phase_duration_s),
-        traffic=traffic,
+        load=LoadPlan(case.rates, case.phase_duration_s),
+        traffic=Traffic(dialect=dialect),
         setup=LocalSetup(
             node_count=case.node_count,
             database_node_count=3,
