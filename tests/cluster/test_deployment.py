@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import stat
 import subprocess
 import sys
@@ -21,6 +22,7 @@ from cuesta.deploy.hosts.rotation import advance_rotation
 from cuesta.deploy.process import Command, run_command
 from cuesta.deploy.programs import find_program
 from cuesta.deploy.recovery.database_start import DatabaseStartConfig
+from cuesta.server import overload
 
 HOSTS = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
@@ -134,6 +136,13 @@ def test_traffic_between_hosts_requires_verified_tls(tmp_path):
     patroni_config = (config_root / "database/patroni.yml").read_text()
     assert (patroni_config.count("sslmode: verify-full"), patroni_config.count("- host ")) == (2, 0)
     assert (config_root / "backend/member.key").read_text() != (config_root / "etcd/member.key").read_text()
+
+
+def test_a_load_balancer_waits_for_the_slowest_answer_of_its_ingress(tmp_path):
+    write_deployment(HOSTS, tmp_path, 443)
+    config = (tmp_path / HOSTS[0] / "etc/cuesta/nginx/nginx.conf").read_text()
+    timeout_s = int(re.search(r"location @webhook [^}]*proxy_read_timeout (\d+)s;", config)[1])
+    assert timeout_s > overload.RESPONSE_TIMEOUT_S + 2 * overload.TICK_INTERVAL_S
 
 
 def test_hosts_at_adjacent_steps_of_a_rotation_accept_each_other(tmp_path):

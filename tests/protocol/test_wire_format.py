@@ -1,3 +1,4 @@
+import itertools
 from contextlib import suppress
 
 import pytest
@@ -13,13 +14,16 @@ from cuesta.protocol.report import (
     MAX_PROTOCOL_1_REPORT_BYTES,
     ActiveSection,
     Containment,
+    HandoverState,
     Receipt,
     Report,
+    StatusSection,
     TelemetrySection,
     TransferSection,
     TransferState,
     decode_report,
     encode_report,
+    peek_short_report,
 )
 from tests.protocol.strategies import SEEDED, draw_fence
 from tests.support.fences import CENTER, advance_strip, build_payloads, create_paddock
@@ -93,6 +97,21 @@ def test_arbitrary_bytes_decode_consistently_or_raise_decode_error(payload):
     with suppress(DecodeError):
         decoded = decode_fence(payload, False, [PADDOCK])
         assert decode_fence(encode_fence(*decoded), False, []) == decoded
+
+
+def test_peeking_at_a_short_report_agrees_with_decoding_it():
+    for containment, label, version, tag, state in itertools.product(
+        Containment, (0, 1, 127), (1, 8191, 8192), (b"", b"abcd"), TransferState
+    ):
+        report = Report(
+            ActiveSection(Receipt(version, tag), containment),
+            TransferSection(state, Transfer(version, False, 2) if state else None),
+            Receipt(),
+            TelemetrySection(None, None),
+            StatusSection(True, HandoverState.STRAGGLING, group_label=label, has_heard_group=bool(label)),
+        )
+        expected = None if tag or version >= 8192 else (containment, state)
+        assert peek_short_report(encode_report(report) + bytes(4)) == expected
 
 
 def test_containment_agrees_with_shapely_for_a_fence_with_a_hole():

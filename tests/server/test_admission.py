@@ -54,12 +54,38 @@ def test_reports_are_shed_from_the_end_of_the_tolerated_backlog_until_the_node_h
     second = add_webhooks(queue, 1, arrived_at=1.52)
     queue.shed_late_webhooks(1.55)
     assert shed == first
-    queue.shed_late_webhooks(1.6)
+    queue.shed_late_webhooks(1.7)
     assert shed == first + second
     assert [webhook.priority for webhook in queue.take_webhooks(2)] == [Priority.DURABLE]
-    add_webhooks(queue, 1, arrived_at=1.7)
+    queue.shed_late_webhooks(1.75)
+    add_webhooks(queue, 1, arrived_at=1.8)
     queue.shed_late_webhooks(3.1)
     assert (shed, queue.length) == (first + second, 1)
+
+
+def test_a_shedding_queue_refuses_at_once_what_would_wait_too_long():
+    shed = []
+    queue = WebhookQueue(shed.append, shedding_length=2)
+    late = add_webhooks(queue, 1)
+    queue.shed_late_webhooks(2.0)
+    flood = add_webhooks(queue, 3, Priority.DELIVERY, arrived_at=2.0)
+    idle = add_webhooks(queue, 1, Priority.IDLE, "south", arrived_at=2.0)
+    add_webhooks(queue, 1, Priority.DELIVERY, "south", arrived_at=2.0)
+    add_webhooks(queue, 5, Priority.DURABLE, arrived_at=2.0)
+    assert shed == [*late, flood[2], *idle]
+
+
+def test_only_a_waiting_receipt_makes_the_node_limit_api_requests():
+    queue = WebhookQueue(print)
+    add_webhooks(queue, 1, Priority.DELIVERY)
+    add_webhooks(queue, 1, Priority.DURABLE, arrived_at=0.9)
+    queue.shed_late_webhooks(1.0)
+    assert not queue.has_late_receipts
+    queue.shed_late_webhooks(1.2)
+    assert queue.has_late_receipts
+    queue.take_webhooks(1)
+    queue.shed_late_webhooks(1.25)
+    assert not queue.has_late_receipts
 
 
 def test_a_backlog_ends_although_the_node_has_almost_no_spare_capacity():
@@ -70,7 +96,7 @@ def test_a_backlog_ends_although_the_node_has_almost_no_spare_capacity():
         add_webhooks(queue, 50, arrived_at=now)
         delay_s = now - queue.take_webhooks(51)[0].arrived_at
         queue.shed_late_webhooks(now)
-    assert delay_s < 3 * overload.QUEUE_TIMEOUT_S
+    assert delay_s < 2 * overload.QUEUE_TIMEOUT_S
 
 
 async def test_other_tasks_go_ahead_of_queued_webhooks():

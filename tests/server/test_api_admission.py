@@ -1,4 +1,4 @@
-"""The limit on API requests while a node sheds webhooks."""
+"""The limit on API requests while receipts are waiting for a node."""
 
 import asyncio
 import time
@@ -14,11 +14,11 @@ class Requests:
     """Runs requests that each stay in progress until `may_finish` is set."""
 
     def __init__(self):
-        self.overloaded_at = time.monotonic()
+        self.late_receipt_time = time.monotonic()
         self.started = []
         self.refusals = []
         self.may_finish = asyncio.Event()
-        self._admission = ApiAdmission(lambda: self.overloaded_at)
+        self._admission = ApiAdmission(lambda: self.late_receipt_time)
         self._tasks = []
 
     async def send_requests(self, count, method="GET", ranch_id="north", is_urgent=False):
@@ -73,6 +73,6 @@ async def test_a_stalled_request_gives_up_its_slot(requests):
 
 async def test_the_limit_ends_after_the_overload_although_requests_were_just_refused(requests):
     await requests.send_requests(100)
-    requests.overloaded_at -= overload.MAX_RETRY_AFTER_S
+    requests.late_receipt_time -= overload.API_LIMIT_DURATION_S
     await requests.send_requests(100)
     assert len(requests.started) == 101

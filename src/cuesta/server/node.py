@@ -108,7 +108,7 @@ class Node:
             self._admission.queue, self.connections.is_shedding, self._recover_from_pause
         )
         self.get_running_duration = self._loop_monitor.get_running_duration
-        self.api_admission = ApiAdmission(lambda: self._loop_monitor.overloaded_at)
+        self.api_admission = ApiAdmission(lambda: self.connections.late_receipts_reported_at)
         self.live_view = OwnerView(ownership, ranches, peers, self.get_status, self._loop_monitor, clock)
         self._coordinator = coordinator.Coordinator(database, ownership, ranches, peers, self._loop_monitor)
         self._writes = periodic_writes.PeriodicWrites(
@@ -287,7 +287,7 @@ class Node:
 
     async def _run_tick(self) -> None:
         self._loop_monitor.record_tick()
-        self._admission.adjust_pace()
+        self._admission.adjust_pace(self._loop_monitor.is_overloaded)
         self.peers.check_connections()
         if self._hints.is_pending or self._hints.ranch_ids:
             hints = Hints(self._hints.is_pending, self._hints.ranch_ids)

@@ -33,7 +33,7 @@ DURABLE_QUEUE_TIMEOUT_S = RESPONSE_TIMEOUT_S - WRITE_ALLOWANCE_S
 # spare capacity, and make every fragment late meanwhile. The timeout then applies until the node has room for
 # all that waits.
 MAX_BACKLOG_DURATION_S = 0.3 * WEBHOOK_BUDGET_S
-QUEUE_TIMEOUT_S = 0.01 * WEBHOOK_BUDGET_S
+QUEUE_TIMEOUT_S = 0.03 * WEBHOOK_BUDGET_S
 TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webhook timeouts.
 
 # The limit applies to each queue of webhooks. A further webhook displaces one of a lower priority, or is
@@ -41,6 +41,8 @@ TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webho
 MAX_QUEUE_LENGTH = 8192
 # A sender's queue for one node is shorter, because each of its webhooks holds a network server's connection.
 MAX_SENDER_QUEUE_LENGTH = 1024
+# Once it sheds, a report that would wait behind this many is refused at once.
+SHEDDING_SENDER_QUEUE_LENGTH = 64
 # These bound the webhooks that one connection may have waiting in a node. The node varies it between these
 # limits, so that its queue holds at most a tick's work and the excess waits in the ingress.
 MIN_CREDIT, MAX_CREDIT = 16, 512
@@ -55,8 +57,11 @@ MAX_CONTACT_DEFERRAL_S = 300.0  # This is one idle report interval, far below th
 CONTACT_BACKLOG_TIME_S = 0.05  # After an overload, deferred contacts are written for a tenth of the time.
 DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout checks each use at most three.
 
-# The following limits apply to the public API. While a node sheds webhooks, it runs one read and one write at
-# a time, apart from urgent requests. The longest wait for either is below the load balancer's read timeout.
+# The following limits apply to the public API. While receipts wait this long for credit, their node runs one
+# read and one write at a time, apart from urgent requests.
+LATE_RECEIPT_DELAY_S = 0.05 * WEBHOOK_BUDGET_S
+API_LIMIT_DURATION_S = 2 * HEARTBEAT_INTERVAL_S  # This counts from the latest report of a late receipt.
+# The longest wait for a slot is below the load balancer's read timeout.
 MAX_API_SLOT_TIME_S = 0.05 * WEBHOOK_BUDGET_S
 MAX_WAITING_API_REQUESTS = 16
 MAX_WAITING_API_REQUESTS_PER_RANCH = 8

@@ -18,7 +18,7 @@ from cuesta.server.ingress.runner import IngressSettings, bind_sockets, run_ingr
 from cuesta.server.observability.logs import LogLevel, configure_logging
 from cuesta.server.settings import NODE_ADDRESS_PATTERN, AcceptedTokens, format_address, validate_token
 
-_CPUS_PER_WORKER = 4  # More processes survive a larger flood, but send smaller batches.
+_CPUS_PER_WORKER = 3  # More processes survive a larger flood, but send smaller batches.
 _MAX_DEFAULT_WORKER_COUNT = 8
 
 
@@ -33,7 +33,7 @@ def serve_ingress(
     port: Annotated[int, build_option("INGRESS_PORT", "The port to listen on.", min=1, max=65535)] = 8480,
     workers: Annotated[
         int | None,
-        build_option("INGRESS_WORKERS", "Processes; default: one per 4 CPUs, up to 8.", min=1, max=64),
+        build_option("INGRESS_WORKERS", "Processes; default: one per 3 CPUs, up to 8.", min=1, max=64),
     ] = None,
     node_authority: Annotated[
         Path | None, build_option("NODE_AUTHORITY", "The nodes' authority.crt, if they use TLS.")

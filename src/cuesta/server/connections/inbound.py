@@ -91,6 +91,7 @@ class InboundConnections:
         get_status: Callable[[], NodeStatus],
     ) -> None:
         self.opened_count = 0
+        self.late_receipts_reported_at = -inf
         self._admission = admission
         self._outcomes = outcomes
         self._tasks = tasks
@@ -142,6 +143,8 @@ class InboundConnections:
             self._tasks.start(self._run_call(connection, call))
         if request.is_shedding:
             self._shedding_until = now + 2 * HEARTBEAT_INTERVAL_S
+        if request.has_late_receipts:
+            self.late_receipts_reported_at = now
         if request.outcome_counts:
             self._outcomes.counts.update(request.outcome_counts)
 

@@ -58,6 +58,7 @@ class Request(Struct, omit_defaults=True):
     webhooks: list[tuple[str, Priority, NetworkEvent]] = []  # Each element starts with its ranch id.
     calls: list[Call] = []
     is_shedding: bool = False  # The sender is refusing some of this node's webhooks.
+    has_late_receipts: bool = False  # Even receipts and escapes are waiting for credit.
     # These are the outcomes of the webhooks that an ingress has answered itself.
     outcome_counts: dict[str, int] = {}
 

@@ -14,15 +14,16 @@ from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
 from itertools import count
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
-from websockets.asyncio.client import ClientConnection, connect
-from websockets.exceptions import ConnectionClosed, InvalidStatus, WebSocketException
+from websockets.exceptions import InvalidStatus, WebSocketException
+from websockets.uri import parse_uri
 
 from cuesta.server import overload
 from cuesta.server.connections import messages
-from cuesta.server.connections.messages import Call, Hints, NodeStatus, Reply, Request, Response
+from cuesta.server.connections.messages import Call, Hints, NodeStatus, Reply, Request
+from cuesta.server.connections.websocket import WebSocketClient
 from cuesta.server.http.asgi import HttpError
 from cuesta.server.webhooks.outcomes import OutcomeCounts
 from cuesta.server.webhooks.queue import WebhookQueue
@@ -30,7 +31,7 @@ from cuesta.server.webhooks.webhook import Webhook
 
 _RECONNECT_INTERVAL_S = overload.HEARTBEAT_INTERVAL_S / 2
 _HEARTBEAT_TICK_COUNT = round(overload.HEARTBEAT_INTERVAL_S / overload.TICK_INTERVAL_S)
-_SILENCE_TICK_COUNT = round(overload.SILENCE_TIMEOUT_S / overload.TICK_INTERVAL_S)
+_MAX_COUNTED_TICK_S = 2 * overload.TICK_INTERVAL_S
 
 Result = TypeVar("Result")
 
@@ -76,15 +77,19 @@ class OutboundConnection:
         self._outcomes = outcomes
         refusal = overload.build_overload_error(f"node {address} is behind, and has more urgent webhooks")
         self._queue = WebhookQueue(
-            partial(outcomes.refuse_webhook, refusal), overload.MAX_SENDER_QUEUE_LENGTH
+            partial(outcomes.refuse_webhook, refusal),
+            overload.MAX_SENDER_QUEUE_LENGTH,
+            overload.SHEDDING_SENDER_QUEUE_LENGTH,
         )
         self._sent: dict[int, Webhook] = {}  # These webhooks have no response yet. The key is their number.
         self._replies: dict[int, asyncio.Future[Reply | None]] = {}
         self._call_ids = count()
         self._request = Request()
-        self._next_number = self._credit_limit = self._tick_count = self._silent_tick_count = 0
+        self._next_number = self._credit_limit = self._tick_count = 0
+        self._silence_s = self._silence_checked_at = 0.0
         self.batch_interval_s = 0.0
-        self._has_output = asyncio.Event()
+        self._websocket: WebSocketClient | None = None
+        self._is_send_scheduled = False
         self._should_reconnect = asyncio.Event()
         self._attempt_ended = asyncio.Event()
 
@@ -120,7 +125,7 @@ class OutboundConnection:
             self._request.calls.append(
                 Call(call_id, procedure, msgspec.Raw(messages.encode_message(argument)))
             )
-            self._has_output.set()
+            self._schedule_send()
             future = self._replies[call_id] = asyncio.Future()
             try:
                 async with asyncio.timeout(timeout_s):
@@ -147,18 +152,18 @@ class OutboundConnection:
     def record_tick(self, now: float) -> None:
         self._tick_count += 1
         if self._tick_count % _HEARTBEAT_TICK_COUNT == 0:
-            self._has_output.set()
-        if self._queue.length:
-            self._queue.shed_late_webhooks(now)
+            self._schedule_send()
+        self._queue.shed_late_webhooks(now)
         cutoff = now - overload.RESPONSE_TIMEOUT_S
         for number in [number for number, webhook in self._sent.items() if webhook.arrived_at < cutoff]:
             error = build_unavailable_error(f"node {self.address} did not answer in time")
             self._outcomes.refuse_webhook(error, self._sent.pop(number))
 
-    def check_silence(self) -> None:
+    def check_silence(self, now: float) -> None:
         """Call once per tick."""
-        self._silent_tick_count += 1
-        if self.status and self._silent_tick_count > _SILENCE_TICK_COUNT:
+        self._silence_s += min(now - self._silence_checked_at, _MAX_COUNTED_TICK_S)
+        self._silence_checked_at = now
+        if self.status and self._silence_s > overload.SILENCE_TIMEOUT_S:
             self._set_unreachable(f"it has been silent for {overload.SILENCE_TIMEOUT_S:g} s")
 
     async def maintain_connection(self) -> None:
@@ -176,59 +181,62 @@ class OutboundConnection:
 
     async def _run_connection(self) -> None:
         settings = self._settings
-        tls_options: dict[str, Any] = (
-            {"server_hostname": settings.tls_server_name} if settings.tls_server_name else {}
-        )
-        websocket = await connect(
-            f"{'wss' if settings.tls_context else 'ws'}://{self.address}{settings.path}",
-            additional_headers={"Authorization": f"Bearer {settings.token}"},
-            ssl=settings.tls_context,
-            proxy=None,
-            compression=None,
-            ping_interval=None,
-            open_timeout=overload.WEBHOOK_BUDGET_S,
-            max_size=messages.MAX_MESSAGE_BYTES,
-            **tls_options,
-        )
+        uri = parse_uri(f"{'wss' if settings.tls_context else 'ws'}://{self.address}{settings.path}")
+        websocket = WebSocketClient(uri, settings.token, self._handle_response)
         self._next_number = self._credit_limit = 0
         self._request.webhooks.clear()  # They were withdrawn when the previous connection ended.
-        writer = asyncio.create_task(self._send_requests(websocket))
+        async with asyncio.timeout(overload.WEBHOOK_BUDGET_S):
+            transport, _ = await asyncio.get_running_loop().create_connection(
+                lambda: websocket,
+                uri.host,
+                uri.port,
+                ssl=settings.tls_context,
+                server_hostname=(settings.tls_server_name or uri.host) if settings.tls_context else None,
+            )
+        self._websocket = websocket
         try:
             # The kernel of a busy or paused node still acknowledges data. If it does not, retransmissions
             # back off so far that a new connection succeeds sooner.
-            websocket.transport.get_extra_info("socket").setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * overload.WEBHOOK_BUDGET_S)
-            )
-            while True:
-                self._handle_response(messages.decode_response(await websocket.recv(decode=False)))
+            if tcp_socket := transport.get_extra_info("socket"):
+                timeout_ms = round(1000 * overload.WEBHOOK_BUDGET_S)
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+            await asyncio.wait([websocket.failure], timeout=overload.WEBHOOK_BUDGET_S)
+            if not websocket.is_open and not websocket.failure.done():
+                raise TimeoutError("the WebSocket handshake timed out")
+            raise await websocket.failure
         finally:
-            writer.cancel()
-            websocket.transport.abort()
+            self._websocket = None
+            transport.abort()
 
-    async def _send_requests(self, websocket: ClientConnection) -> None:
-        with suppress(ConnectionClosed):  # The reader reports the closed connection.
-            while True:
-                await self._has_output.wait()
-                self._has_output.clear()
-                await websocket.send(messages.encode_message(self._take_request()))
+    def _schedule_send(self) -> None:
+        if not self._is_send_scheduled:
+            self._is_send_scheduled = True
+            asyncio.get_running_loop().call_soon(self._send_request)
+
+    def _send_request(self) -> None:
+        self._is_send_scheduled = False
+        if self._websocket and self._websocket.is_open:
+            self._websocket.send_message(messages.encode_message(self._take_request()))
 
     def _take_request(self) -> Request:
         request = self._request
         self._request = Request()
         request.is_shedding = self._queue.is_shedding(time.monotonic())
+        request.has_late_receipts = self._queue.has_late_receipts
         return request
 
     def _add_to_request(self, webhook: Webhook) -> None:
         """Spend one credit on `webhook`."""
         if not self._request.webhooks:
-            self._has_output.set()
+            self._schedule_send()
         self._request.webhooks.append((webhook.ranch_id, webhook.priority, webhook.event))
         webhook.send_count += 1
         self._sent[self._next_number] = webhook
         self._next_number += 1
 
-    def _handle_response(self, response: Response) -> None:
-        self._silent_tick_count = 0
+    def _handle_response(self, data: bytes) -> None:
+        response = messages.decode_response(data)
+        self._silence_s = 0.0
         self._credit_limit = response.credit_limit
         self.batch_interval_s = response.batch_interval_s
         for number in response.accepted_numbers:
@@ -247,9 +255,8 @@ class OutboundConnection:
             self.failure_reason = "the node is not serving"
             self._attempt_ended.set()
             self._listener.handle_status(self)
-        if self._queue.length:
-            for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
-                self._add_to_request(webhook)
+        for webhook in self._queue.take_webhooks(self._credit_limit - self._next_number):
+            self._add_to_request(webhook)
 
     def _resolve_call(self, call_id: int, reply: Reply | None) -> None:
         if (future := self._replies.get(call_id)) and not future.done():

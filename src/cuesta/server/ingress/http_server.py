@@ -19,7 +19,7 @@ from cuesta.server.overload import LISTEN_QUEUE_LENGTH, TICK_INTERVAL_S
 # a flood.
 _MAX_BATCH_SIZE = 256
 _EXPIRY_INTERVAL_S = 1.0
-_TIMER_RESOLUTION_S = 0.001
+_ITERATIONS_PER_BATCH = 2  # The event loop needs these to send a batch, and to read the nodes' responses.
 
 
 class HttpServer:
@@ -39,43 +39,56 @@ class HttpServer:
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit this.
         self._listener.listen(LISTEN_QUEUE_LENGTH)
         self._epoll.register(self._listener, select.EPOLLIN)
-        self._run_batch()
-        expiry = asyncio.create_task(self._close_expired_connections())
-        await should_exit.wait()
+        async with asyncio.TaskGroup() as tasks:
+            reading = tasks.create_task(self._read_batches())
+            expiry = tasks.create_task(self._close_expired_connections())
+            await should_exit.wait()
+            await self._drain_connections()
+            reading.cancel()
+            expiry.cancel()
+
+    async def _drain_connections(self) -> None:
         self._accept_connections()
         self._listener.close()
         for connection in list(self._connections.values()):
             connection.drain()
         while self._connections:  # noqa: ASYNC110 - An event would add work to every connection.
             await asyncio.sleep(TICK_INTERVAL_S)
-        expiry.cancel()
 
-    def _run_batch(self) -> None:
-        events = self._epoll.poll(0, _MAX_BATCH_SIZE)
-        if len(events) == _MAX_BATCH_SIZE:
-            self._loop.call_soon(self._run_batch)
-        elif events:
-            self._schedule_batch()
-        else:
-            self._loop.add_reader(self._epoll, self._end_idle_period)
-        for descriptor, _ in events:
-            if connection := self._connections.get(descriptor):
-                connection.read_requests()
-            elif descriptor == self._listener.fileno():
-                self._accept_connections()
+    async def _read_batches(self) -> None:
+        while True:
+            events = self._epoll.poll(0, _MAX_BATCH_SIZE)
+            for descriptor, _ in events:
+                if connection := self._connections.get(descriptor):
+                    connection.read_requests()
+                elif descriptor == self._listener.fileno():
+                    self._accept_connections()
+            if len(events) == _MAX_BATCH_SIZE:
+                await asyncio.sleep(0)
+            elif events:
+                await self._wait_for_next_batch()
+            else:
+                await self._wait_for_request()
 
-    def _end_idle_period(self) -> None:
-        self._loop.remove_reader(self._epoll)
-        self._schedule_batch()
+    async def _wait_for_request(self) -> None:
+        is_readable = asyncio.Event()
+        self._loop.add_reader(self._epoll, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            self._loop.remove_reader(self._epoll)
 
-    def _schedule_batch(self) -> None:
-        """All processes of an ingress read at the same instants, so that a node gets one batch."""
-        if interval_s := self._get_batch_interval():
-            # A timer can expire early by its resolution. Its instant must not be selected again.
-            delay_s = (-time.monotonic() - _TIMER_RESOLUTION_S) % interval_s + _TIMER_RESOLUTION_S
-            self._loop.call_later(delay_s, self._run_batch)
-        else:
-            self._loop.call_soon(self._run_batch)
+    async def _wait_for_next_batch(self) -> None:
+        """Block the whole process, so that the nodes' responses are read and answered with a batch too.
+
+        All processes of an ingress wake at the same instants, so a node gets one batch.
+        """
+        interval_s = self._get_batch_interval()
+        batch_time = (time.monotonic() // interval_s + 1) * interval_s if interval_s else 0.0
+        for _ in range(_ITERATIONS_PER_BATCH):
+            await asyncio.sleep(0)
+        if (delay_s := batch_time - time.monotonic()) > 0:
+            time.sleep(delay_s)  # noqa: ASYNC251
 
     def _accept_connections(self) -> None:
         for _ in range(LISTEN_QUEUE_LENGTH):

@@ -91,7 +91,7 @@ class Peers:
         # This runs second, so that a silent node's webhooks are sent to its standby before they count as
         # late.
         for connection in list(self.connections.values()):
-            connection.check_silence()
+            connection.check_silence(now)
 
     def send_webhook(self, address: str, webhook: Webhook) -> None:
         if address in self._is_live_by_address:

@@ -23,7 +23,6 @@ class LoopMonitor:
         on_pause: Callable[[float], None],
     ) -> None:
         self.is_overloaded = False  # Some of this node's webhooks are being shed.
-        self.overloaded_at = -inf
         self.disturbed_at = -inf  # This is the time of the latest overload or pause.
         self.mean_lag_s = 0.0
         self.mean_queue_length = 0.0
@@ -41,7 +40,7 @@ class LoopMonitor:
         self.mean_queue_length += _SAMPLE_WEIGHT * (self._queue.length - self.mean_queue_length)
         self.is_overloaded = self._queue.is_shedding(now) or self._is_sender_shedding(now)
         if self.is_overloaded:
-            self.overloaded_at = self.disturbed_at = now
+            self.disturbed_at = now
         self._ticked_at = now
 
     def get_running_duration(self) -> float:

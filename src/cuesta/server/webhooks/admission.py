@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from cuesta.server import overload
 from cuesta.server.webhooks.outcomes import OutcomeCounts
@@ -48,7 +49,7 @@ class Admission:
             self._is_batch_scheduled = True
             asyncio.get_running_loop().call_soon(self._run_batches)
 
-    def adjust_pace(self) -> None:
+    def adjust_pace(self, is_overloaded: bool = False) -> None:
         """Call once per tick."""
         now = time.monotonic()
         self.queue.shed_late_webhooks(now)
@@ -60,7 +61,7 @@ class Admission:
         self._handled_count, self._min_queue_length = 0, self.queue.length
         if (elapsed_s := now - self._window_started_at) > _RATE_WINDOW_S:
             interval_s = round(_BATCH_INTERVAL_PER_RATE * self._window_count / elapsed_s, 3)
-            self.batch_interval_s = min(interval_s, self._max_batch_interval_s)
+            self.batch_interval_s = min(inf if is_overloaded else interval_s, self._max_batch_interval_s)
             self._window_count = 0
             self._window_started_at = now
 

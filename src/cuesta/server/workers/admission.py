@@ -1,7 +1,8 @@
-"""Limits the API's share of the CPUs while the node sheds webhooks.
+"""Limits the API's share of the CPUs while receipts are waiting for this node.
 
-Every request in progress competes with the node through a worker and a database session. Without a limit,
-they multiply as they slow down, until receipts are shed too (journal/ingress.md).
+Every request in progress competes with the node through a worker and a database session, and requests
+multiply as they slow down. The limit does not apply while only reports are shed: clients repeat a refused
+request, so refusals would prolong the overload (journal/ingress.md).
 """
 
 import asyncio
@@ -50,21 +51,18 @@ class _RequestSlot:
 
 
 class ApiAdmission:
-    """`get_overloaded_at` returns the monotonic time at which the node last shed webhooks."""
+    """`get_late_receipt_time` returns the latest monotonic time at which receipts were late."""
 
-    def __init__(self, get_overloaded_at: Callable[[], float]) -> None:
-        self._get_overloaded_at = get_overloaded_at
+    def __init__(self, get_late_receipt_time: Callable[[], float]) -> None:
+        self._get_late_receipt_time = get_late_receipt_time
         self._read_slot = _RequestSlot()
         self._write_slot = _RequestSlot()
 
     def admit_request(
         self, ranch_id: str, scope: Scope, is_urgent: bool
     ) -> AbstractAsyncContextManager[None]:
-        """Entering the result waits for the request's turn, or raises HttpError.
-
-        The limit outlasts the overload by the time in which the refused requests return.
-        """
-        is_limited = time.monotonic() < self._get_overloaded_at() + overload.MAX_RETRY_AFTER_S
+        """Entering the result waits for the request's turn, or raises HttpError."""
+        is_limited = time.monotonic() < self._get_late_receipt_time() + overload.API_LIMIT_DURATION_S
         if is_urgent or not is_limited or not scope["path"].startswith("/v1/"):
             return nullcontext()
         return (self._read_slot if scope["method"] in ("GET", "HEAD") else self._write_slot).acquire(ranch_id)
