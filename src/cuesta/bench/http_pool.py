@@ -34,6 +34,7 @@ class _Server:
 class _Connection(asyncio.Protocol):
     def __init__(self, pool: "HttpPool") -> None:
         self.request: _Request | None = None
+        self.sent_at = 0.0
         self._pool = pool
         self._parser = httptools.HttpResponseParser(self)
 
@@ -56,13 +57,17 @@ class _Connection(asyncio.Protocol):
 
     def send_request(self, request: _Request) -> None:
         self.request = request
+        self.sent_at = time.monotonic()
         if not self.transport.is_closing():  # Otherwise `connection_lost` ends the request.
             self.transport.write(request[0])
 
     def _finish_request(self, status: int) -> None:
         if request := self.request:
             self.request = None
-            request[2](status, request[1])
+            _, scheduled_at, on_end = request
+            on_end(
+                status if time.monotonic() < scheduled_at + REQUEST_TIMEOUT_S else NO_RESPONSE, scheduled_at
+            )
 
 
 class HttpPool:
@@ -104,12 +109,16 @@ class HttpPool:
             self._start_connecting()
 
     def expire_requests(self) -> None:
+        """A request's timeout counts from its scheduled time, but its connection's from when it was sent.
+
+        Otherwise a generator that is behind would close every connection, and fall further behind.
+        """
         expired_before = time.monotonic() - REQUEST_TIMEOUT_S
         while self._backlog and self._backlog[0][1] < expired_before:
             _, scheduled_at, on_end = self._backlog.popleft()
             on_end(NO_RESPONSE, scheduled_at)
         for connection in self._connections:
-            if connection.request and connection.request[1] < expired_before:
+            if connection.request and connection.sent_at < expired_before:
                 connection.transport.abort()
 
     def release_connection(self, connection: _Connection) -> None:

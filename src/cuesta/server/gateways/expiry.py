@@ -11,7 +11,9 @@ _UNLINKED_LIFETIME_S = 86_400.0
 
 def remove_old_links(gateways: RanchGateways, now: float) -> None:
     """Remove the expired links, and the oldest ones above the limit. Their next use restores them."""
-    for link in sorted(gateways.values(), key=lambda each: (_get_contact_time(each), each.gateway.gateway_id)):
+    for link in sorted(
+        gateways.values(), key=lambda each: (_get_contact_time(each), each.gateway.gateway_id)
+    ):
         if len(gateways) <= MAX_LINKS_PER_RANCH and _get_contact_time(link) > now - LINK_LIFETIME_S:
             return
         if not link.pending_collar_count:
