@@ -56,6 +56,20 @@ async def test_redraw_in_mid_rollout_holds_every_animal(herd, has_corrections):
         assert holding.enforced == tuple(each.fence for each in collar.flash.enforced_fences)
 
 
+async def test_position_from_before_the_active_fence_selects_no_open_fence(herd, has_corrections):
+    collar = herd.collars[0]
+    for paddock in ("C", "A"):
+        await herd.farmer.move(paddock)
+        herd.move_animals(paddock)
+        await herd.deliver([collar], round_count=2)
+        herd.max_report_bytes = 11
+    await herd.farmer.move("West")
+    await herd.deliver([collar], round_count=2)
+    await herd.farmer.move("B")
+    await herd.deliver([collar])
+    assert herd.list_enforced()[0] == ("B+A" if has_corrections else "B+West+A")
+
+
 @pytest.mark.parametrize("is_owner_replaced", [False, True])
 async def test_handover_follows_a_superseded_fragment_that_arrives_late(herd, is_owner_replaced):
     collar = herd.collars[0]

@@ -75,6 +75,19 @@ def test_timestamp_in_the_future_does_not_skip_the_fence_before_a_move():
     assert decode_fragment(commands.queue_update.payload).transfer.version == FIRST.version
 
 
+def test_small_reports_that_repeat_one_failed_checksum_show_no_key_mismatch():
+    ranch = Ranch()
+    ranch.max_report_bytes = 11
+    collar = ranch.add_collar(Assignment(1, NO_FENCE))
+    payload = ranch.exchange_frames(collar, is_lost=True)
+    collar.receive_downlink(payload[:-1] + bytes([payload[-1] ^ 1]), ranch.now)
+    for _ in range(6):
+        ranch.exchange_frames(collar, is_lost=True)
+        assert [contact.condition for contact in ranch.reconciler.drain_contacts()] == [None]
+    ranch.run_transfer(collar)
+    assert collar.flash.active.version == 1
+
+
 def test_collar_that_missed_several_moves_gets_only_the_newest_due_one():
     moves = [Assignment(version, create_paddock(version), int(START) - 10 + version) for version in (1, 2)]
     ranch = Ranch()

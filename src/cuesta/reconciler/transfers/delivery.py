@@ -141,7 +141,10 @@ class Delivery(Struct, gc=False):
         """Evaluate a new report. `sent_success_probability` is None if nothing was sent since the last."""
         progress = self.collar.progress
         if not progress.transfer or progress.transfer.version != self.assignment.version:
-            progress = NO_TRANSFER
+            # A small report can omit the section that shows a failure, which then still holds.
+            is_omitted = not progress.transfer and self.collar.reported_transfer == self._progress.transfer
+            has_failed = self._progress.state >= TransferState.DELTA_FAILED
+            progress = self._progress if is_omitted and has_failed else NO_TRANSFER
         has_changed = progress != self._progress
         self._progress = progress
         is_stalled = not (has_changed or progress.transfer)

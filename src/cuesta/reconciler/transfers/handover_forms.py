@@ -130,7 +130,9 @@ def _iterate_origins(
         former += filter(None, [record.confirmed_fence, *passed])
         # A fence with a receipt can also be that of a stored move which has never been active.
         former += sorted(record.held_fences, key=inactive_fences.__contains__)
-        if position := collar.observation.position:
+        position = collar.observation.position
+        # A small report has no position, so the latest one can be from a fence that has closed since.
+        if position and (collar.observation.position_at or 0) >= record.confirmed_at:
             yield from (fence for fence in former if _is_joined(fence, move) and fence.contains(position))
         yield from former
     # A stored move or a fragment in flight can still change the active fence before `move` is complete.
