@@ -83,9 +83,10 @@ def test_unfenced_walk_needs_a_warning_that_covers_the_collar(warning, is_announ
     assert ranch.judge.sum_unannounced_time_s(10_000) == (0 if is_announced else 200)
 
 
-def test_warning_of_another_move_announces_nothing():
+@pytest.mark.parametrize("later_shape", ["C", "F"])
+def test_warning_of_another_move_announces_nothing(later_shape):
     ranch = Ranch()
-    ranch.move_herd("F", activate_at_s=9000)
+    ranch.move_herd(later_shape, activate_at_s=9000)
     ranch.move_herd("C", RiskWarning("unfenced_walk", "cows", move_times_s=(9000,)))
     assert ranch.observe_animal("A", "not_entered", "C") == ["unannounced unfenced walk"]
     assert ranch.judge.sum_unannounced_time_s(ranch.model.now_s + 50) == 50

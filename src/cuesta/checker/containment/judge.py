@@ -8,6 +8,7 @@ from cuesta.checker.containment import land
 from cuesta.checker.containment.announcements import UNFENCED_CODES, Announcements, list_plan
 from cuesta.checker.containment.observations import Finding, Observation
 from cuesta.checker.model.answers import Geometry, RiskWarning
+from cuesta.checker.model.assignments import CLOCK_TOLERANCE_S
 from cuesta.checker.model.comparison import Shapes
 from cuesta.checker.model.state import RanchModel
 
@@ -120,7 +121,11 @@ class ContainmentJudge:
     def _start_gap(self, animal: _Animal, previous: Observation, observation: Observation) -> list[Finding]:
         """A collar that missed a move, or has too many fences open, cannot comply. Its herd must say so."""
         origin, destination = previous.geometry, observation.geometry
-        transitions = animal.announcements.list_transitions(destination)
+        transitions = [
+            transition
+            for transition in animal.announcements.list_transitions(destination)
+            if transition.time_s <= observation.time_s + CLOCK_TOLERANCE_S
+        ]
         codes = {code for transition in transitions for code in transition.codes}
         animal.gap = _Gap(
             origin, destination, list(self.hazards.values()), is_announced=bool(codes & UNFENCED_CODES)

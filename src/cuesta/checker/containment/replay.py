@@ -11,11 +11,11 @@ from cuesta.checker.containment.observations import Observation
 from cuesta.checker.events import Violation
 from cuesta.checker.index import CollarHistory, RanchHistory
 from cuesta.checker.intent import apply_edit, collect_all_shapes, list_saved_edits, register_collars
+from cuesta.checker.model.assignments import CLOCK_TOLERANCE_S
 from cuesta.checker.model.state import RefusalError, UnspecifiedError
 from cuesta.checker.model.transitions import apply_operation
 
 _CONTACT_DELAY_S = 3.0  # A node saves contacts in batches, by the wall clock.
-_CLOCK_TOLERANCE_S = 2  # A node's reading of the ranch's clock can be ahead by this much.
 
 
 class ContainmentResult(NamedTuple):
@@ -60,7 +60,7 @@ def _list_steps(ranch: RanchHistory) -> list[_Step]:
     ]
     steps: list[tuple[float, _Step]] = []
     for time_s, step in operations:  # They keep their order.
-        steps.append((max(time_s - _CLOCK_TOLERANCE_S, steps[-1][0] if steps else 0.0), step))
+        steps.append((max(time_s - CLOCK_TOLERANCE_S, steps[-1][0] if steps else 0.0), step))
     steps += [(response.simulated_s, response) for response in ranch.registration_responses]
     for collar in ranch.collars.values():
         steps += [

@@ -6,7 +6,7 @@ from cuesta.checker.model.answers import Geometry
 from cuesta.checker.model.comparison import MismatchError, Shapes, is_fence
 from cuesta.checker.model.state import Fence, RanchModel
 
-_CLOCK_TOLERANCE_S = 2
+CLOCK_TOLERANCE_S = 2  # A node's reading of the ranch's clock can be ahead by this much.
 
 
 class AssignmentLog:
@@ -35,7 +35,7 @@ class AssignmentLog:
         if geometry:
             self._fenced_dev_euis.add(dev_eui)
         if dev_eui in self._fenced_dev_euis and not any(
-            earliest_s <= time_s + _CLOCK_TOLERANCE_S and is_fence(geometry, fence, shapes)
+            earliest_s <= time_s + CLOCK_TOLERANCE_S and is_fence(geometry, fence, shapes)
             for fence, earliest_s in self._earliest_times_s[dev_eui].items()
         ):
             raise MismatchError(
