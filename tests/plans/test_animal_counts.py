@@ -1,11 +1,13 @@
 """A herd says what holds its animals, and an animal that is unfenced without a warning raises an event."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
 from cuesta.domain.status import NO_FIX_TIMEOUT_S
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.storage.collars import contacts
 from tests.support.api import HERD_ID, allocate_dev_euis
 from tests.support.live_herd import create_live_herd
 
@@ -83,6 +85,28 @@ async def test_collar_that_lost_its_storage_is_unfenced(herd):
     collar.erase_storage()
     await herd.send_uplink(collar)
     assert await get_counts(herd) == {"inside": 2, "unfenced": 1}
+    assert await list_unfenced_events(herd) == [(collar.dev_eui, "storage_lost")]
+
+
+async def test_unfenced_animal_raises_its_event_while_another_transaction_regroups_it(herd, monkeypatch):
+    collar = herd.collars[0]
+    await herd.farmer.post("/herds", {"id": "strays", "dev_euis": [collar.dev_eui]})
+    await herd.deliver()
+    find_unfenced_events = contacts.find_unfenced_events
+
+    async def find_events_during_merge(connection, dev_euis):
+        async def fetch_and_merge(*arguments):
+            proxy.fetch = connection.fetch
+            rows = await connection.fetch(*arguments)
+            await herd.farmer.post(f"/herds/{HERD_ID}/merge", {"herd_ids": ["strays"]})
+            return rows
+
+        proxy = SimpleNamespace(fetch=fetch_and_merge)
+        return await find_unfenced_events(proxy, dev_euis)
+
+    monkeypatch.setattr(contacts, "find_unfenced_events", find_events_during_merge)
+    collar.erase_storage()
+    await herd.send_uplink(collar)
     assert await list_unfenced_events(herd) == [(collar.dev_eui, "storage_lost")]
 
 

@@ -12,9 +12,9 @@ from cuesta.protocol.fence import convert_to_degrees
 from cuesta.protocol.report import Containment
 from cuesta.storage.collars.collar_states import (
     HAS_FIX_WHILE_UNFENCED,
+    IS_FENCE_DUE,
     IS_REPORT_CURRENT,
     IS_UNENFORCED,
-    fetch_collar_plans,
 )
 from cuesta.storage.collars.groups import AnimalGroup
 from cuesta.storage.connection.database import Connection
@@ -50,7 +50,7 @@ _CLAIM_UNFENCED_PERIODS = f"""
         ),
         move_keys[1]
     ) AS move_key
-    FROM claimed JOIN cohorts USING (cohort_id) ORDER BY dev_eui
+    FROM claimed JOIN cohorts USING (cohort_id) WHERE {IS_FENCE_DUE} ORDER BY dev_eui
 """
 
 
@@ -85,9 +85,6 @@ async def find_unfenced_events(connection: Connection, dev_euis: Collection[str]
     Call this in the transaction that writes their contacts. It marks each unfenced period as checked.
     """
     rows = await connection.fetch(_CLAIM_UNFENCED_PERIODS, dev_euis)
-    if not rows:
-        return []
-    plans = await fetch_collar_plans(connection, {row["cohort_id"] for row in rows})
     walking: defaultdict[tuple[str, int], list[str]] = defaultdict(list)
     for row in rows:
         if row["cause"] == "not_entered":
@@ -95,11 +92,7 @@ async def find_unfenced_events(connection: Connection, dev_euis: Collection[str]
     announced: set[str] = set()
     for (ranch_id, move_key), members in walking.items():
         announced |= await list_announced_collars(connection, ranch_id, move_key, members)
-    return [
-        _build_event(row)
-        for row in rows
-        if plans[row["cohort_id"]].is_fence_due and row["dev_eui"] not in announced
-    ]
+    return [_build_event(row) for row in rows if row["dev_eui"] not in announced]
 
 
 def _build_event(row: Record) -> NewEvent:

@@ -108,6 +108,11 @@ class Collar(Struct, frozen=True, gc=False):
         return get_collar_readiness(self.facts, self.due_version) == "ready"
 
 
+# This is true for a row of `cohorts` whose due version has a fence.
+IS_FENCE_DUE = """coalesce((
+    SELECT fence <> '' FROM versions v JOIN edits USING (edit_id)
+    WHERE v.cohort_id = cohorts.cohort_id AND v.version = cohorts.versions[1]
+), false)"""
 _FACT_COUNT = len(CollarFacts._fields)
 _SELECT_COLLARS = f"""
     SELECT {FACT_COLUMNS}, cohort_id, {IS_UNENFORCED}, {", ".join(Collar.__struct_fields__[3:])}
@@ -136,11 +141,8 @@ async def select_collars(ranch: RanchSnapshot, condition: str, *arguments: objec
 async def fetch_collar_plans(
     connection: Connection, cohort_ids: Collection[str | None]
 ) -> dict[str | None, CollarPlan]:
-    query = """
-        SELECT cohort_id, versions, move_keys[1], individual_moves::text, coalesce((
-            SELECT fence <> '' FROM versions v JOIN edits USING (edit_id)
-            WHERE v.cohort_id = cohorts.cohort_id AND v.version = cohorts.versions[1]
-        ), false) FROM cohorts
+    query = f"""
+        SELECT cohort_id, versions, move_keys[1], individual_moves::text, {IS_FENCE_DUE} FROM cohorts
         WHERE cohort_id = ANY ($1)
     """
     return {None: CollarPlan()} | {
