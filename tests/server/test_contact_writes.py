@@ -14,9 +14,10 @@ from cuesta.server import overload
 from cuesta.server.membership.ownership import Ownership
 from cuesta.server.ranches import contact_writes
 from cuesta.server.ranches.registry import Ranches
-from cuesta.storage.errors import StoreUnavailableError
+from cuesta.storage.errors import LockTimeoutError, StoreUnavailableError
 from tests.reconciler.harness import Ranch
 from tests.support.fences import CENTER, create_paddock
+from tests.support.storage import build_contact
 
 BATCH_SIZE = 10
 
@@ -121,3 +122,17 @@ async def test_backlog_is_written_one_batch_at_a_time(node, idle_collars, cause)
     assert [contact.dev_eui for contact in written] == [collar.dev_eui for collar in idle_collars]
     node.send_reports(idle_collars)
     assert len(await node.write_contacts()) == len(idle_collars)
+
+
+async def test_one_locked_ranch_does_not_cause_a_transaction_for_each_other_ranch(monkeypatch):
+    def refuse_locked_ranch(database, batch, lock_timeout_s):
+        if any(contact.ranch_id == "ranch-7" for contact in batch):
+            raise LockTimeoutError("ranch-7 is locked")
+
+    write_batch = AsyncMock(side_effect=refuse_locked_ranch)
+    monkeypatch.setattr(contact_writes, "write_contacts", write_batch)
+    contacts = {str(index): build_contact(str(index), 1, ranch_id=f"ranch-{index}") for index in range(64)}
+    ranches = Mock(unwritten_contacts=contacts, list_all=list)
+    await contact_writes.ContactWrites(Mock(), ranches, AsyncMock(), Mock()).write_contacts()
+    assert list(contacts) == ["7"]
+    assert write_batch.await_count == 13

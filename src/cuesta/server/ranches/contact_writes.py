@@ -69,20 +69,22 @@ class ContactWrites:
             writable = (each for each in contacts.values() if each.ranch_id not in locked_ranch_ids)
             if len(batch := list(islice(writable, CONTACT_BATCH_SIZE))) < min_batch_size:
                 return
-            if not await self._write_unless_locked(batch):
-                for ranch_id in {each.ranch_id for each in batch}:
-                    ranch_batch = [each for each in batch if each.ranch_id == ranch_id]
-                    if not await self._write_unless_locked(ranch_batch):
-                        locked_ranch_ids.add(ranch_id)
+            await self._write_batch(batch, locked_ranch_ids)
 
-    async def _write_unless_locked(self, batch: list[Contact]) -> bool:
+    async def _write_batch(self, batch: list[Contact], locked_ranch_ids: set[str]) -> None:
+        """Halve the ranches after a lock timeout. A transaction for each would take 10 s in an overload."""
         try:
             await write_contacts(self._database, batch, BATCH_LOCK_TIMEOUT_S)
         except LockTimeoutError:
-            return False
+            ranch_ids = sorted({contact.ranch_id for contact in batch})
+            if len(ranch_ids) == 1:
+                locked_ranch_ids.update(ranch_ids)
+                return
+            for half in (set(ranch_ids[::2]), set(ranch_ids[1::2])):
+                await self._write_batch([each for each in batch if each.ranch_id in half], locked_ranch_ids)
+            return
         contacts = self._ranches.unwritten_contacts
         for contact in batch:
             if contacts.get(contact.dev_eui) is contact:
                 del contacts[contact.dev_eui]
         await self._first_contacts.record_saved_contacts(batch)
-        return True
