@@ -74,7 +74,7 @@ includes loss, delay and duplicates. The earlier design was not measured in this
 | Clock steps | 23 | 1 | 0 | 1 |
 | Counter resets | 21 | At most 25 | 2 | 13 |
 | All but resets and clock steps | At most 157 | 0 | 26 | 30 |
-| All | At most 409 | At most 34 | 89 | 56 |
+| All | At most 407 | At most 34 | 89 | 57 |
 
 In every run, each escaped report was in an escape with an event, and the status was right once the faults had ended. Five of the six traced merges
 after resets had two resets within a few reports. Those give the same uplinks as a replay during one escape, which must raise no event. The sixth
@@ -96,6 +96,10 @@ A proof for a time after a restore had no sign of that restore, although a colla
 Four failures of the model-based test were attributed to restores. In seeds 406122 and 611106, the test delivered a lost downlink and read the status
 before any further uplink. The other two had no restore, because the step is skipped without a backup. In seed 394109, one body took a collar through a
 planned removal. In seed 613001, a proof lacked the release that a reused collar had received while it was retired, and now has it.
+
+A later search found that a pending move lost its handover if the collar stored a lost one (seed 4376035), because only a fence body is certain to
+replace that. Reissuing the due version would also return collars with a lost active fence to that of the backup. The collar now first gets a placeholder
+that is never due, at the cost of one downlink. If its active fence was lost too, the handover is still omitted.
 
 ## Possible fences
 

@@ -98,6 +98,21 @@ def test_plan_after_a_restore_replaces_an_earlier_move_that_the_backup_lacks(ran
     assert [move.version for move in collar.flash.stored_moves] == [move.version for move in plan]
 
 
+def test_move_that_replaces_a_lost_one_keeps_its_handover(ranch, collar):
+    [lost] = create_plan(1)
+    for payload in build_payloads(lost, dev_eui=collar.dev_eui):
+        collar.receive_downlink(payload, ranch.now)
+    move = Assignment(
+        9000, PADDOCKS[5], lost.activate_at + DAY_S, previous_fingerprint=PADDOCKS[-1].fingerprint
+    )
+    ranch.update_record(collar, assignments=(move,), may_be_ahead_of_backup=True)
+    for _ in range(2):  # No receipt is resolved, because the database knows neither earlier version.
+        collar.receive_downlink(
+            ranch.handle_event(ranch.build_uplink(collar)).queue_update.payload, ranch.now
+        )
+    assert collar.flash.stored_moves == (move,)
+
+
 def test_delayed_report_with_a_stored_plan_is_no_storage_loss(ranch, collar):
     ranch.update_record(collar, assignments=(plan := create_plan(3)))
     ranch.run_transfer(collar)

@@ -33,14 +33,14 @@ async def report_version(
 async def test_first_edit_is_above_a_version_that_was_reported_before_it(ranch):
     await report_version(ranch, 700_000, uplink_count=1)
     assert await ranch.list_pending(COW_1) == []
-    assert (await ranch.save("cows", FENCE_A)).version == 700_001
+    assert (await ranch.save("cows", FENCE_A)).version == 700_002
 
 
 @pytest.mark.parametrize("activate_at", [None, START + HOUR])
 async def test_only_the_plan_of_the_reporting_collar_is_reissued(ranch, activate_at):
     await ranch.save("cows", FENCE_A, activate_at=activate_at)
     await report_version(ranch, 40)
-    assert [await ranch.list_pending(cow) for cow in (COW_1, COW_2)] == [[(41, FENCE_A)], [(1, FENCE_A)]]
+    assert [await ranch.list_pending(cow) for cow in (COW_1, COW_2)] == [[(42, FENCE_A)], [(1, FENCE_A)]]
 
 
 @pytest.mark.parametrize(
@@ -56,7 +56,7 @@ async def test_implausible_report_changes_nothing(ranch, version, uplink_count, 
 
 @pytest.mark.parametrize(
     ("version", "overtaken", "expected"),
-    [(6000, [COW_1], [(6001, FENCE_A)]), (6000, [], []), (7000, [COW_1], [])],
+    [(6000, [COW_1], [(6002, FENCE_A)]), (6000, [], []), (7000, [COW_1], [])],
 )
 async def test_fence_is_reissued_above_a_version_that_a_stolen_group_key_can_authorize(
     ranch, version, overtaken, expected
@@ -80,5 +80,5 @@ async def test_fence_of_a_backup_does_not_replace_a_version_that_the_restore_los
 async def test_reissue_does_not_share_a_version_of_the_herd_that_the_collar_would_ignore(ranch):
     await ranch.save("cows", FENCE_A)
     await report_version(ranch, 40, dev_eui=COW_2)
-    await report_version(ranch, 41)
-    assert await ranch.list_pending(COW_1) == [(42, FENCE_A)]
+    await report_version(ranch, 42)
+    assert await ranch.list_pending(COW_1) == [(44, FENCE_A)]

@@ -262,6 +262,15 @@ async def test_a_restamped_copy_that_overtakes_its_original_joins_its_escape(col
     assert await collar.get_escape_state() == ("contained", 1)
 
 
+async def test_a_late_escape_that_starts_a_session_continues_after_a_gap(collar):
+    collar.session_id = "rejoined"
+    late_uplink = collar.build_uplink("escaped")
+    await collar.send_reports("not_entered")
+    await collar.deliver_uplink(late_uplink)
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
 async def test_an_escape_that_outlasts_the_loaded_history_stays_one(collar):
     late_uplink = collar.build_uplink("escaped")
     await collar.start_node()

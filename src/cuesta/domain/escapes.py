@@ -110,6 +110,11 @@ class ContainmentLog:
                 distance = min(abs(_get_frame_gap(report, each)) or math.inf for each in neighbours)
                 candidates.append((distance, min(max(report.reported_at, min_time), max_time)))
         if not candidates:
+            is_contradicted = any(
+                _get_frame_gap(each, report) * (report.reported_at - each.reported_at) < 0 for each in anchors
+            )
+            if not (is_contradicted or report.is_time_estimated):
+                return report
             return structs.replace(report, arrival=Arrival.UNORDERED, is_time_estimated=True)
         _, time = min(candidates)
         return structs.replace(report, reported_at=time, is_time_estimated=True)

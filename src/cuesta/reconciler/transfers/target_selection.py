@@ -6,6 +6,7 @@ from cuesta.protocol.report import TransferState
 from cuesta.reconciler.collars.challenges import build_storage_challenge
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.transfers.handover_forms import find_missed_step
+from cuesta.reconciler.transfers.lost_moves import may_follow_lost_move
 
 _ACTIVATION_TOLERANCE_S = 60.0
 # A long plan is topped up only once this fraction of the collar's plan is free, several moves per downlink.
@@ -18,6 +19,10 @@ class DueNotice(Assignment):
 
 class StorageChallenge(Assignment):
     """Tests a collar that reports a version below its confirmed one."""
+
+
+class LostMoveRemoval(Assignment):
+    """Replaces the stored moves with a placeholder. Its times are those of the move that must follow."""
 
 
 def select_target(collar: CollarState) -> Assignment | None:
@@ -68,6 +73,16 @@ def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignm
         return None
     if unsent[0].predecessors and collar.status and not collar.announced_capabilities:
         return None  # Without the capabilities of the next full report, the move would have no handover.
+    move, version = unsent[0], newest_version + 1
+    needs_handover = move.predecessors and collar.capabilities.handover
+    if (
+        needs_handover
+        and may_follow_lost_move(collar, move)
+        and collar.find_fence(collar.active_version)
+        and not collar.list_stored_moves()
+        and collar.find_fence(version) is None
+    ):
+        return LostMoveRemoval(version, NO_FENCE, move.activate_at, move.urgent, move.assigned_at)
     plan_size = collar.capabilities.plan_size
     free_count = plan_size - len(collar.list_stored_moves())
     batch_size = 1 if collar.holds_withdrawn_move else min(len(unsent), plan_size * _REFILL_FRACTION)

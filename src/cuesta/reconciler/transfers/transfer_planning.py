@@ -7,7 +7,8 @@ from cuesta.protocol.move_list import MoveList, list_kept_moves
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.settings import EncodingName
 from cuesta.reconciler.transfers.handover_forms import choose_form
-from cuesta.reconciler.transfers.target_selection import DueNotice
+from cuesta.reconciler.transfers.lost_moves import build_placeholder, may_follow_lost_move
+from cuesta.reconciler.transfers.target_selection import DueNotice, LostMoveRemoval
 
 
 def plan_delivery(
@@ -16,6 +17,9 @@ def plan_delivery(
     """Only the DELTA encoding relies on beliefs about the collar, so COMPACT repairs any wrong one."""
     if isinstance(target, DueNotice):
         return plan_due_notice(target.version)
+    if isinstance(target, LostMoveRemoval):
+        placeholder = build_placeholder(collar, target.version)
+        return _plan_fence_body(collar, placeholder, encoding, max_payload_bytes)
     record = collar.record
     is_last = not record.assignments or record.assignments[-1].version <= target.version
     if is_last and target.activate_at is None and not target.predecessors:
@@ -34,7 +38,7 @@ def plan_delivery(
     is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
     is_marked_due &= is_due(target.activate_at, collar.plan_time)
     is_plain = len(moves) == 1 and not moves[0].predecessors and not is_marked_due
-    if not kept_moves and (is_plain or _may_follow_lost_move(collar, target)):
+    if not kept_moves and (is_plain or may_follow_lost_move(collar, target)):
         return _plan_fence_body(collar, target, encoding, max_payload_bytes)
     preceding_fence = None
     if encoding == EncodingName.DELTA:
@@ -72,17 +76,3 @@ def _list_held_fences(
         stored_fences = (move.fence for move in reversed(kept_moves) if move.fence.rings)
         fences = tuple(dict.fromkeys((*stored_fences, *fences)))
     return fences and fences[: collar.capabilities.known_fence_count]
-
-
-def _may_follow_lost_move(collar: CollarState, target: Assignment) -> bool:
-    """Return whether the collar can store a move before the pending `target` that a restore has lost.
-
-    Only a fence body, which has no handover, is certain to replace such a move.
-    """
-    record, version = collar.record, collar.newest_version
-    return (
-        record.may_be_ahead_of_backup
-        and not is_due(target.activate_at, collar.plan_time)
-        and version > max(collar.active_version, record.stored_version)
-        and collar.find_fence(version) is None
-    )

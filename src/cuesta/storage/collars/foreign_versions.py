@@ -97,7 +97,7 @@ async def skip_foreign_versions(
             await ranch.connection.execute(
                 "UPDATE ranches SET last_version = greatest(last_version, $2) WHERE ranch_id = $1",
                 ranch_id,
-                max(versions.values()),
+                max(versions.values()) + 1,  # Replacing a foreign stored move can need a free version.
             )
             floor = rows[0]["version_floor"]
             before = await load_collar_plans(ranch, list(versions))
