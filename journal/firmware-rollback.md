@@ -12,3 +12,6 @@ checksum for a rollback and erased the collar's capabilities. A mistyped key als
 | Require 72 minutes of idle reports without a protocol 2 report | A protocol 2 collar announces itself every 24 minutes, so about three announcements must be lost. |
 
 The cost is that a collar which is rolled back while it sends only small reports can wait that long, and one backoff, for its next fence.
+
+A new collar whose first announcements are lost looks the same (seed 5442015). Its pending moves with a handover therefore wait for the same evidence, or until they
+are due. A stored contact also ends that wait, so that a takeover does not delay every protocol 1 collar with small reports.

@@ -185,6 +185,17 @@ def test_collar_that_is_rolled_back_during_small_reports_gets_its_fence(ranch, c
     assert rolled_back.flash.active == move.remove_handover()
 
 
+def test_pending_move_waits_for_the_capabilities_if_the_first_announcements_are_lost(ranch):
+    ranch.max_report_bytes = 11
+    plan = create_plan(1)
+    collar = ranch.add_collar(Assignment(1, PADDOCKS[-1]), *plan, capabilities=REFERENCE_CAPABILITIES)
+    for _ in range(3):
+        ranch.build_uplink(collar)
+    for _ in range(20):
+        ranch.exchange_frames(collar, after_s=100)
+    assert collar.flash.stored_moves == plan
+
+
 def test_mistyped_key_does_not_cost_a_collar_with_small_reports_its_handover(ranch, collar):
     ranch.max_report_bytes = 11
     move = Assignment(100, PADDOCKS[0], previous_fingerprint=PADDOCKS[-1].fingerprint)

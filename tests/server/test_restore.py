@@ -101,7 +101,7 @@ async def test_only_a_farmers_edit_replaces_a_version_that_an_earlier_restore_is
             return (await collar.get_status()).status == "synced"
 
         await wait_until("the collar confirms the fence", is_synced)
-        assert collar.firmware.flash.active.version == lost_version + 1
+        assert collar.firmware.flash.active.version == lost_version + 2
         assert collar.firmware.flash.active.fence != FENCE_A
 
     collars = [await harness.create_collar() for _ in range(3)]

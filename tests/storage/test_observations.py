@@ -271,6 +271,28 @@ async def test_a_late_escape_that_starts_a_session_continues_after_a_gap(collar)
     assert await collar.get_escape_state() == ("escaped", 1)
 
 
+@pytest.mark.parametrize(("changes_fence", "expected_count"), [(True, 2), (False, 3)])
+async def test_a_restamped_report_does_not_absorb_the_next_escape(collar, changes_fence, expected_count):
+    await collar.send_reports("escaped")
+    late_uplink = collar.build_uplink("escaped")
+    if changes_fence:
+        await collar.confirm_fence()
+    await collar.send_reports()
+    await collar.replay_uplinks([late_uplink])
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", expected_count)
+
+
+async def test_a_delayed_escape_from_after_a_takeover_continues_after_a_gap(collar):
+    collar.reconciler = RanchReconciler(DeliverySettings())
+    collar.reconciler.owned_since = collar.ranch.now
+    await collar.load_record()
+    late_uplink, _ = collar.build_uplink("escaped"), collar.build_uplink("escaped")
+    await collar.deliver_uplink(late_uplink)
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 1)
+
+
 async def test_an_escape_that_outlasts_the_loaded_history_stays_one(collar):
     late_uplink = collar.build_uplink("escaped")
     await collar.start_node()

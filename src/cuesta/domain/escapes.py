@@ -49,7 +49,13 @@ class Escape:
     def is_continued_by(self, report: ContainmentReport) -> bool:
         """Return whether the escaped `report`, which follows `last` in the log, belongs to this escape."""
         estimated_arrivals = {each.arrival for each in (self.last, report) if each.is_time_estimated}
-        if Arrival.UNORDERED in estimated_arrivals or self.may_end_before(report):
+        # If the highest counters continue, the unordered reports were old ones and no counter reset.
+        were_old = (
+            self.first.arrival is self.last.arrival is Arrival.UNORDERED
+            and report.arrival is Arrival.HIGHEST
+            and report.session == self.last.session
+        )
+        if were_old or Arrival.UNORDERED in estimated_arrivals or self.may_end_before(report):
             return _get_frame_gap(self.last, report) == 1
         return Arrival.LATEST not in estimated_arrivals or _is_successor(self.last, report)
 

@@ -8,6 +8,7 @@ latest can only yield receipt claims, an escape and a proved storage loss, which
 
 from collections.abc import Sequence
 from functools import lru_cache
+from math import inf
 
 from msgspec import Struct, structs
 
@@ -85,6 +86,7 @@ class RanchReconciler:
         )
         self._encoding = settings.encoding
         self.contacts = UnsavedContacts()
+        self.owned_since = inf  # From this time on, no other node has handled the ranch's uplinks.
 
     @property
     def collar_count(self) -> int:
@@ -107,7 +109,7 @@ class RanchReconciler:
         collar = self._collars.get(record.dev_eui)
         is_new = collar is None
         if collar is None:
-            collar = self._collars[record.dev_eui] = CollarState(record)
+            collar = self._collars[record.dev_eui] = CollarState(record, self.owned_since)
         # A new key changes the checksum, and ends the backoff of a key mismatch.
         if record.key != collar.record.key:
             self._dispatcher.end_delivery(record.dev_eui)

@@ -95,6 +95,7 @@ class Node:
             tasks,
             self._hints,
             self._handle_ranch_change,
+            clock,
         )
         tls_context = settings.tls.create_client_context() if settings.tls else None
         peer_settings = ConnectionSettings(

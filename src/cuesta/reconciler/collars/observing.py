@@ -70,7 +70,11 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
         return
     # A counter that was reset after the latest uplink cannot have risen above this one.
     max_reset_counter = MAX_FRAME_GAP + max(now - order.reported_at, 0) / _MIN_REPORT_INTERVAL_S
-    is_earlier = order.precedes_latest(timestamp) or uplink.frame_counter > max_reset_counter
+    is_earlier = (
+        order.precedes_latest(timestamp)
+        or uplink.frame_counter > max_reset_counter
+        or report.active.receipt.version < collar.record.confirmed_version
+    )
     if is_duplicate or (is_earlier and not order.is_new_session(session)):
         arrival = Arrival.UNORDERED if order.may_be_replay else Arrival.LATE
         reported_at = min(timestamp + order.clock_offset_s, order.reported_at)
@@ -131,7 +135,7 @@ def _may_precede_lost_return(collar: CollarState, uplink: Uplink, reported_at: f
     returns, observation = collar.order.possible_returns, collar.observation
     is_displaced = len(returns) == _MAX_POSSIBLE_RETURN_COUNT and reported_at < returns[0].reported_at
     precedes_takeover = (
-        reported_at + _MIN_REPORT_INTERVAL_S < (observation.first_arrived_at or now)
+        reported_at + _MIN_REPORT_INTERVAL_S < min(collar.owned_since, observation.first_arrived_at or now)
         and uplink.frame_counter + 1 != observation.first_frame_counter
     )
     return is_displaced or precedes_takeover or reported_at < now - MAX_WEBHOOK_DELAY_S

@@ -37,6 +37,7 @@ _get_preference = attrgetter("rank", "signal_dbm")
 
 class CollarState(Struct, gc=False):
     record: CollarRecord
+    owned_since: float
     last_seen_at: float = 0.0  # This time never decreases.
     plan_time: float = 0.0  # This is the highest reading of the backend's clock, which decides what is due.
     order: UplinkOrder = field(default_factory=UplinkOrder)
@@ -66,6 +67,7 @@ class CollarState(Struct, gc=False):
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     announced_capabilities: Capabilities | None = None
+    is_protocol_known: bool = False  # This is set by a whole protocol 1 report, or by a stored contact.
     duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
     observation: Observation = field(default_factory=Observation)
@@ -84,6 +86,12 @@ class CollarState(Struct, gc=False):
     @property
     def capabilities(self) -> Capabilities:
         return self.announced_capabilities or NO_CAPABILITIES
+
+    @property
+    def may_announce_capabilities(self) -> bool:
+        """Return whether the collar can have unreported capabilities. Small reports hide its protocol."""
+        is_protocol_1 = self.is_protocol_known or self.duration_without_status_s > _ROLLBACK_DURATION_S
+        return not self.announced_capabilities and (self.status is not None or not is_protocol_1)
 
     @property
     def has_reliable_clock(self) -> bool:
@@ -134,6 +142,7 @@ class CollarState(Struct, gc=False):
         self.plan_time = max(self.plan_time, record.plan_time)
         if record.last_seen_at > self.last_seen_at:
             self.last_seen_at = record.last_seen_at
+            self.is_protocol_known = True
             self.observation = Observation(unsaved_reports=self.observation.unsaved_reports)
             self.announced_capabilities = record.capabilities
             encoded_order = record.uplink_order
@@ -202,6 +211,7 @@ class CollarState(Struct, gc=False):
             and self.duration_without_status_s > _ROLLBACK_DURATION_S
         ):
             self.status = self.announced_capabilities = None  # The firmware was rolled back to protocol 1.
+            self.is_protocol_known = True
         elif report.active and report.active.receipt.version != self.active_version:
             self.is_status_outdated = True
         if report.active and not (self.active and _is_repeated(report.active.receipt, self.active.receipt)):

@@ -71,7 +71,7 @@ def _select_upcoming(collar: CollarState, upcoming: list[Assignment]) -> Assignm
     unsent = [assignment for assignment in upcoming if assignment.version > newest_version]
     if not unsent:
         return None
-    if unsent[0].predecessors and collar.status and not collar.announced_capabilities:
+    if unsent[0].predecessors and collar.may_announce_capabilities:
         return None  # Without the capabilities of the next full report, the move would have no handover.
     move, version = unsent[0], newest_version + 1
     needs_handover = move.predecessors and collar.capabilities.handover

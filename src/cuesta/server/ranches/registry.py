@@ -19,6 +19,7 @@ from math import inf
 
 from msgspec import structs
 
+from cuesta.domain.clock import Clock
 from cuesta.protocol.records import CollarRecord, Contact
 from cuesta.reconciler.airtime.gateways import GatewayTable, RanchGateways
 from cuesta.reconciler.ranch import RanchReconciler
@@ -27,6 +28,7 @@ from cuesta.server.membership.ownership import Ownership
 from cuesta.server.membership.placement import Placement
 from cuesta.server.observability.logs import logger
 from cuesta.server.overload import CATCH_UP_TIMEOUT_S
+from cuesta.server.runtime.clock import SystemClock
 from cuesta.server.runtime.ranch_slots import RanchSlots
 from cuesta.server.runtime.tasks import BackgroundTasks
 from cuesta.server.settings import NodeSettings
@@ -99,6 +101,7 @@ class Ranches:
         tasks: BackgroundTasks,
         hints: Hints,
         handle_change: Callable[[LoadedRanch], None],
+        clock: Clock | None = None,
     ) -> None:
         self.is_store_available = True
         self.complete_load_count = 0
@@ -115,6 +118,7 @@ class Ranches:
         self._ranches: dict[str, LoadedRanch] = {}
         self._load_slots = RanchSlots()
         self._hints = hints
+        self._clock = clock or SystemClock()
         self._pause_check: asyncio.Task[None] | None = None
         self._started_at = time.monotonic()
         # This keeps the `used_at` of each ranch that was unloaded.
@@ -308,6 +312,8 @@ class Ranches:
             ranch.reconciler.downlinks.cancel_unwritten()
             ranch.reconciler = self._create_reconciler(ranch.ranch_id)
             ranch.unapplied_records = {}
+            if ranch.is_active:
+                ranch.reconciler.owned_since = self._clock.get_time(ranch.ranch_id)
         ranch.revision = changes.revision
         ranch.reconciler.groups.update_groups(changes.groups)
         ranch.unapplied_records |= records
