@@ -1,0 +1,51 @@
+"""Reads of downlink counters, against a server on a real socket."""
+
+import asyncio
+from collections import deque
+from contextlib import aclosing
+from types import SimpleNamespace
+
+from cuesta.cluster.tasks import wait_until
+from cuesta.reconciler.settings import DeliverySettings
+from cuesta.server.gateways.counter_reads import MAX_BATCH_SIZE, CounterReads
+from cuesta.server.network_server import NetworkServer
+from cuesta.server.observability.metrics import Metrics
+from cuesta.server.runtime.clock import SystemClock
+from cuesta.server.runtime.tasks import BackgroundTasks
+from tests.support.network_servers import API_KEY
+
+
+async def test_ranches_of_one_server_share_one_batch_in_flight(chirpstack):
+    settings = SimpleNamespace(
+        delivery=DeliverySettings("chirpstack"),
+        network_server_url=chirpstack.url,
+        network_server_urls={},
+        network_server_key=API_KEY,
+        gateway_broker_url=None,
+        gateway_broker_urls={},
+    )
+    dev_euis = [f"{index:016X}" for index in range(100)]
+    read_dev_euis = []
+
+    async def has_full_batch():
+        return len(chirpstack.requests) >= MAX_BATCH_SIZE
+
+    async def has_all_counters():
+        return len(read_dev_euis) == len(dev_euis)
+
+    tasks = BackgroundTasks()
+    async with aclosing(NetworkServer(settings, tasks, Metrics())) as server, aclosing(tasks):
+        reads = CounterReads(settings.delivery, None, server, tasks, SystemClock())
+        for ranch_id, new_dev_euis in [("north", dev_euis[:50]), ("south", dev_euis[50:])]:
+            downlinks = SimpleNamespace(
+                new_dev_euis=new_dev_euis,
+                due_reads=deque(),
+                record_counters=lambda dev_eui, *_: read_dev_euis.append(dev_eui),
+            )
+            reads.start_reads(ranch_id, downlinks)
+        await wait_until("the server has a full batch", has_full_batch)
+        await asyncio.sleep(0.05)
+        assert len(chirpstack.requests) == MAX_BATCH_SIZE
+        chirpstack.answers_reads.set()
+        await wait_until("all counters are read", has_all_counters)
+    assert read_dev_euis == dev_euis
