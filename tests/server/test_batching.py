@@ -81,3 +81,17 @@ async def test_one_locked_ranch_does_not_cause_a_transaction_for_each_other_ranc
     assert len([batch for batch in batches if batch != ["ranch-7"]]) <= 12
     locked_ranch_ids.clear()
     assert await blocked == "ranch-7"
+
+
+async def test_small_batches_grow_only_while_the_queue_is_long():
+    batch_sizes = []
+
+    async def process_batch(items):
+        batch_sizes.append(len(items))
+        return items
+
+    batcher = Batcher(process_batch, BackgroundTasks(), min_interval_s=0.0, max_batch_size=8)
+    items = list(range(2000))
+    assert await asyncio.gather(*(batcher.submit(item, item) for item in items)) == items
+    assert batch_sizes[0] > 3 * 8
+    assert max(batch_sizes[-60:]) == 8

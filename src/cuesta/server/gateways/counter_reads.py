@@ -20,6 +20,7 @@ from cuesta.server.runtime.batching import Batcher
 from cuesta.server.runtime.tasks import BackgroundTasks
 
 # A server gets one batch at a time. By default, ChirpStack has 10 database connections for all of its work.
+# A long backlog makes the batches larger, because a read that is dropped costs airtime for an hour.
 MAX_BATCH_SIZE = 8
 _READ_INTERVAL_S = 2
 _PHASE_COUNT = 8  # A power of two makes the fractions of a second exact.

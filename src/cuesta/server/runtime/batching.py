@@ -14,6 +14,7 @@ from cuesta.server.runtime.tasks import BackgroundTasks
 
 MAX_BATCH_SIZE = 1000
 MAX_QUEUE_LENGTH = 4000
+_MAX_QUEUED_BATCH_COUNT = 64  # Batches exceed their `max_batch_size` if the queue would need more than this.
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -64,7 +65,8 @@ class Batcher(Generic[Item, Result]):
     async def _run_batch(self) -> None:
         await asyncio.sleep(self._next_start_time - time.monotonic())
         started_at = time.monotonic()
-        keys = list(islice(self._queue, self._max_batch_size))
+        batch_size = max(self._max_batch_size, len(self._queue) // _MAX_QUEUED_BATCH_COUNT)
+        keys = list(islice(self._queue, batch_size))
         results: Sequence[Result | asyncio.Future[Result | None] | None] = ()
         try:
             results = await self._process_batch([self._queue[key][0] for key in keys])
