@@ -26,6 +26,8 @@ statement over 8. In `perf`, encryption had under 1% and page checksums 0.4%. Th
 
 ## Changes
 
+Each gain is from a single pair of runs. Where changes shared a run, it is read from the statements or processes that only that change affects.
+
 | Change | Gain by itself |
 |---|---|
 | Edits, loads, contacts, leases and periodic checks reuse their query plans. | Planning fell from 37 to 5 µs. |
@@ -75,13 +77,13 @@ The lag is the longest time for which a collar had a receipt but no contact with
 |---|---|
 | `fa19fd0` | 17 s |
 | Urgent contacts never wait | 0 and 10 s |
-| After a lock timeout, the batch is also halved instead of split by ranch | 1 to 2 s in eight runs |
+| After a lock timeout, the batch is also halved instead of split by ranch | 1 to 3 s in nine runs |
 
 The 10 s were unexpected. While the CPU is short, an ordinary transaction holds its locks for over 50 ms, which happened one to five times in each
 run. The batch then became up to 47 transactions in a row.
 
-In those eight runs, none of 23,029 receipts and escapes was refused. The slowest release took 0.5 to 1.2 s in seven, and 2.1 s in one. The guess that
-receipts wait for locks or connections was wrong: in two traced bursts, no batch of receipts had a lock timeout or failed, and over 90% took under 0.25 s.
+In those nine bursts, one of 24,202 receipts and escapes was refused. The slowest release took 0.5 to 1.2 s in seven. In two it took 2.04 and 2.09 s,
+which misses the target of 2 s; those were not traced. The guess that receipts wait for locks or connections was wrong: in two traced bursts, no batch of receipts had a lock timeout or failed, and over 90% took under 0.25 s.
 Four fifths of the busy sessions were waiting for their client.
 
 ## Takeover
