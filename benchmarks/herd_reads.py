@@ -19,6 +19,7 @@ from cuesta.client.api import CuestaClient
 from cuesta.client.transport import Request
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.ranches import RanchRequest
@@ -51,6 +52,7 @@ async def report_positions(database, versions):
             time.time(),
             position=(generator.randrange(20, 180), generator.randrange(20, 180)),
             capabilities=REFERENCE_CAPABILITIES.to_int(),
+            handover=HandoverState.NONE,
             reported_version=version,
         )
         for dev_eui, version in versions.items()

@@ -21,6 +21,7 @@ from benchmarks.edit_api import generate_polygon, generator, measure_time, print
 from cuesta.client.api import CuestaClient
 from cuesta.cluster.local import ClusterConfig, LocalCluster
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration
 from cuesta.schema.edits import EditRequest
 from cuesta.schema.herds import HerdCreation, HerdMerge, PlanMove, PlanRequest
@@ -85,7 +86,11 @@ async def create_plan(database, ranch):
         CollarRegistration(dev_eui=dev_eui, herd_id=HERD_ID, animal_id=f"ES {index}")
         for index, dev_eui in enumerate(DEV_EUIS)
     )
-    fields = {"position": (1, 2), "capabilities": REFERENCE_CAPABILITIES.to_int()}
+    fields = {
+        "position": (1, 2),
+        "capabilities": REFERENCE_CAPABILITIES.to_int(),
+        "handover": HandoverState.NONE,
+    }
     await write_contacts(database, [build_contact(each, time.time(), **fields) for each in DEV_EUIS])
     times = [datetime.now(UTC) + timedelta(day + 1) for day in range(MOVE_COUNT)]
     request = PlanRequest(moves=[PlanMove(geometry=generate_polygon(), activate_at=each) for each in times])
