@@ -13,6 +13,8 @@ transferred collar. Each had its own idea of what a collar holds, and the [long 
 | 592079 | The versions of a former ranch counted only in the transfer's own answer, and its stored moves not even there |
 | 388015 | The last report showed the animal outside its fence, so no fence was taken to stay open through a redraw |
 | 3354017, found after the redesign | A cancelled move was ruled out as an open fence by the time at which its replacement was assigned, instead of acknowledged |
+| 7464057, likewise | An open fence was taken to close at once for an animal inside the new one, but it stays open near the boundary |
+| 7385051, likewise | A reissued pending move arrived after the collar had activated the stored move after it, and did not name that fence |
 
 Seeds 399061, 594123 and 615081 passed on the unchanged code, so they depended on timing. Reading the code for the same kind found more:
 

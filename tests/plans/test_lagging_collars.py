@@ -4,9 +4,10 @@ import pytest
 
 from cuesta.protocol.report import HandoverState
 from cuesta.schema.collars import CollarRegistration, CollarTransfer
+from cuesta.storage.collars.changes import load_ranch
 from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.notifications.off_plan_collars import announce_off_plan_collars
-from tests.support.api import HERD_ID
+from tests.support.api import FLEET_KEY, HERD_ID
 from tests.support.risks import deliver_plan, list_codes, list_marks, save_plan, save_road
 from tests.support.shapes import make_polygon, make_rectangle
 
@@ -122,6 +123,21 @@ async def test_cancelled_move_can_be_open_after_a_later_move_was_stored(farmer):
     for _ in range(2):
         await deliver_plan(farmer, handover=HandoverState.STRAGGLING)
     assert "hazard_in_open_fence" in list_codes(await farmer.get_herd())
+
+
+async def test_redraw_around_the_animals_warns_of_the_road_in_the_fence_that_stays_open(farmer):
+    await save_road(farmer, (50, 190), (150, 190))
+    body = {"herd_id": HERD_ID, "geometry": make_polygon(make_rectangle(0, 0, 200, 105))}
+    [warning] = (await farmer.post("/edits", body))["warnings"]
+    assert (warning["code"], warning["severity"]) == ("hazard_in_open_fence", "caution")
+
+
+async def test_reissued_move_hands_over_from_the_stored_move_after_it(farmer):
+    await save_plan(farmer, ["AB", "B"])
+    await farmer.move("A", scheduled_moves="keep")
+    [record, *_] = (await load_ranch(farmer.ranch.database, farmer.ranch.id, FLEET_KEY)).collars
+    _, first, second = record.assignments
+    assert second.fence.fingerprint in first.predecessors
 
 
 async def test_reissues_of_one_move_hide_no_later_dropped_move(farmer):

@@ -117,8 +117,8 @@ def _add_origins(
     origins.is_due |= index == 0
     if index == 0 and route.origin_version in versions:
         origins.replaced.append(versions[route.origin_version].fence)
-    # A body that starts with the due version can arrive after the collar has activated its next stored move.
-    held_until = math.nextafter(ends_at, math.inf) if index == 0 else ends_at
+    # A body that starts with this version can arrive after the collar has activated its next stored move.
+    held_until = math.nextafter(ends_at, math.inf)
     for holding, collar_count in holding_counts.most_common():
         origins.held += holding.list_possible_fences(held_until)
         origins.replaced += (move.fence for move in holding.moves if starts_at <= move.activate_at < ends_at)

@@ -83,7 +83,7 @@ class WalkAssessor:
             holding = _exclude_move(present_holding, fence)
             position = self._positions.get(members[0])
             open_fences = list_open_fences_after(holding, fence, position, move.requests_handover)
-            for risk in self._find_holding_risks(holding, open_fences, move, is_inside):
+            for risk in self._find_holding_risks(holding, open_fences, move):
                 affected[risk].update(members)
             if is_inside:
                 inside.update(members)
@@ -113,7 +113,7 @@ class WalkAssessor:
             yield from ((holding, containments[0], group) for containments, group in groups.items())
 
     def _find_holding_risks(
-        self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent, is_inside: bool
+        self, holding: Holding, open_fences: tuple[Fence, ...], move: MoveContent
     ) -> Iterator[Risk]:
         fence = move.fence
         origins = [each for each in holding.present_fences if each.rings and each != fence]
@@ -122,13 +122,10 @@ class WalkAssessor:
         if not fence.rings:
             yield _FENCE_REMOVED
             return
-        has_arrived = holding.active == fence and not holding.unconfirmed
-        # Open fences close about a minute after they reach an animal that is in the new one.
-        if has_arrived or not is_inside:
-            yield from find_open_fence_risks(
-                self._hazards, open_fences or _list_unreported_open_fences(holding, origins, move), fence
-            )
-        if has_arrived:
+        yield from find_open_fence_risks(
+            self._hazards, open_fences or _list_unreported_open_fences(holding, origins, move), fence
+        )
+        if holding.active == fence and not holding.unconfirmed:
             if open_fences and not move.requests_handover:
                 yield _HANDOVER_STAYS_OPEN
             return
