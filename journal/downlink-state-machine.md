@@ -24,7 +24,7 @@ for the next uplink, and the predicted charge of a join accept where the network
 | Finding | Change |
 |---|---|
 | Behind a Things Stack that enforces no duty cycle, only the predicted gateway was charged. Four of the first 100 seeds showed it. | Every gateway and window of the uplink is charged. With 150 collars at SF9 on three gateways, the last confirmation moved from 15 to 18 minutes to 75. |
-| After a lost acknowledgement, ChirpStack sends a long-lived item again. Six of 10,000 seeds had a frame without a charge of its own. | The reservation stays if the collar's report shows the first frame. Otherwise nothing reveals that frame, and no reservation can cover every uplink of 700 s. The simulation now counts such repetitions, and checks them only against the leases and the allowance. |
+| After a lost acknowledgement, ChirpStack sends a long-lived item again. Six of 10,000 seeds had a frame without a charge of its own. | At first none: the check was loosened. Now no item lasts for two uplinks, as described below. |
 | Four seeds had not converged after three hours. | None in the backend. We blamed SF12 and the first row's charges, and raised the limit to six hours. The review below found another cause. |
 
 ### Review of the two loosened checks
@@ -37,9 +37,50 @@ A webhook that is 0.6 s late, with an earlier item in the queue, gives the same 
 The limit is three hours again, and four for that configuration alone.
 
 The check of repeated frames is weaker than the original, and the six failures were real: seeds 959, 1376, 3001, 4867, 5353 and 8790 each send a frame that has no charge.
-Of all seeds, 154 had a repetition, and none exceeded the leases or the allowance. The original check cannot be met while an item outlives its uplink, because the webhook
-of the uplink that repeats it can be lost too. Charging a frame for each heard uplink that finds the item unreported would narrow the gap, but would charge every late item twice.
-That was not built. The manual states the gap.
+Of all seeds, 154 had a repetition, and none exceeded the leases or the allowance. The original check has since been restored.
+
+### No item for two uplinks
+
+The check cannot be met while an item outlives its uplink: the acknowledgement and the next webhook can both be lost, or the node can crash. But where enqueues always miss their windows,
+as with ChirpStack's default RX1 delay and over 100 ms of latency, only an item that waits for the next uplink delivers anything.
+
+| Option | Outcome |
+|---|---|
+| Charge each heard uplink that finds the item unreported | Not built. It misses lost webhooks. |
+| Reserve every uplink of 700 s | Not built. That is up to 70 frames, and an allowance holds 13 at SF12. |
+| Only items for the present uplink | Rejected. Such a network would get no fences. |
+| Items of 700 s behind a setting | Rejected. P7 would still have the gap. |
+| One short item, renewed after each read of the uplink counter | Not built. It sends three requests every few seconds, for 300 s, to a server that is already slow. |
+| Up to eight items of 9 s while the next uplink is expected, each with its own reservation | Chosen. That uplink releases all but one, and one for each uplink that was missed. |
+
+These are the minutes until the last collar, in process, for three ranches on three shared gateways with an RX1 delay of 1 s:
+
+| Collars | Delay of the queue API | Items of 700 s | Advance items |
+|---|---|---|---|
+| 200 from SF7 | 0.3 s | 107 | 114 |
+| 200 from SF7 | 2 s | 107 | 149 |
+| 45 at SF12 | 0.3 s | 158 | 223 |
+| 45 at SF12 | 2 s | 158 | 403 |
+
+An uplink that comes during a write leaves a charge on every gateway, because nothing shows that no frame was sent. The last row is a case of `test_real_networks.py`, whose duration we raised from five hours to ten.
+Starting a series only with room for two or three frames cut those misses by up to half, but still did not finish in five hours, and was dropped.
+
+- The first version counted a test for lateness when it was decided. Seed 208 withdrew two such tests for lack of a lease, and did not converge. Only a miss counts now.
+- It also released every item but the last. In seed 4502 the deletion before the last was refused, so the one before it was sent.
+- By reading, we found that one faulty collar could keep its ranch on advance items into the next rollout. Each new edit now tests again.
+
+## The tests on release 0.2.0
+
+The tests of five defects use interfaces that the release lacks, so their steps and assertions were repeated through the release's own, on commit 99cc076. All failed there.
+
+| Test | On the release |
+|---|---|
+| `test_fragment_that_is_superseded_while_it_waits_for_a_lease_is_not_written` (K2) | The fragment was written. |
+| `test_late_failure_of_a_write_leaves_the_next_downlink_charged` (K4) | 0.46 s of 0.91 s stayed charged. |
+| `test_long_mac_frames_through_one_preferred_gateway_are_charged_in_full` (K8) | 9.8 s of 27.9 s were charged. |
+| `test_missed_answers_are_charged_to_the_gateway_that_sent_them` (K9) | Another gateway was charged 7.4 s. |
+| `test_gateway_statistics_free_the_airtime_that_a_restore_has_lost` (K9) | An idle gateway sent nothing 12 minutes after the restore. The release reads no statistics. |
+| `test_adr_bit_makes_lossy_collars_repeat_uplinks_without_further_webhooks` (K10) | `collar.adr_bit` is an unknown key. Without it, 53% of the uplinks were heard instead of 88%. |
 
 ## Size
 
@@ -47,9 +88,6 @@ The goal was a smaller `reconciler/`, and it was missed. The commit that introdu
 escapes, handovers and estimates, it has about 5,000 lines and 157 numeric constants, without the modules for groups. Release 0.2.0 had 3,947 and 151, at the same line length.
 
 Wrong guess: that one machine would be shorter than the beliefs that it replaced. They were short because they left cases undecided.
-
-Both proofs of a storage loss stay. The probe cannot reach a collar that ignores its version. The challenge alone would make a healthy collar discard a
-partial transfer whenever an old report is replayed ([one-clock.md](one-clock.md#collars-that-ignore-the-probe)).
 
 ## The scheduler's constants in the simulator
 
@@ -85,7 +123,7 @@ The table's last column was our first reading. We then ran real clusters, and ke
 
 The chosen row misses the target of at most 3% above the release on `field`, by 0.3 points. Five seeds cannot resolve that: one of them gave 1,651 to 1,901 s in these rows.
 Over 24 seeds in process, the geometric mean for `field` was 28.9 minutes for the release, 29.1 without the two terms, and 28.8 with the cost of an idle slot.
-So both remain candidates for removal, given a comparison with more seeds.
+A [comparison with more seeds](scheduler-ablation.md) later removed both, and eight other rules.
 
 ## Real servers
 

@@ -27,7 +27,7 @@ A lease bounds what a node enqueues, not when and where ChirpStack sends it. An 
 uplink, through any gateway and at any data rate, and a paused node enqueues late. ChirpStack's `expires_at` closes this: an item
 lasts 5 s, so only this uplink's candidates are charged. With a slow queue API every item would expire, so three misses in a row
 switch to items that last 700 s and are charged for the worst case. A gateway that has never heard the collar before is not
-covered then, except by the reserve.
+covered then, except by the reserve. Those items were [later replaced](downlink-state-machine.md#no-item-for-two-uplinks).
 
 ## Results
 
@@ -70,5 +70,16 @@ The 82 minutes also blocked an emergency release on gateways that had sent nothi
 | The charges in the WAL archive | Not built. They bound the airtime only if the former database stopped where the archive ends, which nothing in the archive proves. |
 | ChirpStack's `GatewayService.GetMetrics` | Chosen. It counts frames by clock hour, by frequency and by data rate, so the bound pairs a sub-band's frames with the slowest rates and the longest payloads. 30% is added for two lost leases. |
 
-At SF7 the bound is over three times a fragment's airtime, so a gateway that has just served a rollout still waits. An hour without an uplink in its
-statistics means that the gateway reports none.
+An hour without an uplink in its statistics means that the gateway reports none.
+
+That bound still blocked a gateway that had just served a rollout. Take 150 fragments at SF7 in one sub-band, which are 17.7 s of its 34.4 s:
+
+| Change | Counted before | Counted after |
+|---|---|---|
+| SF7 has 125 kHz. A table had let the 250 kHz rate overwrite it, which a new test showed. | 57.6 s | 87.2 s |
+| A frame is at most the longest fragment that any collar accepts, with 15 bytes of MAC commands, and not 242 bytes. | 87.2 s | 48.8 s |
+| The charges that the archive has kept are among the measured frames, and are not added to them. | 48.8 s | 31.1 s |
+| A second measurement, after every lost lease has expired, replaces the 30%. | 31.1 s | 20.8 s |
+
+Another service's longer frames now fall under the 4.5% that P7 assumes. We rejected a part of the allowance that only a restore may spend, because SF12 needs all of it to reach 85%.
+The statistics are by clock hour, so a gateway whose frames of two clock hours exceed one allowance still waits, and so does one without statistics.

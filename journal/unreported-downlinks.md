@@ -61,4 +61,7 @@ And after a join, the answers to uplinks that no node had seen were charged to t
 The API is internal, so an entry that cannot be parsed selects the fallback. Wrong guess in the first table: that the frame streams were useless for lack of history.
 That is true of a gateway's, but a device has only a frame or two between two reads.
 
+Fewer reads would make a node much cheaper. But an unread uplink must count as answered. At 1,100 uplinks a second, each heard by three of 420 gateways, that fills a sub-band in about 75 s,
+by calculation. Deferring would therefore save at most half of the reads at the peak. Sampling would give no bound. So the reads stay, and are batched.
+
 With `interop` at SF10 on ChirpStack 4.20.2, stopped after 15 minutes, the four sub-bands that the backend counted as full had really carried 89%, 89%, 90% and 93% of their allowances.
