@@ -3,6 +3,7 @@
 import pytest
 from msgspec import structs
 
+from cuesta.domain.airtime import AirtimeGrant
 from cuesta.lorawan.airtime import DataRate
 from cuesta.lorawan.events import DownlinkSent, Join, Reception
 from cuesta.lorawan.regions import EU868, Channel
@@ -57,6 +58,16 @@ def test_uplink_counts_as_answered_until_the_counter_is_read(driver, frame_count
     assert driver.downlinks.pop_due_reads(driver.now + 7) == [driver.collar.dev_eui]
     driver.read_counters(frame_count)
     assert driver.count_charged_frames() == frame_count
+
+
+def test_charge_that_no_lease_has_paid_is_due_for_a_report_until_one_succeeds(driver):
+    account = driver.account
+    earlier_report = account.build_report(driver.now, is_in_use=True)
+    driver.read_counters(1)
+    account.apply_grant(earlier_report, AirtimeGrant(0, []))
+    assert account.needs_report(driver.now, used_at=driver.now)
+    account.apply_grant(account.build_report(driver.now, is_in_use=True), AirtimeGrant(0, []))
+    assert not account.needs_report(driver.now, used_at=driver.now)
 
 
 def test_next_read_covers_a_failed_read_and_lost_webhooks(driver):

@@ -79,6 +79,8 @@ class AirtimeAccount:
         self._limit_s = self.allowance_s * (1 if is_enforced else 1 - RESERVE_FRACTION)
         self._max_lease_s = MAX_LEASE_FRACTION * self.allowance_s * is_leased
         self._reported_at = -inf
+        # These count the charges for other frames that are not yet durable, and those in the latest report.
+        self._unreported_count = self._reporting_count = 0
 
     def get_used_s(self, now: float) -> float:
         return self._limit_s - self.get_free_s(now)
@@ -89,6 +91,11 @@ class AirtimeAccount:
 
     def charge_frames(self, sent_at: float, airtime_s: float) -> None:
         self.own.add_charge(sent_at + FRAME_CHARGE_DURATION_S, airtime_s)
+
+    def charge_other_frames(self, sent_at: float, airtime_s: float) -> None:
+        """No lease has paid for these frames, so a crash loses their charge until it is reported."""
+        self.charge_frames(sent_at, airtime_s)
+        self._unreported_count += 1
 
     def record_measurement(self, measured: MeasuredAirtime) -> None:
         self._measured = measured
@@ -113,6 +120,8 @@ class AirtimeAccount:
             self.lease_s -= airtime_s
 
     def needs_report(self, now: float, used_at: float) -> bool:
+        if self._unreported_count:
+            return True
         return (
             used_at >= self._reported_at - TRANSMIT_DELAY_S and now >= self._reported_at + _REPORT_INTERVAL_S
         )
@@ -132,6 +141,7 @@ class AirtimeAccount:
         """Request a lease if `is_in_use`, and otherwise give it up."""
         if self._max_lease_s:
             self.lease_s = self.get_lease_s(now) * is_in_use
+        self._reporting_count = self._unreported_count
         return AirtimeReport(
             self.gateway_id,
             self.sub_band.min_frequency_hz,
@@ -149,6 +159,7 @@ class AirtimeAccount:
         """Apply `grant`. The airtime that the lease has paid since `report` was built stays deducted."""
         self.others = Charges(grant.other_charges)
         self._reported_at = report.now
+        self._unreported_count -= self._reporting_count
         self.needs_measurement = grant.needs_measurement
         if self._max_lease_s:
             self.lease_s += grant.lease_s - report.held_lease_s

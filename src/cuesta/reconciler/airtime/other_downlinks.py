@@ -189,7 +189,7 @@ class OtherDownlinks:
                     self._gateways.table[frame.gateway_id], window.sub_band, now
                 )
                 sent_at = min(frame.timestamp + latest.received_at - latest.timestamp, now)
-                account.charge_frames(sent_at, window.compute_airtime_s(frame.payload_bytes))
+                account.charge_other_frames(sent_at, window.compute_airtime_s(frame.payload_bytes))
         unlogged_count = read.frame_count - len(answers)
         if not read.uplinks:  # The log is better than an estimate, as far back as it reaches.
             unlogged_counters = [each for each in read.uplink_counters if each < log.first_uplink_counter]
@@ -229,12 +229,12 @@ class OtherDownlinks:
         if not is_charged and event.gateway_id and (window := find_reported_window(self._settings, event)):
             account = self._gateways.use_account(self._gateways.table[event.gateway_id], window.sub_band, now)
             # The event omits the payload's length.
-            account.charge_frames(now, window.compute_airtime_s(window.payload_limit))
+            account.charge_other_frames(now, window.compute_airtime_s(window.payload_limit))
 
     def _charge_gateways(self, gateways: Sequence[Gateway], window: Window, now: float, count: float) -> None:
         for gateway in gateways:
             account = self._gateways.use_account(gateway, window.sub_band, now)
-            account.charge_frames(now, count * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES))
+            account.charge_other_frames(now, count * window.compute_airtime_s(_MAC_FRAME_PAYLOAD_BYTES))
 
 
 def _pop_unread_uplinks(device: _Device, until: float) -> list[_UnreadUplink]:
