@@ -40,7 +40,7 @@ TICK_INTERVAL_S = 0.01 * WEBHOOK_BUDGET_S  # This is the resolution of the webho
 # refused.
 MAX_QUEUE_LENGTH = 8192
 # A sender's queue for one node is shorter, because each of its webhooks holds a network server's connection.
-MAX_SENDER_QUEUE_LENGTH = 1024
+MAX_SENDER_QUEUE_LENGTH = 512
 # Once it sheds, a report that would wait behind this many is refused at once.
 SHEDDING_SENDER_QUEUE_LENGTH = 64
 # These bound the webhooks that one connection may have waiting in a node. The node varies it between these
@@ -68,6 +68,7 @@ MAX_WAITING_API_REQUESTS_PER_RANCH = 8
 MAX_RETRY_AFTER_S = round(WEBHOOK_BUDGET_S)
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 BULK_WORKER_NICENESS = 5
+URGENT_WORKER_NICENESS = -5  # This applies only where the system allows it, as the systemd unit does.
 WORKER_POOL_SIZE = 4  # This counts database connections.
 MAX_REQUESTS_PER_WORKER = 6144  # This includes event streams.
 MAX_REQUESTS_PER_RANCH = 4096

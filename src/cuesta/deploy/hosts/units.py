@@ -233,6 +233,7 @@ class Deployment:
             **self.node_identity.to_files(),
         }
         directives = [f"EnvironmentFile={generated_path}", f"EnvironmentFile=-{settings_path}"]
+        directives.append("LimitNICE=-5")  # The worker for emergency releases raises its CPU priority.
         return Unit("backend", "backend", "backend node", "cuesta serve", files, directives)
 
     def _list_addresses(self, port_name: str) -> list[str]:

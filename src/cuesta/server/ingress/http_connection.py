@@ -4,9 +4,8 @@ import asyncio
 import select
 import socket
 import time
-from collections import deque
 from collections.abc import Callable
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from http import HTTPStatus
 
 import httptools
@@ -21,6 +20,7 @@ from cuesta.server.webhooks.endpoint import MAX_WEBHOOK_BYTES
 _MAX_REQUEST_BYTES = 2 * MAX_WEBHOOK_BYTES  # This includes the request's head and its chunk headers.
 _NO_CONTENT = b"HTTP/1.1 204 No Content\r\n\r\n"
 _MAX_READ_BYTES = 16 * 1024
+_DONT_WAIT = int(socket.MSG_DONTWAIT)
 _known_heads = HeadCache()
 
 # The handler must respond once on the connection, now or later.
@@ -52,21 +52,24 @@ class HttpConnection:
         self._epoll = epoll
         self._connections = connections
         self._handle_request = handle_request
-        self._unanswered_requests: deque[HttpRequest] = deque()
+        self._unanswered_requests: list[HttpRequest] = []
         self._partial_request = HttpRequest()
         self._partial_byte_count = 0
         self._is_between_requests = True
         self._is_draining = False
         self._is_closed = False
-        self._parser = httptools.HttpRequestParser(self)
-        client_socket.setblocking(False)
         epoll.register(client_socket, select.EPOLLIN)
         connections[client_socket.fileno()] = self
+
+    @cached_property
+    def _parser(self) -> httptools.HttpRequestParser:
+        """A burst opens thousands of connections, and most of them send only known heads."""
+        return httptools.HttpRequestParser(self)
 
     def read_requests(self) -> None:
         """Call when the socket is readable."""
         try:
-            data = self._socket.recv(_MAX_READ_BYTES)
+            data = self._socket.recv(_MAX_READ_BYTES, _DONT_WAIT)
         except BlockingIOError:
             return
         except OSError:
@@ -103,7 +106,7 @@ class HttpConnection:
             del self._connections[self._socket.fileno()]
             self._socket.close()  # This also removes it from the epoll set.
             # The parser refers back to this object. It may be running now, so it is released later.
-            asyncio.get_running_loop().call_soon(delattr, self, "_parser")
+            asyncio.get_running_loop().call_soon(vars(self).pop, "_parser", None)
 
     def on_message_begin(self) -> None:
         self._is_between_requests = False
@@ -167,7 +170,7 @@ class HttpConnection:
 
     def _send_response(self, response: bytes) -> None:
         requests = self._unanswered_requests
-        request = requests.popleft()
+        request = requests.pop(0)
         if request.method == b"HEAD":
             response = response[: response.index(b"\r\n\r\n")] + b"\r\n\r\n"
         if self._is_draining or not request.keeps_alive:
@@ -183,7 +186,7 @@ class HttpConnection:
     def _send_data(self, data: bytes) -> None:
         """Responses are short, so the kernel's buffer fills only if the client reads none of them."""
         try:
-            if self._socket.send(data) < len(data):
+            if self._socket.send(data, _DONT_WAIT) < len(data):
                 self.close()
         except OSError:
             self.close()

@@ -28,6 +28,11 @@ def _create_shared_hashes(slot_count: int) -> memoryview:
     return memoryview(mmap.mmap(-1, slot_count * _HASH_BYTES)).cast("q")
 
 
+def _compute_fingerprint(collar_hash: int) -> int:
+    """Return a byte that is never 0."""
+    return collar_hash % 255 + 1
+
+
 @lru_cache(maxsize=256)
 def _inspect_report(payload: bytes) -> tuple[int, int, ReportedReceipts]:
     """Return the report's containment, its transfer state, and its receipts if any has a tag."""
@@ -52,7 +57,8 @@ class Classifier:
 
     def __init__(self) -> None:
         self._accepted_receipts = _create_shared_hashes(_COLLAR_SLOT_COUNT)
-        self._pending_collars = _create_shared_hashes(_COLLAR_SLOT_COUNT)
+        # Every uplink reads this table, so it has only one byte of each hash, and stays in the CPU's cache.
+        self._pending_collars = mmap.mmap(-1, _COLLAR_SLOT_COUNT)
         self._latest_uplinks = _create_shared_hashes(_UPLINK_SLOT_COUNT)
 
     def classify_event(self, event: NetworkEvent) -> tuple[Priority, ReportedReceipts]:
@@ -76,7 +82,7 @@ class Classifier:
         if self._latest_uplinks[uplink_slot] == uplink_hash:
             return _COPY, ()
         self._latest_uplinks[uplink_slot] = uplink_hash
-        if transfer_state or self._pending_collars[collar_slot] == collar_hash:
+        if transfer_state or self._pending_collars[collar_slot] == _compute_fingerprint(collar_hash):
             return _DELIVERY, ()
         return _IDLE, ()
 
@@ -86,4 +92,5 @@ class Classifier:
     def update_pending(self, is_pending_by_collar: dict[str, bool]) -> None:
         for dev_eui, is_pending in is_pending_by_collar.items():
             collar_hash = hash(dev_eui)
-            self._pending_collars[collar_hash % _COLLAR_SLOT_COUNT] = collar_hash if is_pending else 0
+            fingerprint = _compute_fingerprint(collar_hash) if is_pending else 0
+            self._pending_collars[collar_hash % _COLLAR_SLOT_COUNT] = fingerprint

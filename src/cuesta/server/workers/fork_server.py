@@ -9,7 +9,7 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import NoReturn
 
 from cuesta.server.observability.logs import logger
@@ -39,7 +39,7 @@ class ForkServer:
         """Return the connection to a new worker. Raise BrokenPipeError if the fork server has exited."""
         connection, remote_connection = socket.socketpair()
         with remote_connection:
-            socket.send_fds(self._control, [bytes([niceness])], [remote_connection.fileno()])
+            socket.send_fds(self._control, [niceness.to_bytes(signed=True)], [remote_connection.fileno()])
         return connection
 
 
@@ -48,7 +48,8 @@ def _serve_forks(control: socket.socket, run_worker: WorkerMain) -> NoReturn:
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the workers.
         while (request := socket.recv_fds(control, 1, 1))[0]:
-            (niceness,), (descriptor,) = request[:2]
+            niceness = int.from_bytes(request[0], signed=True)
+            [descriptor] = request[1]
             with socket.socket(fileno=descriptor) as connection:
                 if os.fork() == 0:
                     control.close()
@@ -62,7 +63,8 @@ def _run_worker(run_worker: WorkerMain, connection: socket.socket, niceness: int
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         connection.set_inheritable(False)
-        os.nice(niceness)
+        with suppress(PermissionError):
+            os.nice(niceness)
         run_worker(connection)
     except Exception:
         logger.exception("api_worker_failed")

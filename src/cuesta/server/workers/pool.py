@@ -136,7 +136,7 @@ class WorkerPool:
     def __init__(self, fork_server: ForkServer, node: Node) -> None:
         self._node = node
         self._bulk_worker = _Worker(fork_server, node, overload.BULK_WORKER_NICENESS)
-        self._urgent_worker = _Worker(fork_server, node, 0)
+        self._urgent_worker = _Worker(fork_server, node, overload.URGENT_WORKER_NICENESS)
         self._interactive_workers = [
             _Worker(fork_server, node, 0) for _ in range(overload.INTERACTIVE_WORKER_COUNT)
         ]
