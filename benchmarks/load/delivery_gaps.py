@@ -30,6 +30,7 @@ from cuesta.simulator.world.messages import QueueResponse
 
 RANCH_COUNT = 24  # With this many ranches, each of four nodes owns one, except once in 250 runs.
 COLLAR_COUNT = 1200
+FIRST_REPORT_INTERVAL_S = 0.001
 REPORTED_GAP_S = 1.0
 FENCE = {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01], [0, 0]]]}
 
@@ -41,6 +42,8 @@ def format_dev_eui(ranch_index, serial):
 class ProbingGenerator(Generator):
     async def register_fleet(self, target):
         self._enqueue_times = defaultdict(list)
+        self._scenario = load_scenario("dawn")
+        await super().register_fleet(target)
         async with CuestaClient(target.urls, target.admin_token) as client:
             for index in range(RANCH_COUNT):
                 ranch = client.select_ranch(f"probe-{index}")
@@ -49,8 +52,11 @@ class ProbingGenerator(Generator):
                     CollarRegistration(dev_eui=format_dev_eui(index, serial), herd_id="herd")
                     for serial in range(COLLAR_COUNT)
                 )
+                # The downlink of a collar that was never heard would wait for the database.
+                for serial in range(COLLAR_COUNT):
+                    self._send_probe(index, serial, 0)
+                    await asyncio.sleep(FIRST_REPORT_INTERVAL_S)
                 await ranch.save_edit(EditRequest(herd_id="herd", geometry=FENCE))
-        await super().register_fleet(target)
 
     async def _run_phase(self, rate, scheduled_at, end_time):
         probing = asyncio.create_task(self._send_probes())
@@ -65,16 +71,17 @@ class ProbingGenerator(Generator):
         print(f"{len(self._enqueue_times)} of {RANCH_COUNT} probe ranches got enqueues", flush=True)
 
     async def _send_probes(self):
-        scenario = load_scenario("dawn")
-        for tick in itertools.count():
+        for tick in itertools.count(COLLAR_COUNT):
             frame_counter, serial = divmod(tick, COLLAR_COUNT)
             for index in range(RANCH_COUNT):
-                webhook = build_probe_uplink(
-                    scenario, f"probe-{index}", format_dev_eui(index, serial), frame_counter
-                )
-                path = f"/v1/webhooks/tts/{webhook.ranch_id}".encode()
-                self._pool.post(path, webhook.body, time.monotonic(), lambda status, scheduled_at: None)
+                self._send_probe(index, serial, frame_counter)
             await asyncio.sleep(PROBE_INTERVAL_S)
+
+    def _send_probe(self, ranch_index, serial, frame_counter):
+        dev_eui = format_dev_eui(ranch_index, serial)
+        webhook = build_probe_uplink(self._scenario, f"probe-{ranch_index}", dev_eui, frame_counter)
+        path = f"/v1/webhooks/tts/{webhook.ranch_id}".encode()
+        self._pool.post(path, webhook.body, time.monotonic(), lambda status, scheduled_at: None)
 
     def _update_queue(self, request):
         if request.dev_eui in self._fleet.devices:
