@@ -83,9 +83,8 @@ CASES = {
 def run_case(case, dialect, seed=1, prints_timeline=False):
     cpus = os.sched_getaffinity(0)
     timeline = Timeline()
-    schedule = case.schedule
-    if prints_timeline:
-        schedule += ((timeline.record_usage, 0, len(case.rates) * case.phase_duration_s),)
+    duration_s = len(case.rates) * case.phase_duration_s
+    schedule = *case.schedule, (timeline.record_usage, 0, duration_s)
     os.environ["PYTHONPATH"] = str(Path.cwd())  # A generator's process imports its class by name.
     run.Generator = DisturbedGenerator
     options = BenchOptions(
@@ -111,6 +110,7 @@ def run_case(case, dialect, seed=1, prints_timeline=False):
         os.sched_setaffinity(0, cpus)
     if prints_timeline:
         timeline.print_seconds(report)
+    print(f"the host withheld {timeline.get_stolen_cores():.1f} cores")
     return report
 
 
@@ -168,7 +168,8 @@ def main():
         print(
             *(f"{cause}: normal after {seconds} s;" for cause, seconds in list_recoveries(case, report)),
             f"statuses {report.failure_statuses}, wrong {len(report.violations)},",
-            f"generator {report.max_generator_cpu_cores:.2f}",
+            f"generator {report.max_generator_cpu_cores:.2f}, lag {report.max_generator_lag_s:.1f} s",
+            *report.violations[:1],
             flush=True,
         )
 

@@ -49,6 +49,9 @@ class Timeline:
             await asyncio.sleep(started_at + second - time.monotonic())
             self._samples.append(measure_cpu_times(processes))
 
+    def get_stolen_cores(self):
+        return (self._samples[-1]["steal", 0] - self._samples[0]["steal", 0]) / (len(self._samples) - 1)
+
     def print_seconds(self, report):
         steps = pairwise([*self._step_start_times.items(), ("", time.monotonic())])
         print(*(f"{name} {ended_at - started_at:.0f} s;" for (name, started_at), (_, ended_at) in steps))

@@ -81,10 +81,10 @@ def test_only_a_waiting_receipt_makes_the_node_limit_api_requests():
     add_webhooks(queue, 1, Priority.DURABLE, arrived_at=0.9)
     queue.shed_late_webhooks(1.0)
     assert not queue.has_late_receipts
-    queue.shed_late_webhooks(1.2)
+    queue.shed_late_webhooks(1.45)
     assert queue.has_late_receipts
     queue.take_webhooks(1)
-    queue.shed_late_webhooks(1.25)
+    queue.shed_late_webhooks(1.49)
     assert not queue.has_late_receipts
 
 

@@ -55,7 +55,13 @@ async def test_a_flood_of_reads_is_refused_and_spares_writes_and_other_ranches(r
     assert requests.started[-1] == ("GET", "south")
     assert len(requests.refusals) == 99 - overload.MAX_WAITING_API_REQUESTS_PER_RANCH
     assert {(error.status, error.code) for error in requests.refusals} == {(503, "overloaded")}
-    assert len({dict(error.headers)[b"retry-after"] for error in requests.refusals}) > 1
+
+
+async def test_the_more_requests_are_refused_the_later_they_return(requests):
+    await requests.send_requests(1000)
+    delays_s = [int(dict(error.headers)[b"retry-after"]) for error in requests.refusals]
+    assert delays_s[0] == 1
+    assert overload.MAX_RETRY_AFTER_S / 2 < max(delays_s) <= overload.MAX_RETRY_AFTER_S
 
 
 async def test_an_urgent_request_never_waits(requests):

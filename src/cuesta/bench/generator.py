@@ -38,6 +38,8 @@ FINAL_REPORT_ATTEMPTS = 30
 # This limit applies to all generators together. Opening a connection becomes slow once half of Linux's 28,000
 # ephemeral ports are in use.
 MAX_CONNECTION_COUNT = 14_000
+# An edit that is given up may have been saved, and the verification would then report its herd as wrong.
+API_RETRY_POLICY = RetryPolicy(timeout_s=600.0, wait_for_queue=True)
 
 
 @dataclass
@@ -49,6 +51,7 @@ class GeneratorResult:
     group_member_count: int = 0
     group_fragment_count: int = 0
     max_cpu_cores: float = 0.0  # This is the highest CPU use of any phase.
+    max_lag_s: float = 0.0  # This is the longest time by which an uplink was generated too late.
 
 
 @dataclass(slots=True)
@@ -99,7 +102,7 @@ class Generator:
         self._pool = HttpPool(
             target.webhook_urls, target.webhook_token, math.ceil(self._share * MAX_CONNECTION_COUNT)
         )
-        transport = Transport(target.urls, target.admin_token, RetryPolicy(wait_for_queue=True), None)
+        transport = Transport(target.urls, target.admin_token, API_RETRY_POLICY, None)
         self._farmers = Farmers(transport, self._fleet, self._stream)
         await self._farmers.register_fleet()
         self._expiry_task = asyncio.create_task(self._expire_requests())
@@ -183,6 +186,7 @@ class Generator:
         uplink_rate = rate * self._share / self._traffic.copy_count
         while scheduled_at < end_time:
             await asyncio.sleep(TICK_S if scheduled_at > time.monotonic() else 0)
+            self._result.max_lag_s = max(self._result.max_lag_s, time.monotonic() - scheduled_at)
             due_time = min(time.monotonic(), end_time)
             for _ in range(MAX_UPLINKS_PER_TICK):
                 if scheduled_at > due_time:

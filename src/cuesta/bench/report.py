@@ -47,6 +47,7 @@ class BenchReport:
     group_member_count: int
     group_fragment_count: int  # This counts one for each member that took a fragment from a group frame.
     max_generator_cpu_cores: float  # A value near 1 means that the generator limited the run.
+    max_generator_lag_s: float  # Latencies include this lag, and a lag of 5 s fails every webhook.
     violations: list[str]
 
 
@@ -106,5 +107,6 @@ def build_report(
         group_member_count=sum(result.group_member_count for result in results),
         group_fragment_count=sum(result.group_fragment_count for result in results),
         max_generator_cpu_cores=max(result.max_cpu_cores for result in results),
+        max_generator_lag_s=max(result.max_lag_s for result in results),
         violations=violations,
     )

@@ -59,13 +59,15 @@ DELIVERY_POOL_SIZE = 8  # This counts database connections. Loads and rollout ch
 
 # The following limits apply to the public API. While receipts wait this long for credit, their node runs one
 # read and one write at a time, apart from urgent requests.
-LATE_RECEIPT_DELAY_S = 0.05 * WEBHOOK_BUDGET_S
+LATE_RECEIPT_DELAY_S = DURABLE_QUEUE_TIMEOUT_S / 6
 API_LIMIT_DURATION_S = 2 * HEARTBEAT_INTERVAL_S  # This counts from the latest report of a late receipt.
 # The longest wait for a slot is below the load balancer's read timeout.
 MAX_API_SLOT_TIME_S = 0.05 * WEBHOOK_BUDGET_S
 MAX_WAITING_API_REQUESTS = 16
 MAX_WAITING_API_REQUESTS_PER_RANCH = 8
-MAX_RETRY_AFTER_S = round(WEBHOOK_BUDGET_S)
+# Refusing costs CPU time too, so `Retry-After` grows until refused requests return at this rate per second.
+API_RETRY_RATE = 25
+MAX_RETRY_AFTER_S = 30
 INTERACTIVE_WORKER_COUNT = 2  # A ranch uses one interactive worker at a time.
 BULK_WORKER_NICENESS = 5
 URGENT_WORKER_NICENESS = -5  # This applies only where the system allows it, as the systemd unit does.

@@ -6,6 +6,7 @@ request, so refusals would prolong the overload (journal/ingress.md).
 """
 
 import asyncio
+import math
 import random
 import time
 from collections import Counter
@@ -23,6 +24,7 @@ class _RequestSlot:
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._waiting_counts: Counter[str] = Counter()  # The key is the ranch id.
+        self._retries_end_at = 0.0  # At `API_RETRY_RATE`, all refused requests have returned by then.
 
     @asynccontextmanager
     async def acquire(self, ranch_id: str) -> AsyncIterator[None]:
@@ -45,9 +47,15 @@ class _RequestSlot:
             or self._waiting_counts[ranch_id] >= overload.MAX_WAITING_API_REQUESTS_PER_RANCH
         ):
             error = overload.build_overload_error("the node is overloaded, and has not run this request")
-            # Clients that are refused together must not return together.
-            error.headers = [(b"retry-after", b"%d" % random.randint(1, overload.MAX_RETRY_AFTER_S))]
+            error.headers = [(b"retry-after", b"%d" % self._draw_retry_delay_s())]
             raise error
+
+    def _draw_retry_delay_s(self) -> int:
+        now = time.monotonic()
+        delay_s = max(self._retries_end_at - now, 0.0) + 1 / overload.API_RETRY_RATE
+        max_delay_s = min(delay_s, overload.MAX_RETRY_AFTER_S)
+        self._retries_end_at = now + max_delay_s
+        return random.randint(1, math.ceil(max_delay_s))
 
 
 class ApiAdmission:
