@@ -42,6 +42,7 @@ def format_dev_eui(ranch_index, serial):
 class ProbingGenerator(Generator):
     async def register_fleet(self, target):
         self._enqueue_times = defaultdict(list)
+        self._ticks = itertools.count(COLLAR_COUNT)
         self._scenario = load_scenario("dawn")
         await super().register_fleet(target)
         async with CuestaClient(target.urls, target.admin_token) as client:
@@ -71,7 +72,7 @@ class ProbingGenerator(Generator):
         print(f"{len(self._enqueue_times)} of {RANCH_COUNT} probe ranches got enqueues", flush=True)
 
     async def _send_probes(self):
-        for tick in itertools.count(COLLAR_COUNT):
+        for tick in self._ticks:
             frame_counter, serial = divmod(tick, COLLAR_COUNT)
             for index in range(RANCH_COUNT):
                 self._send_probe(index, serial, frame_counter)

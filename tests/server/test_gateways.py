@@ -70,7 +70,7 @@ async def test_ranches_that_share_a_gateway_get_one_owner_and_both_converge(harn
 
 async def test_a_ranch_keeps_a_limited_number_of_gateways(harness):
     collar = await harness.create_collar()
-    for first_index in range(0, 2 * MAX_LINKS_PER_RANCH, 500):
+    for first_index in range(0, MAX_LINKS_PER_RANCH + 500, 500):
         message = json.loads(collar.build_uplink())
         message["uplink_message"]["rx_metadata"] = [
             {"gateway_ids": {"gateway_id": f"roaming-{first_index + index}"}} for index in range(500)

@@ -26,6 +26,7 @@ from cuesta.simulator.world.messages import QueueRequest, QueueResponse
 
 PROBE_INTERVAL_S = 0.25
 _PENDING_COLLAR_COUNT = 1200  # The collars take turns, so each reports at the usual idle interval of 300 s.
+_FIRST_REPORT_CONCURRENCY = 100
 _MAX_CANDIDATE_COUNT = 1000  # Hashing covers 16 nodes with about 60 ranch ids.
 _RECOVERY_TIMEOUT_S = 150  # Several times the duration of a database failover.
 _FENCE = {"type": "Polygon", "coordinates": [[[0, 0], [0.01, 0], [0.01, 0.01], [0, 0.01], [0, 0]]]}
@@ -62,11 +63,11 @@ class Probes:
         self._scenario = scenario
         self._ranches: list[_ProbeRanch] = []
         self._candidate_numbers = iter(range(_MAX_CANDIDATE_COUNT))
-        self._ticks = itertools.count()
+        self._ticks = itertools.count(_PENDING_COLLAR_COUNT)  # The first reports have frame counter 0.
         # The key is the DevEUI, and each value includes the start time.
         self._unanswered_uplinks: dict[str, tuple[SuccessLog, float]] = {}
 
-    async def create_ranches(self, client: CuestaClient) -> None:
+    async def create_ranches(self, client: CuestaClient, access: BackendAccess) -> None:
         """Create ranches until every node owns one. They can move, so call it before each fault."""
         owners = {
             owner
@@ -89,6 +90,7 @@ class Probes:
             await ranch.register_collars(
                 CollarRegistration(dev_eui=dev_eui, herd_id=herd_id) for dev_eui, herd_id in herd_ids.items()
             )
+            await self._send_first_reports(access, ranch_id, pending)
             await ranch.save_edit(EditRequest(herd_id="delivery", geometry=_FENCE))
             self._ranches.append(_ProbeRanch(ranch_id, pending))
         raise SimulationError(f"only nodes {sorted(owners)} own any of {_MAX_CANDIDATE_COUNT} probe ranches")
@@ -143,6 +145,18 @@ class Probes:
 
     def get_write_gap(self, since: float) -> float:
         return max(ranch.writes.get_longest_gap(since) for ranch in self._ranches)
+
+    async def _send_first_reports(self, access: BackendAccess, ranch_id: str, dev_euis: list[str]) -> None:
+        """Put the collars in service. The downlink of one that was never heard waits for the database."""
+        sender = WebhookSender(access.webhook_url, access, self._scenario.network_server)
+        webhooks = (build_probe_uplink(self._scenario, ranch_id, dev_eui, 0) for dev_eui in dev_euis)
+
+        async def send_webhooks() -> None:
+            for webhook in webhooks:
+                await sender.send_webhook(webhook)
+
+        async with contextlib.aclosing(sender):
+            await asyncio.gather(*(send_webhooks() for _ in range(_FIRST_REPORT_CONCURRENCY)))
 
     async def _send_uplink(self, sender: WebhookSender, ranch: _ProbeRanch, tick: int) -> None:
         frame_counter, index = divmod(tick, len(ranch.dev_euis))

@@ -127,7 +127,7 @@ class _Simulation:
         await workers.call_all(Worker.register_ranches, access)
         if scenario.faults:
             async with access.create_client() as client:
-                await self._probes.create_ranches(client)
+                await self._probes.create_ranches(client, access)
         # Collars keep activation times in whole seconds.
         epoch = math.ceil(time.time() + collar_count * _MAX_SETUP_S_PER_COLLAR + scenario.warmup_s)
         await workers.call_all(Worker.create_cells, access, epoch=epoch)

@@ -71,7 +71,7 @@ class Timeline:
         """Remove and run the first pending step, and each one that is due before all have recovered."""
         if not self.injector.has_cluster_faults:
             async with self.access.create_client() as client:
-                await self.probes.create_ranches(client)
+                await self.probes.create_ranches(client, self.access)
         runs = []
         async with asyncio.TaskGroup() as tasks:
             probing = tasks.create_task(self.probes.send_probes(self.access))

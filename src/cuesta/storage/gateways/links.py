@@ -11,7 +11,7 @@ SILENCE_S = 900.0  # This spans three idle report intervals.
 # it.
 _RELIANCE_S = 86_400.0
 LINK_LIFETIME_S = 30 * 86_400.0
-MAX_LINKS_PER_RANCH = 1000  # A ranch of 50,000 collars needs about 350 gateways.
+MAX_LINKS_PER_RANCH = 1500  # A ranch of 50,000 collars needs about 350 gateways.
 
 
 class GatewayContact(NamedTuple):
