@@ -114,7 +114,7 @@ class OutboundConnection:
         if self.status is None:
             webhooks = list(self._sent.values())
             self._sent = {}
-        return webhooks + self._queue.take_webhooks(self._queue.length)
+        return webhooks + self._queue.take_all_webhooks()
 
     async def call(
         self, procedure: str, argument: object, result_type: type[Result], timeout_s: float

@@ -9,6 +9,7 @@ from functools import lru_cache
 
 from cuesta.server.connections.messages import Hints, NodeStatus
 from cuesta.server.connections.outbound import ConnectionSettings, OutboundConnection, build_unavailable_error
+from cuesta.server.http.asgi import HttpError
 from cuesta.server.membership.peers import Peers
 from cuesta.server.overload import HEARTBEAT_INTERVAL_S, TICK_INTERVAL_S
 from cuesta.server.runtime.tasks import BackgroundTasks
@@ -19,6 +20,15 @@ from cuesta.server.webhooks.webhook import Webhook
 
 MAX_SEND_COUNT = 2
 _MAX_CACHED_ROUTE_COUNT = 2**16
+
+
+@lru_cache(maxsize=1)  # An error is encoded once, so the webhooks of an outage must share one.
+def _build_unrouted_error(failures: str, is_rejected: bool) -> HttpError:
+    error = build_unavailable_error(f"no node is reachable ({failures})")
+    if is_rejected:
+        # The nodes may run another release, as during an upgrade. nginx can then post to them itself.
+        error.headers = [*error.headers, (b"x-accel-redirect", b"@direct_webhook")]
+    return error
 
 
 class IngressRouter:
@@ -71,7 +81,7 @@ class IngressRouter:
 
     def update_owners(self) -> None:
         self._get_connection.cache_clear()
-        for webhook in self._unrouted.take_webhooks(self._unrouted.length):
+        for webhook in self._unrouted.take_all_webhooks():
             self.route_webhook(webhook)
 
     def record_status(self, status: NodeStatus) -> None:
@@ -101,10 +111,7 @@ class IngressRouter:
         return any(connection.is_rejected for connection in self.peers.connections.values())
 
     def _refuse_unrouted(self, webhook: Webhook) -> None:
-        error = build_unavailable_error(f"no node is reachable ({self.describe_failures()})")
-        if self._is_rejected():
-            # The nodes may run another release, as during an upgrade. nginx can then post to them itself.
-            error.headers = [*error.headers, (b"x-accel-redirect", b"@direct_webhook")]
+        error = _build_unrouted_error(self.describe_failures(), self._is_rejected())
         self._outcomes.refuse_webhook(error, webhook)
 
     async def _check_timeouts(self) -> None:

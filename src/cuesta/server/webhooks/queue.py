@@ -80,6 +80,10 @@ class WebhookQueue:
             self._had_room = True
         return webhooks
 
+    def take_all_webhooks(self) -> list[Webhook]:
+        """This ends the backlog, like a node with room to spare."""
+        return self.take_webhooks(self.length + 1)
+
     def shed_late_webhooks(self, now: float) -> None:
         """Call once per tick."""
         if self._is_strict or now >= self._backlog_deadline:
