@@ -315,7 +315,7 @@ async def test_uplink_waits_for_the_load_of_its_collars_registration(harness, co
     assert await collar.send_uplink() == 204
     collar.dev_eui = f"AA{collar.dev_eui[2:]}"
     async with connect_database(harness.cluster.database.url) as connection, connection.transaction():
-        await connection.execute("LOCK receipts")  # A load reads it, and a registration does not.
+        await connection.execute("LOCK collar_groups")  # A load reads it, and a registration does not.
         await collar.ranch.register_collars([CollarRegistration(dev_eui=collar.dev_eui, herd_id="herd")])
         uplink = asyncio.create_task(collar.send_uplink())
         await asyncio.wait([uplink], timeout=0.1)
