@@ -97,7 +97,7 @@ A hazard that is being recorded is now compared with every fence that a collar c
 Doing the same for a herd's marks was tried and dropped, because collars that were never switched on kept the herd marked after a redraw.
 A receipt now counts as having been heard. Marks, `may_still_switch`, `keeps_fence`
 and walks from fences before the previous one still need a contact or a receipt, or every ranch would get them before its collars are fitted.
-Saving the first contact before answering it would remove that interval too, and was not tried.
+Saving the first contact before answering it has since [replaced this](fence-graphs.md#the-first-contact).
 
 ## Runs on 4c43430
 

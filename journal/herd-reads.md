@@ -46,3 +46,26 @@ intermediate version was twice as slow even for the dawn, whose code it had hard
 - A node's first edit did not improve. It loads and indexes 1,000 hazards, decodes 365 fences and tests the openings of earlier ones.
   The profile, with emptied caches, explains only about half of its excess.
 - The slowest list of each run takes up to 2.2 s, probably because a worker compares 365 fences with the hazards for the first time.
+
+## The second round
+
+These figures come from a sampling profiler and per-statement timers, mostly on a busy machine, so only large differences count.
+
+| Change | Measure | Before, ms | After, ms |
+|---|---|---|---|
+| Distance tests replace two buffers and an intersection per fence | Comparing 365 fences with 1,000 hazards | 1,370 | 310 |
+| `collars.cohort_version` spares most lookups of periods | Holdings query, 5,000 collars | 29 | 18 |
+| One scan of collars and contacts serves the status and the holdings | Both queries, 5,000 collars | 63 | 41 |
+| A herd's edits are cached by id | Their query and parsing, 365 moves | 10 | 1 |
+| An operation's collars are found by key. A reused query plan had split the list of DevEUIs again for each row | Holdings query, 1,000 lagging collars | 48 | 6 |
+
+Three changes were dropped. Grouping by plain columns and vectorizing `group_by_containment` gained nothing. Sorting the sample of
+positions before looking up contacts gained under 1 ms.
+
+The edit's p99 was 105 to 153 ms in 14 runs during this round, and above 150 ms in one. The last three had 129, 132 and 146 ms. On one
+machine, the median was 124 ms before and 81 to 115 ms after, so the machine varies by as much as the changes gain. The largest remaining costs
+are the insertion of 365 versions and the replicated commit, with about 10 ms each.
+
+A node's first edit hardly improved. Its second edit took about 180 ms too, because the benchmark's collars have missed 21 operations by
+then, three of them postponements of the whole plan. The [fence graphs](fence-graphs.md) of such collars cost more than the former assessment did.
+The full list cannot meet 100 ms in this form: of its 140 ms, about half is the encoding, transfer and parsing of 1.2 MB.
