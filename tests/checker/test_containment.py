@@ -7,7 +7,7 @@ from cuesta.checker.containment.observations import Observation
 from cuesta.checker.containment.reports import ReportLog
 from cuesta.checker.intent import register_collars
 from cuesta.checker.model.answers import RiskWarning
-from cuesta.checker.model.operations import CancelEdit, SaveEdit
+from cuesta.checker.model.operations import CancelEdit, SaveEdit, UndoEdit
 from cuesta.checker.model.transitions import apply_operation
 from cuesta.protocol.fence import convert_to_degrees, snap_point
 from cuesta.simulator.operations.shapes import build_roads, build_shapes, get_center
@@ -121,6 +121,16 @@ def test_only_an_announced_removal_that_the_collar_made_ends_its_handover(
     ranch.move_herd("B", activate_at_s=450)
     subjects = ranch.observe_animal("A", "not_entered", "B", follows_removal=follows_removal)
     assert subjects == ["missing handover"] * violation_count
+
+
+def test_undo_back_to_an_urgent_edit_needs_a_handover():
+    ranch = Ranch()
+    ranch.move_herd("B", UNFENCED, urgent=True)
+    ranch.observe_animal("B", "contained", "B")
+    label = ranch.move_herd("C")
+    ranch.observe_animal("C", "contained", "C")
+    ranch.apply_operation(UndoEdit("undo", label))
+    assert ranch.observe_animal("C", "not_entered", "B") == ["missing handover"]
 
 
 def test_collar_that_missed_a_redrawn_fence_needs_its_handover():

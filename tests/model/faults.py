@@ -151,6 +151,8 @@ class Faults:
     async def prune_history(self, step):
         world = self.world
         now_s = world.now_s - world.backend_lag_s
+        for ranch in world.ranches:
+            await world.list_events(ranch)  # Later checks need the events that the prune deletes.
         async with Database(self._database_url) as database:
             await prune_history(database, step.retention_s, world.epoch + now_s)
         world.prune_cutoff_s = max(world.prune_cutoff_s, now_s - step.retention_s)

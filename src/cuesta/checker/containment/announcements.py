@@ -33,8 +33,15 @@ class Transition:
 
 def list_plan(model: RanchModel, dev_eui: str) -> list[Move]:
     """Return the due move and then the future ones, or nothing for a collar that is not active."""
-    collar = model.collars.get(dev_eui)
-    return [model.get_due_move(collar, model.now_s), *model.list_future_moves(collar)] if collar else []
+    if (collar := model.collars.get(dev_eui)) is None:
+        return []
+    # An undo or a cancellation saves the herd's due fence as a new edit, which has a handover.
+    return [
+        move._replace(allows_handover=True)
+        if (collar.herd_key, move.name) in model.reassigned_moves
+        else move
+        for move in (model.get_due_move(collar, model.now_s), *model.list_future_moves(collar))
+    ]
 
 
 class Announcements:

@@ -73,6 +73,7 @@ class RanchModel:
     # This maps a move's name to the author of the latest undo or cancellation that saved this due move as a
     # new edit.
     reassigning_authors: dict[str, str] = field(default_factory=dict)
+    reassigned_moves: set[tuple[str, str]] = field(default_factory=set)  # Each is a timeline key and a name.
     max_move_count: int = 0  # This is the highest move count of any timeline so far.
 
     def copy(self) -> Self:

@@ -47,6 +47,7 @@ def apply_operation(before: RanchModel, operation: operations.Operation, author:
     }
     if isinstance(operation, _Reversal):
         ranch.reassigning_authors |= {ranch.get_current_move(key).name: author for key in deltas}
+        ranch.reassigned_moves |= {(key, ranch.get_current_move(key).name) for key in deltas}
     ranch.changes[operation.label] = Change(
         len(ranch.changes),
         author,
