@@ -9,7 +9,7 @@ from cuesta.checker.model.state import UnspecifiedError
 from cuesta.storage.connection.database import Database
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
-from tests.model.invariants import check_ranch
+from tests.model.invariants import CONTACT_WRITE_DELAY_S, check_ranch
 
 _RELOAD_DELAY_S = 1.5
 _FORMATION_REPORT_COUNT = 8
@@ -152,7 +152,10 @@ class Faults:
         world = self.world
         now_s = world.now_s - world.backend_lag_s
         for ranch in world.ranches:
-            await world.list_events(ranch)  # Later checks need the events that the prune deletes.
+            # Later checks need the events that the prune deletes, also those of a contact that is unsaved.
+            if any(map(ranch.judge.has_unannounced_gap, ranch.model.collars)):
+                await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
+            await world.list_events(ranch)
         async with Database(self._database_url) as database:
             await prune_history(database, step.retention_s, world.epoch + now_s)
         world.prune_cutoff_s = max(world.prune_cutoff_s, now_s - step.retention_s)

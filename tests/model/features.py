@@ -16,8 +16,18 @@ async def transfer_collar(world, step):
     name = step.dev_eui
     source, target = world.ranches if name in world.ranches[0].model.collars else world.ranches[::-1]
     animal_id = source.model.get_collar(name).animal_id
-    if animal_id and any(collar.animal_id == animal_id for collar in target.model.collars.values()):
+    used_animal_ids = {collar.animal_id for collar in target.model.collars.values() if collar.animal_id}
+    if animal_id in used_animal_ids:
         animal_id = f"{animal_id} ({source.id})"
+    body = {
+        "ranch_id": target.id,
+        "herd_id": step.herd_id,
+        "confirm_fence_removal": step.confirm_fence_removal,
+    }
+    if animal_id in used_animal_ids:
+        reply = await world.send_json(source, "POST", f"/collars/{name}/transfer", body)
+        require_equal("refusal of a transfer", name, reply.refusal, "ear_tag_in_use")
+        return
     source_model = apply_operation(source.model, operations.RetireCollar(step.label, name))
     source_model.retired_dev_euis.remove(name)
     entry = operations.CollarEntry(name, step.herd_id, animal_id)
@@ -25,11 +35,6 @@ async def transfer_collar(world, step):
     loses_fence = source.model.get_due_fence(name) and not target_model.get_due_fence(name)
     expected_refusal = "fence_removal" if loses_fence and not step.confirm_fence_removal else None
 
-    body = {
-        "ranch_id": target.id,
-        "herd_id": step.herd_id,
-        "confirm_fence_removal": step.confirm_fence_removal,
-    }
     reply = await world.send_json(source, "POST", f"/collars/{name}/transfer", body)
     require_equal("refusal of a transfer", name, reply.refusal, expected_refusal)
     world.counts["operations"] += 1
