@@ -47,3 +47,17 @@ async def test_position_in_the_active_fence_rules_out_no_earlier_fence(herd):
     warnings = (await herd.farmer.get_herd())["warnings"]
     [warning] = [each for each in warnings if each["code"] == "hazard_in_open_fence"]
     assert collar.dev_eui in warning["dev_euis"]
+
+
+async def test_whole_route_is_open_if_no_saved_contact_had_a_version_without_open_fences(herd):
+    for paddock in ("B", "C"):
+        await herd.farmer.move(paddock)
+        await herd.deliver()
+    await herd.farmer.move("C")
+    await herd.deliver()
+    async with herd.ranch.database.write() as connection:  # Small reports can leave this state.
+        query = "UPDATE contacts SET settled_version = NULL WHERE dev_eui = ANY ($1)"
+        await connection.execute(query, herd.ranch.dev_euis)
+    await save_road(herd.farmer, (50, 50), (50, 350))
+    assert herd.list_enforced() == ["C+B+A"] * 3
+    assert list_codes(await herd.farmer.get_herd()) == ["hazard_in_open_fence"]

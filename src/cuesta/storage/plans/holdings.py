@@ -20,8 +20,8 @@ from cuesta.storage.ranches.transactions import RanchSnapshot
 # This is the end of a select list, with its FROM clause.
 _REPORTS = f"""
     dev_eui, longitude, latitude, c.cohort_id, cohort_version, active_version,
-        CASE WHEN open_count = 0 THEN active_version ELSE least(settled_version, active_version) END
-            AS oldest_version,
+        CASE WHEN open_count = 0 THEN active_version
+            ELSE least(coalesce(settled_version, 0), active_version) END AS oldest_version,
         open_count, CASE
             -- Only a body without a handover is certain to replace a stored move that a restore has lost.
             WHEN coalesce(reported_stored_version, 0) > greatest(active_version, stored_version)
