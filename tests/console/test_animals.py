@@ -81,7 +81,10 @@ def test_animal_is_penned_and_returned_and_its_history_proves_it(ranch, page):
 
     follow_link(page, "History and proof")
     expected_rows = ["^Home.*Not confirmed", "^Hill.*Confirmed", "^Home.*Confirmed", "^In cows"]
-    expect(page.locator(".row")).to_have_text([re.compile(pattern) for pattern in expected_rows])
+    unfenced_title = "No fence was enforced"  # The collar reported that before it had its first fence.
+    other_rows = page.locator(".row", has_not_text=unfenced_title)
+    expect(other_rows).to_have_text([re.compile(pattern) for pattern in expected_rows])
+    expect(page.locator(".row", has_text=unfenced_title)).to_have_count(1)
     page.get_by_text("Download a proof").click()
     check_screen(page, "animal-history")
     page.get_by_label("From").fill("2020-01-01T00:00")

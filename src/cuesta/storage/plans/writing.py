@@ -147,10 +147,20 @@ async def _write_collars(
         versions = cohort.schedule.versions
         edit_version = max(issue.edit_versions.get(edit_id, 0) for edit_id in cohort.edit_ids) or None
         kept_versions = [version for version in versions if version <= before.last_version]
-        identity = ",".join(cohort.changed_dev_euis), cohort.cohort_id, herd.herd_id, ranch.revision
         cohort_version = max(versions[0], before.last_version + 1)
         updates.append(
-            (*identity, versions[-1], edit_version, herd.version, kept_versions, ranch.now, cohort_version)
+            (
+                ",".join(cohort.changed_dev_euis),
+                cohort.cohort_id,
+                herd.herd_id,
+                ranch.revision,
+                versions[-1],
+                edit_version,
+                herd.version,
+                kept_versions,
+                ranch.now,
+                cohort_version,
+            )
         )
         moved_dev_euis |= set(cohort.changed_dev_euis).difference(members.get(cohort.cohort_id, ()))
     await ranch.connection.executemany(_UPDATE_COLLARS, updates)
