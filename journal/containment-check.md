@@ -83,7 +83,7 @@ a version that was not its own. Keeping a group after a transfer sent a frame un
 | Only genuine reports change the shown containment | Containment has no tag, so a forged report can |
 | A group frame's counter is never pushed twice | A node whose clock is two hours behind pushes frames for the past, which no gateway sends |
 | One run of escaped reports has one event | A new ear tag is a new animal, and a prune deletes the digest by which a replay is recognized |
-| A duplicate with its old timestamp cannot make a collar ready after a restore | True, but a restore records the wall clock, and simulated timestamps are later. The check failed now and then, and was removed |
+| A duplicate with its old timestamp cannot make a collar ready after a restore | True, but a restore records the wall clock, and simulated timestamps are later. The check failed now and then, and was removed until the database ran on simulated time |
 | A handover keeps all or none of the earlier fences open | A correction leaves one. With group firmware, `operations` had 4 false violations of P2 |
 | A retired collar keeps its fence | A release now removes it |
 | A collar always has a handover into a fence that joins its own | Not if one body takes it through a planned removal first |
@@ -111,8 +111,9 @@ violation with or without groups, and `redraw` no unfenced time, each on its pac
 ## Runs on b90d18b and c0c9189
 
 On b90d18b, 8 of 4,320 sequences failed in 235,830 operations. [Two were defects that are now fixed](promise-check.md). On c0c9189,
-with other seeds, 11 of 4,896 failed in 266,823 operations. Ten are open. Their causes are read from the traces, and some
-depend on timing and pass when replayed. `python -m tests.model run --first-seed SEED --sequence-count 1` runs one.
+with other seeds, 11 of 4,896 failed in 266,823 operations. The causes below were read from the traces, because some
+failures passed when replayed. They have since been fixed, and [replays are now exact](model-test-replay.md). Seeds 394109 and 613001
+turned out to involve no restore.
 
 | Seeds | Failure | Apparent cause |
 |---|---|---|
@@ -130,6 +131,57 @@ compare the backoff with the time of the latest uplink, as unicast does.
 On b90d18b, `chaos` had no violation with or without groups. `operations` had no unannounced unfenced time on five seeds, and `redraw`
 no unfenced time on three.
 
-A review of the changed checks found three that are looser than they need to be. P2 accepts any saved fence of the ranch as open
-after moves that become due together, and accepts a correction's result without a correction. P8 excuses a missing warning if the move
-was saved before the collar's first contact.
+## Changes of the checks
+
+A review found the first three looser than they needed to be. Each of them now has a test with a planted defect.
+
+| Check | Before | Now | Effect |
+|---|---|---|---|
+| P2, moves that become due together | Any saved fence of the ranch could be open | The history has each activation, and the exception is gone | Stricter |
+| P2, corrections | Any handover could keep just one earlier fence | Only one that follows a correction can | Stricter |
+| P8, a move that is saved before the first contact | No warning was required | It is required if the ranch has a known protocol 1 collar. In the model it is also required once the collar has had a downlink, and its herd must mark the move after the contact | Stricter |
+| Proofs after a restore | They could omit any enforced fence | They list it, or have an `unknown_fence` incident at that time | Stricter |
+| Two events for one escape after a rejoin and a clock step | They were excused | The proof must have an uncertain escape for each further event | Stricter |
+| Readiness after a restore | It was not checked | An uplink that was both sent and stamped before the restore makes no collar ready | Stricter |
+| Background tasks | Their exceptions were only logged | They fail the sequence | Stricter |
+| The moves by which a walk is judged | All moves to that fence counted | Only those that are due count. A later move neither announces the walk nor demands its warning | Both |
+| A removal that ends a handover | It was inferred from the plan, and needed `fence_removed` | The collar must have made it, and `may_still_switch` can announce it too | Both |
+| An undo back to an urgent edit | The model expected no handover | It expects one, as the manual says, so an unheard collar is excused as for any such move | Both |
+| A replayed downlink that gives a collar a version which a restore has lost | The backend had to know of it without an uplink | The collar counts as restored again, until it converges | Looser |
+| 503 `outcome_unknown` beside a concurrent urgent operation | It failed the sequence | The request is repeated once with its key, and that response is checked in full | Looser |
+| Events | They were read when a check needed them | They are also read before a prune, which had deleted one unseen | Neither |
+| A transfer whose renamed ear tag is also in use | The test crashed | It expects `ear_tag_in_use` | Neither |
+
+## Searches in virtual time
+
+About a million operations on successive commits found these defects of the backend. Each occurred in at most four of some 20,000 sequences, so
+one search of 200,000 operations without a failure does not show that none is left.
+
+| Seed | Defect |
+|---|---|
+| 3354017 | A report of 11 bytes kept the previous version's handover state, so a herd lost the mark of a road |
+| 4376035 | After a restore, a move that replaced a lost stored move had no handover |
+| 4382003, 5440040 | One escape had two events, after a replay of an earlier session and after a restore |
+| 5361004 | A regrouping deleted a cohort between two statements, and a batch of contacts failed |
+| 5442015, 7442024 | A collar whose reports of 11 bytes had not stated its capabilities stored a move without a handover |
+| 7385051 | A group frame arrived 3 s after the collar had activated its next move, and unfenced it |
+| 7464057 | A redraw did not warn of a road that stayed open for an animal on the boundary |
+| 7365038 | A collar that had made a cancelled move got no handover from its open transit fence |
+| 6375053 | One long escape had two events after prunes and replays |
+
+## Scenarios
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| `redraw` | 1221 to 1225 | No unfenced time and no violation |
+| The same with 15% loss in bursts of 3, and the busiest node killed for 60 s | 1221 to 1225 | No unfenced time and no violation |
+| `operations`, three of the runs with 70% group firmware | 1211 to 1215 | No unannounced unfenced time and no violation |
+| `chaos` | 1212, 1222 | No violation |
+| `chaos` with groups | 1211, 1221 | No violation |
+
+`season` ran on ba4ff43 with seeds 1201, 1202, 1205 and 1206, two runs at a time on 8 cores.
+
+| | p99, s | Downlinks per confirmation |
+|---|---|---|
+| Release 0.2.0 | 1,187, 1,399, 1,215, 1,171 | 1.059, 1.060, 1.054, 1.059 |
+| Now | 1,184, 1,372, 1,213, 1,177 | 1.061, 1.049, 1.057, 1.058 |
