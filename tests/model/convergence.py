@@ -71,7 +71,12 @@ async def converge(world):
         raise errors[names[0]]
     for ranch in world.ranches:
         await check_ranch(world, ranch)
-        check_herd_counts(world, ranch)
+        try:
+            check_herd_counts(world, ranch)
+        except MismatchError:  # The first report with a position may still be in a batch of contacts.
+            await asyncio.sleep(2 * CONTACT_WRITE_DELAY_S)
+            await check_ranch(world, ranch)
+            check_herd_counts(world, ranch)
         check_firmware_marks(world, ranch)
         await check_unfenced_events(world, ranch)
     await check_hazard_marks(world)
