@@ -110,3 +110,14 @@ Debian's Python 3.11 took 9% less than this build in a concurrent pair. In a con
 A short path for a report that repeats its predecessor was designed and not built. By the counts above, it would skip 700 of an
 idle report's bytecodes, which is about 3% of a node, and would not apply to group members. The rest of that report's work is the
 order of uplinks, the position, the links and the contact. Fusing those would give each of their rules a second home.
+
+## Isolation
+
+A run of `benchmarks.isolation` had shown an enqueue p99 of 36 ms without load, and 136 ms beside large edits. One run of `aca3f31` on an
+otherwise idle machine had 4 and 31 ms, so nothing was changed. The suspected cause was the commits of first contacts, which periodic writes
+now replace. That was not confirmed by a bisection.
+
+## Waits for a lease
+
+A log line for each wait showed two causes. One is the first frame in each sub-band after an edit. The other is the smallest lease, which
+covers two frames at SF9 and is still above half after the first. A third frame then arrives before the periodic renewal.
