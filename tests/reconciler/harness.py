@@ -36,7 +36,8 @@ class Ranch:
     def __init__(self, gateways=None, **options):
         settings = DeliverySettings(**{"max_downlinks_per_minute": 6} | options)
         self.gateways = GatewayTable(settings) if gateways is None else gateways
-        self.reconciler = RanchReconciler(settings, RanchGateways(self.gateways))
+        self.ranch_gateways = RanchGateways(self.gateways)
+        self.reconciler = RanchReconciler(settings, self.ranch_gateways)
         self.now = START
         self.is_overloaded = False
         self.max_report_bytes = 51

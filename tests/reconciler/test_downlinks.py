@@ -54,6 +54,16 @@ def test_fragment_that_is_superseded_while_it_waits_for_a_lease_is_not_written()
     assert ranch.reconciler.downlinks.get_next_write(collar.dev_eui, ranch.now) is None
 
 
+def test_edit_requests_a_lease_of_each_sub_band_before_the_next_uplink():
+    ranch = Ranch(GatewayTable(DeliverySettings("chirpstack"), is_shared=True), network_server="chirpstack")
+    collar = ranch.add_collar()
+    ranch.request_payload(collar)
+    ranch.now += 100
+    ranch.update_record(collar, assignments=(Assignment(1, FIRST.fence, assigned_at=ranch.now),))
+    accounts = ranch.gateways["near"].accounts.values()
+    assert [ranch.ranch_gateways.account_use_times.get(each) for each in accounts] == [ranch.now] * 3
+
+
 def test_late_failure_of_a_write_leaves_the_next_downlink_charged():
     ranch = Ranch(network_server="chirpstack")
     collar = ranch.add_collar(FIRST)

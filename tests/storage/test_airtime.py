@@ -76,6 +76,16 @@ async def test_successor_gets_all_but_the_lease_of_a_crashed_owner(database, is_
     assert sent_count == expected_count
 
 
+async def test_lease_is_low_before_its_last_frame_and_not_after_the_renewal(database):
+    process = Process(database)
+    await process.renew_lease(0)
+    assert Reservation([], {process.account: 0.33}, 3601).pay_airtime(0)
+    assert process.account.can_pay(0.33, 0, reserve_fraction=0.0)
+    assert process.account.is_lease_low(0)
+    await process.renew_lease(0)
+    assert not process.account.is_lease_low(0)
+
+
 async def test_crash_loop_leaves_most_of_an_idle_gateway(database):
     for now in range(10):
         await Process(database).renew_lease(now)

@@ -197,7 +197,7 @@ class RanchGateways(dict[str, GatewayLink]):
 
     def use_account(self, gateway: Gateway, sub_band: SubBand, now: float) -> AirtimeAccount:
         account = gateway.accounts.get(sub_band) or gateway.get_account(sub_band)
-        if sub_band.duty_cycle < 1:
+        if sub_band.duty_cycle < 1 and now > self.account_use_times.get(account, -inf):
             self.account_use_times[account] = now
         return account
 

@@ -25,6 +25,7 @@ TRANSMIT_DELAY_S = 20.0
 FRAME_CHARGE_DURATION_S = TRANSMIT_DELAY_S + HOUR_S
 LEASE_CHARGE_DURATION_S = LEASE_DURATION_S + MAX_ITEM_LIFETIME_S + FRAME_CHARGE_DURATION_S
 _REPORT_INTERVAL_S = 60.0
+_LOOKAHEAD_FRAME_COUNT = 4  # An account rarely pays for more frames between two checks of its lease.
 _EXPIRY_STEP_S = 20.0  # Rounding expiry times up to a multiple of this bounds the size of an account.
 
 
@@ -127,9 +128,12 @@ class AirtimeAccount:
         )
 
     def is_lease_low(self, now: float) -> bool:
-        return self.lease_s < inf and 2 * self.lease_s < min(
-            self._compute_request_s(now), self.get_free_s(now)
-        )
+        """Return whether a renewal would double the lease, or make it cover one of the next few frames."""
+        if self.lease_s == inf:
+            return False
+        renewed_s = min(self._compute_request_s(now), self.get_free_s(now))
+        frame_count = min(renewed_s // (self.paid_airtime_s or inf), _LOOKAHEAD_FRAME_COUNT)
+        return self.lease_s < max(renewed_s / 2, frame_count * self.paid_airtime_s)
 
     def _compute_request_s(self, now: float) -> float:
         # One large reservation must not make the next lease large.

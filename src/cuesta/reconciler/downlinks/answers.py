@@ -56,6 +56,13 @@ class Answers:
             for gateway in gateways:
                 gateway.neighbours.update(gateways)
 
+    def request_leases(self, collar: CollarState, now: float) -> None:
+        """Mark the accounts for an answer to `collar` as used, so that they are leased before its uplink."""
+        gateways = self._gateways
+        for reception in collar.receptions if gateways.table.is_leased else ():
+            for window in list_slowest_windows(self._settings):
+                gateways.use_account(gateways.table[reception.gateway_id], window.sub_band, now)
+
     def add_downlink(self, answer: Answer, payload: bytes, fragment: FragmentKey | None = None) -> bool:
         """Return False if `payload` must not be enqueued, because it could exceed a duty cycle."""
         downlink = _build_downlink(answer, payload, fragment, answer.collar.uplink_at)

@@ -68,6 +68,7 @@ class Dispatcher:
                 self._tracker.sent_events.late_until = 0.0  # A few faulty collars must not delay a new edit.
             self.backlog.add_delivery(delivery)
             self._scheduler.add_delivery(delivery)
+            self.answers.request_leases(collar, max(target.assigned_at, collar.uplink_at))
             if collar.last_seen_at and not self._has_uplinks:
                 self._tracker.inherit_queue(dev_eui, address="")
 
