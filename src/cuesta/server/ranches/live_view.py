@@ -56,7 +56,7 @@ class LiveView(Protocol):
     async def estimate_proposal(self, ranch_id: str, proposal: Proposal) -> Estimate | None: ...
 
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
-        """Wait until the ranch's owner has loaded `version`."""
+        """Wait until the ranch's owner has loaded `version`, unless this node is overloaded."""
 
     async def get_survey(self, ranch_id: str) -> RanchSurvey | None:
         """Return the links of the ranch's collars, within `SURVEY_TIMEOUT_S`."""

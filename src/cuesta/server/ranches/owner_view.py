@@ -61,7 +61,9 @@ class OwnerView:
         return view.estimates[0] if view else None
 
     async def wait_for_version(self, ranch_id: str, version: int) -> None:
-        await self._ask_owner(RanchQuery(ranch_id, version, []))
+        # In an overload, the wait would time out. The change notification starts the load in any case.
+        if not self._loop_monitor.is_overloaded:
+            await self._ask_owner(RanchQuery(ranch_id, version, []))
 
     async def get_trace(self, ranch_id: str, dev_eui: str) -> DeliveryTrace | None:
         view = await self._ask_owner(RanchQuery(ranch_id, 0, [], traced_dev_eui=dev_eui))
