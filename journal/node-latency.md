@@ -121,3 +121,11 @@ now replace. That was not confirmed by a bisection.
 
 A log line for each wait showed two causes. One is the first frame in each sub-band after an edit. The other is the smallest lease, which
 covers two frames at SF9 and is still above half after the first. A third frame then arrives before the periodic renewal.
+
+| Change | Waits in the first 15 s of `peak` | Enqueue p99, ms |
+|---|---|---|
+| Neither, in the earlier run | 29 | |
+| A lease is also low if a renewal would cover one more of the next four frames. | 17, of which 14 were first frames | 34 |
+| A new delivery also requests the leases of its collar's gateways. | 6, 6, 6, 8 | 34 and 26; 92 and 73 on a slower machine |
+
+The waits no longer determine the p99, which still misses 20 ms on these machines. The rest was not traced. Lease sizes and the rule for grants are unchanged.
