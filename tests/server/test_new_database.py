@@ -20,7 +20,7 @@ async def test_fence_reaches_collars_that_hold_the_same_or_a_higher_version(tmp_
             return (await collar.get_status()).status == "synced"
 
         await wait_until("the collar confirms the fence", is_synced)
-        assert collar.firmware.flash.active.version == foreign_version + 1
+        assert collar.firmware.flash.active.version == foreign_version + 2  # One version stays free.
         assert collar.firmware.flash.active.fence != FENCE_A
 
     async with start_harness(tmp_path, node_count=1) as harness, asyncio.timeout(30):
