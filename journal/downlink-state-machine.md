@@ -63,6 +63,8 @@ These are the minutes until the last collar, in process, for three ranches on th
 | 45 at SF12 | 2 s | 158 | 403 |
 
 An uplink that comes during a write leaves a charge on every gateway, because nothing shows that no frame was sent. The last row is a case of `test_real_networks.py`, whose duration we raised from five hours to ten.
+A long backlog suffers most: of 600 collars at SF9, 90 were confirmed after four hours instead of 277. Spacing the series in time, so that each gets all its items, gave 73 to 105 and was dropped.
+Behind the real ChirpStack with 0.2 s of delay, 11 of 12 collars were confirmed in 40 minutes, and the last had just been sent a fragment.
 Starting a series only with room for two or three frames cut those misses by up to half, but still did not finish in five hours, and was dropped.
 
 - The first version counted a test for lateness when it was decided. Seed 208 withdrew two such tests for lack of a lease, and did not converge. Only a miss counts now.
@@ -84,8 +86,19 @@ The tests of five defects use interfaces that the release lacks, so their steps 
 
 ## Size
 
-The goal was a smaller `reconciler/`, and it was missed. The commit that introduced the machine took it from 4,337 lines to 4,611. With the delivery trace and the work on
-escapes, handovers and estimates, it has about 5,000 lines and 157 numeric constants, without the modules for groups. Release 0.2.0 had 3,947 and 151, at the same line length.
+The goal was a smaller `reconciler/`, and it was missed. The commit that introduced the machine took it from 4,337 lines to 4,611. The [ablation](scheduler-ablation.md) later removed every
+rule without a measurable gain. These are the lines of all files, and in parentheses the upper-case names that are assigned a number:
+
+| Modules | Release 0.2.0 | Before the ablation | Commit 1f856981 |
+|---|---|---|---|
+| Collar state and transfers | 883 (25) | 1,537 (32) | 1,623 (35) |
+| Links, airtime, scheduling, downlinks, estimates and the ranch | 3,064 (126) | 3,640 (130) | 3,389 (93) |
+| Both | 3,947 (151) | 5,177 (162) | 5,012 (128) |
+| The trace | | 126 (0) | 125 (0) |
+| Groups | | 1,364 (45) | 1,422 (48) |
+
+A line has 50.5 characters on average, against 49.5. About 20 lines and three constants moved from the estimates to the groups, and two constants left the package. The first row grew with escapes,
+handovers and restores. Even without the estimates, the learned limit and the low-power hint, which have about 700 lines, the package would be larger than the release's. It compares no dialects.
 
 Wrong guess: that one machine would be shorter than the beliefs that it replaced. They were short because they left cases undecided.
 
@@ -125,7 +138,21 @@ The chosen row misses the target of at most 3% above the release on `field`, by 
 Over 24 seeds in process, the geometric mean for `field` was 28.9 minutes for the release, 29.1 without the two terms, and 28.8 with the cost of an idle slot.
 A [comparison with more seeds](scheduler-ablation.md) later removed both, and eight other rules.
 
+## The final scheduler on real clusters
+
+These are the p99 in seconds of seeds 101 to 105, for release 0.2.0 and commit c1e10f1c. No run had a violation or an unconfirmed collar.
+
+| | Release 0.2.0 | Now | Change of the median |
+|---|---|---|---|
+| `dawn` | 2,972, 3,037, 2,765, 2,932, 2,816 | 2,963, 3,025, 2,770, 2,910, 2,851 | -0.8% |
+| `storm` | 3,559, 3,696, 3,433, 3,480, 3,597 | 3,648, 3,612, 3,538, 3,663, 3,783 | +2.5% |
+| `field` | 1,484, 2,035, 1,651, 1,794, 1,818 | 1,472, 1,906, 1,686, 1,651, 1,765 | -6.0% |
+| `storm` with the ADR bit and a warm-up | | 5,739, 5,919, 5,212, 5,657, 5,877 | |
+
+The release's own median for `field` moved by 5.7% between this measurement and the one above, on the same seeds. With groups, `field` went from 9.2 minutes to 9.4, and to 9.6 behind ChirpStack.
+In process, 21 other runs of those two changed by -0.3 ± 1.0%.
+
 ## Real servers
 
-Behind ChirpStack 4.20.2, `interop` confirmed all 400 assignments with each of seeds 1 to 3, with a p99 of 10.4, 11.8 and 10.8 minutes. Behind The Things Stack 3.36.2,
-one run confirmed all, with 12.1.
+Behind ChirpStack 4.20.2, `interop` confirmed all 400 assignments with each of seeds 1 to 3, before the ablation and again on commit c1e10f1c. Behind The Things Stack 3.36.2,
+one run before the ablation confirmed all, with a p99 of 12.1 minutes.

@@ -64,4 +64,7 @@ That is true of a gateway's, but a device has only a frame or two between two re
 Fewer reads would make a node much cheaper. But an unread uplink must count as answered. At 1,100 uplinks a second, each heard by three of 420 gateways, that fills a sub-band in about 75 s,
 by calculation. Deferring would therefore save at most half of the reads at the peak. Sampling would give no bound. So the reads stay, and are batched.
 
+These charges were at first reported with the next periodic exchange, up to 60 s later. No lease covers them, and in one run at SF12 all nodes were killed within that time. The next owner
+took the gateway to 37.5 s of 36. They are now reported within half a second.
+
 With `interop` at SF10 on ChirpStack 4.20.2, stopped after 15 minutes, the four sub-bands that the backend counted as full had really carried 89%, 89%, 90% and 93% of their allowances.
