@@ -1,7 +1,7 @@
 """Counts what is wrong on a ranch, for the metrics, and announces the moves that will be overdue."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 from cuesta.storage.connection.database import Database
@@ -65,8 +65,9 @@ async def check_health(
             _COUNT_NOTIFICATION_PROBLEMS, ranch_id
         )
     delayed = [rollout for rollout in rollouts if rollout.is_delayed and rollout.herd_id]
-    if unannounced := [each for each in delayed if not (each.is_delay_announced or each.is_overdue)]:
-        await _announce_delays(database, ranch_id, unannounced, now)
+    for rollout in delayed:
+        if not (rollout.is_delay_announced or rollout.is_overdue):
+            await _announce_delay(database, ranch_id, rollout, now)
     return RanchHealth(
         escaped_count=sum(herd.animal_counts["escaped"] for herd in herds),
         unfenced_count=sum(herd.animal_counts["unfenced"] for herd in herds),
@@ -108,29 +109,18 @@ async def _list_rollouts(ranch: RanchSnapshot, estimate_completion: EstimateComp
     return rollouts
 
 
-async def _announce_delays(
-    database: Database, ranch_id: str, rollouts: Sequence[_Rollout], now: float
-) -> None:
+async def _announce_delay(database: Database, ranch_id: str, rollout: _Rollout, now: float) -> None:
+    """This locks only one rollout, so it cannot deadlock with a transaction that changes several."""
     details = {
-        each.edit_id: {
-            "herd_id": each.herd_id,
-            "paddock_name": each.paddock_name,
-            "estimated_completion_at": each.completion_time,
-        }
-        for each in rollouts
+        "herd_id": rollout.herd_id,
+        "paddock_name": rollout.paddock_name,
+        "estimated_completion_at": rollout.completion_time,
     }
+    query = """
+        UPDATE rollouts SET is_delay_announced = true WHERE edit_id = $1 AND NOT is_delay_announced
+        RETURNING true
+    """
     async with database.write() as connection:
-        # A rollout that another transaction is changing is left for the next check.
-        rows = await connection.fetch(
-            """
-            UPDATE rollouts SET is_delay_announced = true WHERE edit_id IN (
-                SELECT edit_id FROM rollouts WHERE edit_id = ANY ($1) AND NOT is_delay_announced
-                FOR NO KEY UPDATE SKIP LOCKED
-            ) RETURNING edit_id
-            """,
-            list(details),
-        )
-        events = [
-            NewEvent(ranch_id, "move_delayed", now, None, edit_id, details[edit_id]) for [edit_id] in rows
-        ]
-        await append_events(connection, events)
+        if await connection.fetchval(query, rollout.edit_id):
+            event = NewEvent(ranch_id, "move_delayed", now, None, rollout.edit_id, details)
+            await append_events(connection, [event])
