@@ -6,6 +6,7 @@ from msgspec import structs
 from cuesta.geometry.geojson import parse_fence
 from cuesta.proof.verification import verify_receipts
 from cuesta.protocol.capabilities import REFERENCE_CAPABILITIES
+from cuesta.protocol.collar import Collar
 from cuesta.protocol.records import ReceiptClaim
 from cuesta.protocol.report import decode_report
 from cuesta.protocol.tags import ReceiptKind, derive_collar_key
@@ -54,6 +55,14 @@ async def test_redraw_in_mid_rollout_holds_every_animal(herd, has_corrections):
     for collar in herd.collars:
         [holding] = holdings.group_collars(frozenset([collar.dev_eui]))
         assert holding.enforced == tuple(each.fence for each in collar.flash.enforced_fences)
+
+
+async def test_only_a_report_of_protocol_1_erases_the_capabilities(herd):
+    ranch, dev_eui = herd.ranch, herd.collars[0].dev_eui
+    await ranch.report_contact(dev_eui, (100, 100), age_s=-1, capabilities=None)
+    assert (await herd.farmer.get(f"/collars/{dev_eui}"))["protocol"] == 2
+    await herd.send_uplink(Collar(dev_eui, derive_collar_key(FLEET_KEY, dev_eui)))
+    assert (await herd.farmer.get(f"/collars/{dev_eui}"))["protocol"] == 1
 
 
 async def test_position_from_before_the_active_fence_selects_no_open_fence(herd, has_corrections):

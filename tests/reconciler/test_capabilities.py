@@ -78,6 +78,20 @@ def test_collar_without_valid_time_gets_each_move_when_it_is_due(ranch, collar):
         assert (ranch.run_transfer(collar), collar.flash.active) == (1, move)
 
 
+def test_new_owner_that_hears_only_small_reports_sends_a_due_notice(ranch, collar):
+    ranch.update_record(collar, assignments=(plan := create_plan(1)))
+    ranch.run_transfer(collar)
+    collar.clock_offset_s = None
+    ranch.now = plan[0].activate_at + 100
+    ranch.build_uplink(collar)  # Only the former owner gets this full report.
+    ranch.reconciler = Ranch().reconciler
+    ranch.max_report_bytes = 11
+    ranch.update_record(collar, capabilities=REFERENCE_CAPABILITIES, stored_version=plan[0].version)
+    for _ in range(4):
+        ranch.exchange_frames(collar)
+    assert collar.flash.active == plan[0]
+
+
 def test_due_notices_pause_until_a_small_report_has_room_for_the_receipt(ranch, collar):
     ranch.update_record(collar, assignments=(plan := create_plan(2)))
     ranch.run_transfer(collar)

@@ -222,6 +222,7 @@ class SampleRanch:
             "received_fragment_count": 0,
             "fragment_count": 0,
             "condition": None,
+            "capabilities": 0,
         }
         await write_contacts(self.database, [build_contact(dev_eui, self.now - age_s, **values | fields)])
 

@@ -67,6 +67,7 @@ class CollarState(Struct, gc=False):
     status: StatusSection | None = None  # This is None unless the collar has reported in protocol 2.
     is_status_outdated: bool = False  # A small report has shown another active version since `status`.
     announced_capabilities: Capabilities | None = None
+    is_protocol_1: bool = False  # A report has shown this. Without one, the capabilities may only be unknown.
     is_protocol_known: bool = False  # This is set by a whole protocol 1 report, or by a stored contact.
     duration_without_status_s: float = 0.0  # This excludes silence and partial transfers.
     max_fragment_bytes: int = MAX_DOWNLINK_BYTES  # This is lower if the fragments must fit group frames too.
@@ -92,6 +93,11 @@ class CollarState(Struct, gc=False):
         """Return whether the collar can have unreported capabilities. Small reports hide its protocol."""
         is_protocol_1 = self.is_protocol_known or self.duration_without_status_s > _ROLLBACK_DURATION_S
         return not self.announced_capabilities and (self.status is not None or not is_protocol_1)
+
+    @property
+    def is_protocol_2(self) -> bool:
+        """After a takeover, small reports can leave `status` unknown for half an hour."""
+        return bool(self.status or self.announced_capabilities)
 
     @property
     def has_reliable_clock(self) -> bool:
@@ -147,8 +153,8 @@ class CollarState(Struct, gc=False):
             self.announced_capabilities = record.capabilities
             encoded_order = record.uplink_order
             self.order = decode_order(encoded_order) if encoded_order else UplinkOrder(record.last_seen_at)
-        elif self.status and not self.announced_capabilities:
-            self.announced_capabilities = record.capabilities  # This node has heard only short reports.
+        elif not (self.is_protocol_1 or self.announced_capabilities):
+            self.announced_capabilities = record.capabilities  # This node has heard no full report.
         self.settled_receipts = ()
         self.invalid_receipt = None
 
@@ -202,7 +208,7 @@ class CollarState(Struct, gc=False):
     def _apply_report(self, report: Report) -> None:
         if status := report.status:
             self.status = status
-            self.is_status_outdated = False
+            self.is_status_outdated = self.is_protocol_1 = False
             self.duration_without_status_s = 0.0
             self.announced_capabilities = status.capabilities or self.announced_capabilities
         elif report.is_whole_protocol_1 or (
@@ -211,6 +217,7 @@ class CollarState(Struct, gc=False):
             and self.duration_without_status_s > _ROLLBACK_DURATION_S
         ):
             self.status = self.announced_capabilities = None  # The firmware was rolled back to protocol 1.
+            self.is_protocol_1 = True
             self.is_protocol_known = True
         elif report.active and report.active.receipt.version != self.active_version:
             self.is_status_outdated = True
@@ -309,6 +316,7 @@ class CollarState(Struct, gc=False):
             condition = Condition.KEY_MISMATCH
         elif condition is None and observation.has_faulty_receiver:
             condition = Condition.IMPLAUSIBLE_POSITION
+        capabilities = self.announced_capabilities.to_int() if self.announced_capabilities else None
         return Contact(
             dev_eui=self.record.dev_eui,
             seen_at=self.last_seen_at,
@@ -328,7 +336,7 @@ class CollarState(Struct, gc=False):
             condition=Condition.MALFORMED_REPORT if self.is_malformed else condition,
             uplink_order=encode_order(self.order),
             uplink_fingerprint=self.order.latest_fingerprint,
-            capabilities=self.announced_capabilities.to_int() if self.announced_capabilities else None,
+            capabilities=0 if self.is_protocol_1 else capabilities,
             has_valid_time=self.status.has_valid_time if self.status else None,
             handover=observation.handover if self.status else None,
             late_activation_s=self.late_activation_s,

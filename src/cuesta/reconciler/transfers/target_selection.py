@@ -51,7 +51,7 @@ def select_target(collar: CollarState) -> Assignment | None:
 
 
 def _needs_due_notice(collar: CollarState, due: Assignment) -> bool:
-    if not (collar.status and collar.active) or due.version <= collar.record.confirmed_version:
+    if not (collar.is_protocol_2 and collar.active) or due.version <= collar.record.confirmed_version:
         return False
     receipt = collar.active.receipt
     if receipt.version >= due.version:

@@ -19,9 +19,11 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 
 _COPIED_COLUMNS = """
     dev_eui, seen_at, reported_at, position_at, battery_percent, reported_version, reported_stored_version,
-    gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, capabilities, has_valid_time,
-    handover, late_activation_s
+    gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, has_valid_time, handover,
+    late_activation_s
 """
+# A contact has capabilities of 0 if a report has shown protocol 1, and none if its node does not know them.
+_IS_PROTOCOL_1 = "stored.dev_eui IN (SELECT dev_eui FROM batch WHERE capabilities = 0)"
 _HAS_NEW_POSITION = "excluded.longitude NOTNULL AND (excluded.position_at <= stored.position_at) IS NOT TRUE"
 _HAS_LEFT_RANCH = """EXISTS (
     SELECT FROM departures d WHERE (d.ranch_id, d.dev_eui) = (batch.ranch_id, batch.dev_eui)
@@ -41,13 +43,13 @@ _UPSERT_CONTACTS = f"""
     ), written AS (
         INSERT INTO contacts AS stored (
             {_COPIED_COLUMNS}, longitude, latitude, uplink_order, containment, straggling_at, settled_version,
-            uplink_fingerprint
+            uplink_fingerprint, capabilities
         )
         SELECT {_COPIED_COLUMNS}, position[1], position[2], decode(uplink_order, 'base64'),
             nullif(containment, {Containment.ESCAPED}),
             CASE WHEN handover = {HandoverState.STRAGGLING} THEN seen_at END,
             CASE WHEN handover = {HandoverState.NONE} THEN reported_version END,
-            decode(uplink_fingerprint, 'base64')
+            decode(uplink_fingerprint, 'base64'), nullif(capabilities, 0)
         FROM batch WHERE NOT {_HAS_LEFT_RANCH}
         ON CONFLICT (dev_eui) DO UPDATE SET
             seen_at = excluded.seen_at,
@@ -77,12 +79,12 @@ _UPSERT_CONTACTS = f"""
             fragment_count = excluded.fragment_count,
             condition = excluded.condition,
             late_activation_s = excluded.late_activation_s,
-            -- Every protocol 2 report has `has_valid_time`, but only a full one has the capabilities.
             capabilities = coalesce(
-                excluded.capabilities, CASE WHEN excluded.has_valid_time NOTNULL THEN stored.capabilities END
+                excluded.capabilities,
+                CASE WHEN stored.capabilities NOTNULL AND NOT {_IS_PROTOCOL_1} THEN stored.capabilities END
             ),
             has_valid_time = coalesce(
-                excluded.has_valid_time, stored.has_valid_time OR excluded.capabilities IS NULL
+                excluded.has_valid_time, stored.has_valid_time IS NOT FALSE OR {_IS_PROTOCOL_1}
             ),
             handover = CASE
                 WHEN excluded.capabilities IS NULL OR excluded.reported_version <> stored.reported_version

@@ -85,6 +85,7 @@ async def find_slow_clocks(ranch: RanchSnapshot) -> dict[str, int]:
             AND reported_stored_version = stored_version AND reported_version < stored_version
             AND seen_at > start_times[1] + CASE WHEN has_wrong_clock THEN 0 ELSE {LATE_ACTIVATION_S} END
             AND (has_wrong_clock OR late_activation_s >= {_MIN_LATE_REPORT_SPAN_S})
+            AND has_valid_time IS NOT FALSE
         """,
         ranch.ranch_id,
     )
