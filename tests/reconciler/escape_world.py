@@ -135,7 +135,7 @@ class EscapeWorld:
     def _start_node(self):
         now = self._ranch.now
         self._ranch = Ranch()
-        self._ranch.now = now
+        self._ranch.now = self._ranch.reconciler.owned_since = now
         self._ranch.add_collar()
         contact = self.store.contact
         self._ranch.update_record(
@@ -201,12 +201,21 @@ class EscapeWorld:
         for contact in self._ranch.reconciler.drain_contacts():
             store.write_contact(contact)
         newest = max(store.accepted_positions | self._lost_positions, key=self.sent_reports.get)
-        if self.sent_reports[newest].is_escaped and not (store.is_escaped or newest in self._lost_positions):
+        if (
+            self.sent_reports[newest].is_escaped
+            and not store.is_escaped
+            and newest in self._list_known_positions()
+        ):
             self.hidden_escapes.append(self.sent_reports[newest])
         return commands.queue_update and commands.queue_update.payload
 
+    def _list_known_positions(self):
+        """A report that a restore has lost is known again once it is in the log."""
+        logged_positions = {each.position for each in self.store.reports.values()}
+        return (self.store.accepted_positions - self._lost_positions) | logged_positions
+
     def list_accepted_reports(self):
-        return sorted(map(self.sent_reports.get, self.store.accepted_positions - self._lost_positions))
+        return sorted(map(self.sent_reports.get, self._list_known_positions()))
 
     def find_escape(self, sent_report):
         """Return the stored escape that holds the escaped `sent_report`."""

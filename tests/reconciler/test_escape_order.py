@@ -55,10 +55,12 @@ def test_a_fault_neither_merges_nor_hides_escapes_and_a_further_one_is_uncertain
         assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
         for name, escapes in list_errors(world):
             assert name != "merged", seed
-            assert name != "divided" or any(each.is_uncertain for each in escapes), seed
+            assert any(each.is_uncertain for each in escapes), seed
 
 
-def test_every_escaped_report_is_in_an_escape_and_the_status_converges_under_all_faults():
+def test_all_faults_together_hide_no_escape_and_every_error_is_uncertain():
     for seed, world in run_worlds(FAULTS):
         assert all(world.find_escape(each) for each in world.list_accepted_reports() if each.is_escaped)
-        assert world.store.is_escaped == world.is_escaped, seed
+        assert (world.hidden_escapes, world.store.is_escaped) == ([], world.is_escaped), seed
+        for _, escapes in list_errors(world):
+            assert any(each.is_uncertain for each in escapes), seed

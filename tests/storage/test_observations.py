@@ -105,6 +105,12 @@ class CollarDriver:
         firmware.receive_downlink(payload, self.ranch.now)
         self.progress = decode_report(firmware.build_report(CENTER, 90)).progress
 
+    async def prove_return(self):
+        assert (await self.get_status()).containment == "escaped"
+        await self.send_reports()
+        self.receive_challenge()
+        await self.send_reports()
+
     async def replay_uplinks(self, uplinks, interval_s=1):
         for uplink in uplinks:
             self.ranch.now += interval_s
@@ -156,6 +162,26 @@ async def test_a_long_replay_does_not_end_an_escape(collar, live_session_id):
     assert (status.containment, status.position) == ("escaped", expected.position)
 
 
+@pytest.mark.parametrize("names", [["contained"], ["escaped", "contained"]])
+async def test_a_replay_of_an_unknown_session_does_not_end_an_escape(collar, names):
+    collar.session_id = "unknown"
+    old_uplinks = [collar.build_uplink(name) for name in names]
+    collar.session_id = "rejoined"
+    await collar.send_reports("escaped")
+    await collar.replay_uplinks(old_uplinks)
+    assert (await collar.get_status()).containment == "escaped"
+
+
+async def test_a_new_session_ends_an_escape_by_its_duration_if_no_challenge_is_answered(collar):
+    await collar.send_reports("escaped")
+    collar.session_id = "rejoined"
+    return_uplink, *_ = await collar.send_reports(count=4, after_s=300)
+    assert await collar.get_escape_state() == ("escaped", 1)
+    await collar.send_reports(after_s=300)
+    [escape] = await collar.list_incidents()
+    assert (escape.ended_at, escape.is_uncertain) == (return_uplink.received_at, True)
+
+
 async def test_a_replayed_escape_counts_once(collar):
     old_uplinks = await collar.send_reports("escaped", count=8)
     await collar.send_reports(count=17)
@@ -191,6 +217,8 @@ async def test_a_late_return_separates_two_escapes(collar, last_name, restarts_n
     late_uplink = collar.build_uplink()
     await collar.send_reports("escaped", count=2)
     await collar.send_reports(last_name)
+    if last_name == "contained":
+        await collar.prove_return()
     if restarts_node:
         await collar.start_node()
     for _ in range(2):
@@ -327,6 +355,7 @@ async def test_late_reports_after_a_rejoin_do_not_repeat_an_escape(collar):
     uplinks = [collar.build_uplink(name) for name in ("escaped", "contained", "contained")]
     for uplink in reversed(uplinks):
         await collar.deliver_uplink(uplink)
+    await collar.prove_return()
     assert await collar.get_escape_state() == ("contained", 1)
 
 
@@ -394,6 +423,7 @@ async def test_an_escape_and_its_end_count_after_a_counter_reset(collar):
     await collar.send_reports("escaped")
     assert await collar.get_escape_state() == ("escaped", 1)
     await collar.send_reports(count=2)
+    await collar.prove_return()
     assert await collar.get_escape_state() == ("contained", 1)
 
 

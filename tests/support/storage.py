@@ -57,6 +57,9 @@ def build_contact(dev_eui, seen_at, **values):
         version=contact.reported_version or 0,
         containment=Containment(contact.containment),
         position=contact.position,
+        timestamp=seen_at,
+        arrived_at=seen_at,
+        is_answer=True,
     )
     return structs.replace(contact, containment_reports=(report,))
 

@@ -1,8 +1,8 @@
 """Derives a collar's escapes from its log: the stored containment reports, in the order of their times.
 
-An escape is a run of escaped reports that no return interrupts. A report that can be a replay never ends the
-last escape, but it separates two escapes if the frame counters allow that. Where the order is undecidable,
-there is thus one more escape. docs/reference/time.md states the rules.
+An escape is a run of escaped reports that no return interrupts. The last escape ends only once every escaped
+report has a proven successor, so a wrong position in the log cannot hide an escape.
+docs/reference/time.md states the rules.
 """
 
 import math
@@ -17,6 +17,11 @@ from msgspec import structs
 from cuesta.protocol.fence import Point
 from cuesta.protocol.records import MAX_FRAME_GAP, Arrival, ContainmentReport
 
+# A live uplink interrupts a replay sooner than this, which is four idle report intervals minus their jitter.
+_MIN_LIVE_DURATION_S = 1080.0
+# After a longer gap, a higher counter can be an old one from before a counter reset that went unnoticed.
+_MAX_PROVEN_FRAME_GAP = 4
+_MAX_DELAY_S = 3600.0  # A report of unknown order can have been sent this long before its time in the log.
 _get_sort_key = attrgetter("reported_at", "frame_counter", "digest")
 
 
@@ -29,17 +34,7 @@ class Escape:
     # This is the time of `end` or, if no return is known, that of the next escape.
     ended_at: float | None = None
     incident_id: str | None = None  # This is None until the escape is stored.
-
-    @property
-    def is_uncertain(self) -> bool:
-        """Return whether the escape can have had other times, or can be a part of an adjacent one."""
-        reports = filter(None, (self.first, self.last, self.end))
-        if any(each.is_time_estimated or each.arrival is Arrival.UNORDERED for each in reports):
-            return True
-        if self.end is None:
-            return self.ended_at is not None
-        follows_reset = self.end.arrival in (Arrival.ANSWER, Arrival.LATEST)
-        return self.may_end_before(self.end) or (follows_reset and _get_frame_gap(self.last, self.end) != 1)
+    is_uncertain: bool = False  # It can have had other times or a return, or be a part of an adjacent escape.
 
     def may_end_before(self, report: ContainmentReport) -> bool:
         """Return whether the backend can have accepted and forgotten a return between `last` and `report`."""
@@ -59,15 +54,13 @@ class Escape:
             return _get_frame_gap(self.last, report) == 1
         return Arrival.LATEST not in estimated_arrivals or _is_successor(self.last, report)
 
-    def is_ended_by(self, report: ContainmentReport) -> bool:
-        """Return whether the collar certainly sent the inside `report` after `last`."""
-        match report.arrival:
-            case Arrival.HIGHEST:
-                return report.session != self.last.session or _get_frame_gap(self.last, report) > 0
-            case Arrival.LATEST:
-                is_successor = _is_successor(self.last, report) and not report.is_time_estimated
-                return is_successor or report.version > self.last.version
-        return report.arrival is Arrival.ANSWER
+    def may_include(self, report: ContainmentReport) -> bool:
+        """Return whether the collar can have sent `report`, whose order is unknown, during this escape."""
+        return (
+            report.session == self.last.session
+            and max(report.arrived_at, report.reported_at) >= self.first.reported_at
+            and report.reported_at <= (self.ended_at or math.inf) + _MAX_DELAY_S
+        )
 
 
 class ContainmentLog:
@@ -77,8 +70,13 @@ class ContainmentLog:
         self, stored_escapes: Collection[Escape], stored_reports: Iterable[ContainmentReport]
     ) -> None:
         reports = {each.digest: each for each in stored_reports}
+        recent_digests = reports.keys() | {
+            each.last.digest for each in stored_escapes if each.ended_at is None
+        }
         for escape in stored_escapes:
             reports |= {escape.first.digest: escape.first, escape.last.digest: escape.last}
+        self._stored_digests = set(reports)
+        self._settled_digests = reports.keys() - recent_digests  # Their successors need not be loaded.
         self._escapes_by_digest = {
             report.digest: escape
             for escape in stored_escapes
@@ -94,73 +92,189 @@ class ContainmentLog:
     def add_reports(self, reports: Iterable[ContainmentReport]) -> list[ContainmentReport]:
         """Add `reports`, which must be new. Return them with the times that they have in the log."""
         added_reports = []
-        for report in sorted(reports, key=lambda each: (each.arrival is Arrival.LATE, -each.reported_at)):
-            # An undated escape stays at its arrival, where it is shown. An undated return can only add one.
-            is_undated = report.arrival is Arrival.UNORDERED and report.is_time_estimated
-            is_movable = report.arrival is Arrival.LATE or (is_undated and not report.is_escaped)
-            added_reports.append(self._correct_time(report) if is_movable else report)
+        for report in sorted(reports, key=lambda each: (_is_movable(each), -each.reported_at)):
+            added_reports.append(self._correct_time(report) if _is_movable(report) else report)
             insort(self._reports, added_reports[-1], key=_get_sort_key)
         return added_reports
 
     def _correct_time(self, report: ContainmentReport) -> ContainmentReport:
-        """If the frame counter of `report` does not fit at its time, move it next to the nearest counter."""
+        """Move `report` to where its frame counter and timestamp fit, or else to the time of its arrival."""
         anchors = [each for each in self._reports if each.is_escaped or each.arrival is not Arrival.UNORDERED]
+        is_old = report.arrival is Arrival.OLD
+        is_restamped = is_old and report.is_time_estimated
+        is_recent = report.arrived_at - report.reported_at < _MAX_DELAY_S
         candidates = []
         for before, after in pairwise([None, *anchors, None]):
-            if _fits_between(before, report, after):
-                min_time = math.nextafter(before.reported_at, math.inf) if before else 0
-                max_time = math.nextafter(after.reported_at, 0) if after else math.inf
-                if min_time <= report.reported_at <= max_time:
-                    return report
-                neighbours = filter(None, (before, after))
+            neighbours = list(filter(None, (before, after)))
+            min_time = math.nextafter(before.reported_at, math.inf) if before else 0
+            max_time = math.nextafter(after.reported_at, 0) if after else math.inf
+            time = min(max(report.reported_at, min_time), max_time)
+            is_ordered = not is_restamped and _is_ordered(before, report, after)
+            # A counter reset with a clock step also gives a lower counter and an earlier timestamp.
+            fills_gap = _is_successor(before, report) and _is_successor(report, after)
+            is_confirmed = is_old or (is_ordered and is_recent and (fills_gap or not report.is_escaped))
+            arrival = Arrival.OLD if is_confirmed else Arrival.LATE
+            is_plausible = is_ordered and (is_old or is_recent)
+            if is_plausible and time == report.reported_at and report.arrival is not Arrival.UNORDERED:
+                return structs.replace(report, arrival=arrival)
+            fits_counters = (is_old or not report.is_escaped) and _fits_between(before, report, after)
+            if (is_ordered or fits_counters) and (is_old or (before and after)):
                 distance = min(abs(_get_frame_gap(report, each)) or math.inf for each in neighbours)
-                candidates.append((distance, min(max(report.reported_at, min_time), max_time)))
+                candidates.append((not is_ordered, distance, time, arrival))
         if not candidates:
-            is_contradicted = any(
-                _get_frame_gap(each, report) * (report.reported_at - each.reported_at) < 0 for each in anchors
+            time = report.reported_at if is_old else max(report.reported_at, report.arrived_at)
+            return structs.replace(
+                report, reported_at=time, arrival=Arrival.UNORDERED, is_time_estimated=True
             )
-            if not (is_contradicted or report.is_time_estimated):
-                return report
-            return structs.replace(report, arrival=Arrival.UNORDERED, is_time_estimated=True)
-        _, time = min(candidates)
-        return structs.replace(report, reported_at=time, is_time_estimated=True)
+        is_estimated, _, time, arrival = min(candidates)
+        return structs.replace(report, reported_at=time, arrival=arrival, is_time_estimated=is_estimated)
 
     def list_escapes(self) -> list[Escape]:
         """Return the escapes in order. Only the last can be in progress. A new one has no `incident_id`."""
         escapes: list[Escape] = []
         current: Escape | None = None
         possible_returns: list[ContainmentReport] = []
+        possibly_newest: list[ContainmentReport] = []  # These escaped reports have no proven successor.
         for report in self._reports:
-            if current and not (report.is_escaped or current.is_ended_by(report)):
+            live_since = _find_sequence_start([*possible_returns, report])
+            possibly_newest = [
+                each for each in possibly_newest if not _is_proven_later(each, report, live_since)
+            ]
+            if not report.is_escaped and (
+                possibly_newest or (current and self._precedes_end(report, current))
+            ):
                 possible_returns.append(report)
                 continue
             if current:
-                returns = (each for each in possible_returns if _fits_between(current.last, each, report))
+                last = current.last
+                if last.digest in self._settled_digests and self._share_stored_escape(last, report):
+                    # The reports after `last` are not loaded, so the earlier decisions remain.
+                    possible_returns = [
+                        each for each in possible_returns if each.digest not in self._stored_digests
+                    ]
+                returns = (each for each in possible_returns if _is_probable_return(last, each, report))
                 current.end = next(returns, None if report.is_escaped else report)
-                if current.end or not self._is_member(report, current):
+                current.is_uncertain |= bool(possible_returns) and current.end is not possible_returns[0]
+                may_have_returned = any(_may_separate(last, each, report) for each in possible_returns)
+                if current.end or may_have_returned or not self._is_member(report, current):
                     current.ended_at = (current.end or report).reported_at
                     current = None
             possible_returns = []
             if report.is_escaped:
+                if report.digest not in self._settled_digests:
+                    possibly_newest.append(report)
                 if current is None:
-                    escapes.append(current := Escape(report, report))
+                    may_continue_previous = bool(escapes) and escapes[-1].end is None
+                    escapes.append(current := Escape(report, report, is_uncertain=may_continue_previous))
                 self._add_member(report, current)
+        for escape in escapes:
+            escape.is_uncertain |= self._is_uncertain(escape)
         return escapes
+
+    def _precedes_end(self, report: ContainmentReport, escape: Escape) -> bool:
+        """Return whether `escape` is settled, and its stored end is after `report`."""
+        digest = escape.last.digest
+        return digest in self._settled_digests and report.reported_at < (
+            self._escapes_by_digest[digest].ended_at or math.inf
+        )
+
+    def _is_uncertain(self, escape: Escape) -> bool:
+        if end := escape.end:
+            is_near = _get_frame_gap(escape.last, end) <= _MAX_PROVEN_FRAME_GAP
+            if escape.may_end_before(end) or not (is_near and _is_in_sequence(escape.last, end)):
+                return True
+        elif escape.ended_at is not None:
+            return True
+        return any(
+            escape.may_include(each)
+            for each in self._reports
+            if each.is_time_estimated or _is_ambiguous(each)
+        )
+
+    def _share_stored_escape(self, first: ContainmentReport, second: ContainmentReport) -> bool:
+        stored = self._escapes_by_digest.get(first.digest)
+        return stored is not None and stored is self._escapes_by_digest.get(second.digest)
 
     def _is_member(self, report: ContainmentReport, escape: Escape) -> bool:
         """Only a new report divides a stored escape, and two stored escapes never merge."""
-        stored = self._escapes_by_digest.get(report.digest)
-        if stored and stored is self._escapes_by_digest.get(escape.last.digest):
+        if self._share_stored_escape(escape.last, report):
             return True
+        stored = self._escapes_by_digest.get(report.digest)
         starts_other = stored and stored.first == report and escape.incident_id
         return not starts_other and escape.is_continued_by(report)
 
     def _add_member(self, report: ContainmentReport, escape: Escape) -> None:
+        escape.is_uncertain |= report is not escape.first and not _is_in_sequence(escape.last, report)
         escape.last = report
         escape.position = escape.position or report.position
         if (stored := self._escapes_by_digest.get(report.digest)) and stored.first == report:
             escape.incident_id = stored.incident_id
             escape.position = escape.position or stored.position
+            escape.is_uncertain |= stored.is_uncertain  # The cause can precede the loaded reports.
+
+
+def _is_movable(report: ContainmentReport) -> bool:
+    is_undated = report.arrival is Arrival.UNORDERED and report.is_time_estimated
+    return is_undated or report.arrival in (Arrival.OLD, Arrival.LATE)
+
+
+def _is_ambiguous(report: ContainmentReport) -> bool:
+    """Return whether `report` can be a replay as well as a live report after a counter reset."""
+    return report.arrival not in (Arrival.HIGHEST, Arrival.OLD)
+
+
+def _is_in_sequence(earlier: ContainmentReport, later: ContainmentReport) -> bool:
+    return _get_frame_gap(earlier, later) > 0 and later.timestamp >= earlier.timestamp
+
+
+def _is_ordered(
+    before: ContainmentReport | None, report: ContainmentReport, after: ContainmentReport | None
+) -> bool:
+    """Return whether this order needs no counter reset, no clock step and no session that resumes."""
+    if before and after and before.session == after.session != report.session:
+        return False
+    return all(
+        _is_in_sequence(first, second)
+        if first.session == second.session
+        else first.timestamp < second.timestamp
+        for first, second in pairwise(filter(None, (before, report, after)))
+    )
+
+
+def _find_sequence_start(reports: list[ContainmentReport]) -> float:
+    """Return the arrival time from which the last of `reports` are in sequence without an interruption."""
+    for later, earlier in pairwise(reversed(reports)):
+        if not _is_in_sequence(earlier, later):
+            return later.arrived_at
+    return reports[0].arrived_at
+
+
+def _is_proven_later(escaped: ContainmentReport, report: ContainmentReport, live_since: float) -> bool:
+    """Return whether `report`, whose sequence began to arrive at `live_since`, was sent after `escaped`."""
+    if report.version > escaped.version or (report.is_answer and report.arrived_at > escaped.arrived_at):
+        return True
+    is_in_sequence = _is_in_sequence(escaped, report)
+    if report.arrived_at - max(live_since, escaped.arrived_at) >= _MIN_LIVE_DURATION_S:
+        return is_in_sequence or report.arrival is Arrival.HIGHEST
+    if escaped.arrival is Arrival.OLD:  # Its timestamp can be that of a replay.
+        is_in_sequence = _get_frame_gap(escaped, report) > 0
+    is_near = _get_frame_gap(escaped, report) <= _MAX_PROVEN_FRAME_GAP
+    return is_in_sequence and is_near and not (_is_ambiguous(escaped) or _is_ambiguous(report))
+
+
+def _is_probable_return(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
+    is_ordered = not inside.is_time_estimated and _is_ordered(last, inside, after)
+    return not _is_ambiguous(inside) and (is_ordered or _fits_between(last, inside, after))
+
+
+def _may_separate(last: ContainmentReport, inside: ContainmentReport, after: ContainmentReport) -> bool:
+    """Return False if `inside` is taken for a replay, because the escape's own counters continue."""
+    if last.session == after.session != inside.session:
+        return False
+    if _fits_between(last, inside, after):
+        return True
+    repeats_counter = (inside.session, inside.frame_counter) == (last.session, last.frame_counter)
+    return repeats_counter or inside.arrival is Arrival.HIGHEST or _is_ambiguous(last) or _is_ambiguous(after)
 
 
 def _get_frame_gap(earlier: ContainmentReport, later: ContainmentReport) -> int:

@@ -100,10 +100,10 @@ class Arrival(IntEnum):
     """What the owner knew of a report's order when it arrived."""
 
     HIGHEST = 0  # It had the highest frame counter of the live session.
-    ANSWER = 1  # It answered a challenge, so it was sent after every escaped report that was known.
+    OLD = 1  # It was a duplicate, had an earlier version, or had a lower counter that no reset explained.
     LATEST = 2  # It was the latest of a sequence that is either a counter reset or a replay.
-    LATE = 3  # Its frame counter was below the latest uplink's, and no counter reset explained that.
-    UNORDERED = 4  # Only its timestamp suggested an order.
+    LATE = 3  # Its timestamp was before the latest uplink's. The log checks that its counter agrees.
+    UNORDERED = 4  # It can be an old report or the newest one.
 
 
 class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
@@ -123,6 +123,9 @@ class ContainmentReport(Struct, frozen=True, gc=False, array_like=True):
     arrival: Arrival = Arrival.HIGHEST
     # An inside report after this one can have been accepted earlier, and have been forgotten since.
     may_precede_lost_return: bool = False
+    timestamp: float = 0.0  # This time is on the network server's clock.
+    arrived_at: float = 0.0
+    is_answer: bool = False  # It answers a challenge, so it follows each escaped report that arrived earlier.
 
     @property
     def is_escaped(self) -> bool:

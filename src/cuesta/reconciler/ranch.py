@@ -18,7 +18,7 @@ from cuesta.protocol.bits import DecodeError
 from cuesta.protocol.fence import Assignment
 from cuesta.protocol.fragment import PORT
 from cuesta.protocol.records import ClaimResult, CollarRecord, Contact, ReceiptClaim, StorageLoss
-from cuesta.protocol.report import Report, decode_report
+from cuesta.protocol.report import Containment, Report, decode_report
 from cuesta.reconciler.airtime.gateways import GatewayLoad, GatewayTable, RanchGateways
 from cuesta.reconciler.airtime.other_downlinks import OtherDownlinks
 from cuesta.reconciler.collars.challenges import build_liveness_challenge, detect_storage_loss
@@ -161,6 +161,8 @@ class RanchReconciler:
         if collar := self._collars.get(contact.dev_eui):
             collar.observation.remove_saved_reports(contact.containment_reports)
             collar.record = structs.replace(collar.record, is_escaped=is_escaped)
+            if not (is_escaped and collar.active and collar.active.containment is Containment.ESCAPED):
+                collar.observation.needs_challenge = is_escaped
 
     def awaits_first_contact(self, dev_eui: str) -> bool:
         """Return whether the collar exists, and none of its contacts is known to be durable."""
@@ -267,6 +269,8 @@ class RanchReconciler:
         previous_timestamp, previous_receptions = collar.uplink_timestamp, collar.receptions
         if not frame_gap:
             collar.stored = collar.reported_transfer = None  # Sequences of frame counters have no order.
+        if collar.record.is_escaped and (not frame_gap or uplink.received_at < previous_timestamp):
+            collar.observation.needs_challenge = True
         collar.apply_uplink(uplink, report, received_at)
         self._dispatcher.record_uplink(collar, uplink, frame_gap, uplink.received_at - previous_timestamp)
         self.link_survey.record_uplink(collar, frame_gap)

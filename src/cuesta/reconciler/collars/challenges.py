@@ -1,7 +1,7 @@
 """Distinguishes a live report from an old one where frame counters cannot.
 
 A challenge is a malformed body whose version is a nonce above all real versions. Every collar reports its
-failure, no earlier uplink can contain that answer, and any node recognises it without stored state.
+failure, and no earlier uplink can contain that answer.
 
 The storage challenge proves that a report of a lost fence is from after the fence's receipt. The liveness
 challenge proves that a report is from after the latest escape and the latest restore.
@@ -49,7 +49,7 @@ def build_liveness_challenge(collar: CollarState, now: float) -> bytes | None:
     record, active = collar.record, collar.active
     may_have_returned = (
         record.is_escaped
-        and collar.order.may_be_replay
+        and (collar.order.may_be_replay or collar.observation.needs_challenge)
         and active is not None
         and active.containment in (Containment.CONTAINED, Containment.NO_FENCE)
     )
@@ -80,7 +80,9 @@ def may_precede_restore(collar: CollarState, now: float) -> bool:
 
 
 def _build_liveness_transfer(collar: CollarState) -> Transfer:
-    return _build_transfer(f"{collar.order.escaped_at} {collar.record.order_lost_at}")
+    # The stored `escaped_at` can be outdated, so `first_arrived_at` gives each owner its own nonces.
+    times = collar.order.escaped_at, collar.record.order_lost_at, collar.observation.first_arrived_at
+    return _build_transfer(str(times))
 
 
 def _build_transfer(seed: str) -> Transfer:

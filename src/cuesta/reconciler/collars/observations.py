@@ -25,6 +25,8 @@ class Observation(Struct, gc=False):
     first_frame_counter: int = 0
     delay_s: float = 0.0  # This is the time from the latest report's timestamp to the arrival of its webhook.
     unsaved_reports: tuple[ContainmentReport, ...] = ()
+    # The frame counters cannot end the escape in progress, so an inside report gets a challenge.
+    needs_challenge: bool = False
     discarded_position: Point | None = None  # This is the latest fix, if it was discarded.
     fault_score: int = 0  # The score rises with each discarded fix, and falls with each other one.
 

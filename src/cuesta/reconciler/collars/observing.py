@@ -42,10 +42,10 @@ def observe_latest_report(collar: CollarState, uplink: Uplink, report: Report, n
     is_plausible = position is None or _is_plausible(collar, position)
     arrival = Arrival.HIGHEST
     if order.may_be_replay:
-        arrival = Arrival.ANSWER if has_proven_liveness(collar) else Arrival.LATEST
+        arrival = Arrival.LATEST
         if active and active.receipt.version < collar.record.confirmed_version:
             earliest_time = 0.0  # It can be from before the receipt, and then contradicts nothing.
-    if arrival is not Arrival.LATEST or _accept_after_reset(collar, report, now):
+    if arrival is Arrival.HIGHEST or has_proven_liveness(collar) or _accept_after_reset(collar, report, now):
         observation.apply_report(
             report, is_plausible, 0.0 if may_precede_restore(collar, now) else earliest_time
         )
@@ -70,13 +70,13 @@ def observe_earlier_report(collar: CollarState, uplink: Uplink, report: Report, 
         return
     # A counter that was reset after the latest uplink cannot have risen above this one.
     max_reset_counter = MAX_FRAME_GAP + max(now - order.reported_at, 0) / _MIN_REPORT_INTERVAL_S
-    is_earlier = (
-        order.precedes_latest(timestamp)
+    is_old = (
+        is_duplicate
         or uplink.frame_counter > max_reset_counter
         or report.active.receipt.version < collar.record.confirmed_version
     )
-    if is_duplicate or (is_earlier and not order.is_new_session(session)):
-        arrival = Arrival.UNORDERED if order.may_be_replay else Arrival.LATE
+    if (is_old or order.precedes_latest(timestamp)) and not order.is_new_session(session):
+        arrival = Arrival.OLD if is_old and not order.may_be_replay else Arrival.LATE
         reported_at = min(timestamp + order.clock_offset_s, order.reported_at)
     else:
         arrival = Arrival.UNORDERED
@@ -100,29 +100,31 @@ def _log_report(
         return
     order, observation = collar.order, collar.observation
     session = crc32(uplink.session_id.encode())
-    timestamp = uplink.received_at + (order.clock_offset_s if arrival is Arrival.LATE else 0)
+    timestamp = uplink.received_at + (order.clock_offset_s if arrival in (Arrival.OLD, Arrival.LATE) else 0)
     has_other_time = abs(reported_at - timestamp) > MAX_WEBHOOK_LATENCY_S
     report = ContainmentReport(
         digest=crc32(uplink.payload, session) << 31 ^ uplink.frame_counter,
         session=session,
         frame_counter=uplink.frame_counter,
-        is_time_estimated=has_other_time and arrival not in (Arrival.HIGHEST, Arrival.ANSWER),
+        is_time_estimated=has_other_time and arrival is not Arrival.HIGHEST,
         reported_at=reported_at,
         version=active.receipt.version,
         containment=active.containment,
         position=position,
         arrival=arrival,
         may_precede_lost_return=_may_precede_lost_return(collar, uplink, reported_at, now),
+        timestamp=uplink.received_at,
+        arrived_at=now,
+        is_answer=arrival in (Arrival.HIGHEST, Arrival.LATEST) and has_proven_liveness(collar),
     )
-    is_latest = arrival not in (Arrival.LATE, Arrival.UNORDERED)
-    is_near_escape = not is_latest and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
+    is_near_escape = arrival is not Arrival.HIGHEST and reported_at <= order.escaped_at + MAX_WEBHOOK_DELAY_S
     if report.is_escaped:
-        order.escaped_at = max(order.escaped_at, reported_at)
+        order.escaped_at = max(order.escaped_at, now)
         order.next_return_at = 0
     if report.is_escaped or is_near_escape or collar.record.is_escaped or observation.unsaved_reports:
         observation.add_unsaved_report(report)
         return
-    if is_latest:
+    if arrival in (Arrival.HIGHEST, Arrival.LATEST):
         order.next_return_at = int(now + MAX_WEBHOOK_DELAY_S)
     reports = {each.digest: each for each in (report, *order.possible_returns)}.values()
     recent_reports = [each for each in reports if each.reported_at > now - MAX_WEBHOOK_DELAY_S]

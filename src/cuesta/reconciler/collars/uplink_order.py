@@ -58,7 +58,7 @@ class UplinkOrder(Struct, gc=False, array_like=True):
     # This is the time of the latest report on the backend's clock. It rises with every report.
     reported_at: float = 0.0
     clock_offset_s: float = 0.0  # This is the latest report's time minus its timestamp.
-    escaped_at: float = 0.0  # This is the highest time of an escaped report.
+    escaped_at: float = 0.0  # This is the latest arrival time of an escaped report.
     # These are the recent inside reports that can be the first after an escape which has yet to arrive.
     possible_returns: tuple[ContainmentReport, ...] = ()
     next_return_at: int = 0  # The first inside report from this time on is added to `possible_returns`.

@@ -81,10 +81,15 @@ _DELETE_EVENTS = """
         AND sequence <= ALL (SELECT delivered_sequence FROM recipients WHERE ranch_id = $1)
 """
 
+# An escape keeps its reports until it is deleted itself, so that their replays remain duplicates.
 _DELETE_INCIDENTS = """
     WITH reports AS (
-        DELETE FROM containment_reports
+        DELETE FROM containment_reports r
         WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND reported_at < $2
+            AND NOT EXISTS (
+                SELECT FROM incidents WHERE dev_eui = r.dev_eui AND kind = 'escaped'
+                    AND started_at <= r.reported_at AND ended_at >= $2
+            )
     )
     DELETE FROM incidents WHERE dev_eui IN (SELECT dev_eui FROM collars WHERE ranch_id = $1) AND ended_at < $2
 """
