@@ -88,6 +88,43 @@ a crash has erased from the uplink order looks live. A challenge before every re
 | An escape that is in progress in a backup continues after the restore | The restore can have lost a return, and the next escape then had no event. |
 | The log in memory tests all of the logic | The query returned each new report a second time, which looked like a reset. Only a test with PostgreSQL showed it. |
 
+## Proven successors
+
+The unsafe errors above had three causes. An unknown session counted as live, an earlier timestamp alone made a report late, and
+`is_uncertain` depended on only three reports of an escape. Now each escaped report needs a proven successor, wherever the log has put it.
+That added about 130 lines, mostly to `domain/escapes.py`.
+
+These are the runs, of 5,000, with each result. The first two columns are unsafe errors. The test now also checks a report that a restore lost and
+a replay delivered again, and it gives each node the time of its takeover, so the counts are not comparable with those above.
+
+| Further faults | An escape was not shown for a time | A merge or another end, and no `is_uncertain` | One more event | An uncertain merge | An old report as an uncertain end | Any `is_uncertain` |
+|---|---|---|---|---|---|---|
+| None | 0 | 0 | 0 | 0 | 0 | 724 |
+| Restamped replays | 0 | 0 | 4 | 0 | 0 | 2,221 |
+| Rejoins | 0 | 0 | 1 | 0 | 0 | 3,132 |
+| Takeovers | 0 | 0 | 39 | 0 | 0 | 796 |
+| Crashes | 0 | 0 | 31 | 0 | 0 | 779 |
+| Restores | 0 | 0 | 1,081 | 0 | 0 | 3,142 |
+| Clock steps | 0 | 0 | 104 | 1 | 0 | 2,245 |
+| Counter resets | 0 | 0 | 524 | 38 | 1 | 4,127 |
+| All but resets and clock steps | 0 | 0 | 1,623 | 629 | 45 | 4,564 |
+| All | 7 | 3 | 2,796 | 592 | 144 | 4,890 |
+
+In the last four rows, 1, 5, 131 and 64 runs stored fewer escapes than their reports showed.
+
+The unsafe runs of the last row were not traced. Two hidden escapes of an earlier search, whose causes remain, each have a second history with
+the same webhooks up to that time:
+
+- An escaped report with counter 11 precedes an inside report with counter 13. Either the animal has returned, or the counter was reset and
+  the second report is a restamped replay that a restore has erased.
+- An escaped report with counter 5 arrives after counter 8, and its timestamp fills a gap. Either it is late, or the counter was reset while
+  the clock stepped back.
+
+Only a challenge before every return avoids these. It would delay every return by a report, and was not built.
+
+Seed 6375053 of the model-based test had two events for one escape, because pruning had deleted a report of an escape in progress, which was then
+replayed. An escape now keeps its reports until it is pruned itself.
+
 ## Fences that a restore has lost
 
 A proof for a time after a restore had no sign of that restore, although a collar can keep a lost fence for weeks. It now has
