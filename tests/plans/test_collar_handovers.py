@@ -65,6 +65,17 @@ async def test_only_a_report_of_protocol_1_erases_the_capabilities(herd):
     assert (await herd.farmer.get(f"/collars/{dev_eui}"))["protocol"] == 1
 
 
+async def test_new_owner_stores_no_move_on_a_collar_without_valid_time(herd):
+    collar = herd.collars[0]
+    collar.clock_offset_s = None
+    await herd.deliver([collar])
+    herd.replace_owner()
+    herd.max_report_bytes = 11
+    await herd.farmer.move("B", day=1)
+    await herd.deliver([collar])
+    assert collar.flash.stored_moves == ()
+
+
 async def test_position_from_before_the_active_fence_selects_no_open_fence(herd, has_corrections):
     collar = herd.collars[0]
     for paddock in ("C", "A"):

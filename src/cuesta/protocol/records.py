@@ -50,6 +50,7 @@ class CollarRecord(Struct, frozen=True, gc=False):
     plan_time: float = 0.0
     # The time of a restore that lost the order of uplinks; 0 if a report is known to be from after it.
     order_lost_at: float = 0.0
+    has_valid_time: bool = True  # This is from the collar's latest contact.
 
     @property
     def last_version(self) -> int:
@@ -150,7 +151,7 @@ class Contact(Struct, frozen=True, gc=False):
     condition: Condition | None
     position_at: float | None = None  # This is the time of the uplink that reported `position`.
     uplink_order: bytes = b""  # Only the reconciler interprets these bytes.
-    # This is the protocol's capabilities field. None replaces an earlier value.
+    # This is the protocol's capabilities field. It is 0 for protocol 1, and None if it is unknown.
     capabilities: int | None = None
     has_valid_time: bool | None = None
     handover: HandoverState | None = None

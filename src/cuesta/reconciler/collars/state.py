@@ -101,7 +101,7 @@ class CollarState(Struct, gc=False):
 
     @property
     def has_reliable_clock(self) -> bool:
-        return not self.record.has_wrong_clock and (self.status is None or self.status.has_valid_time)
+        return not self.record.has_wrong_clock and (self.status or self.record).has_valid_time
 
     @property
     def active_version(self) -> int:

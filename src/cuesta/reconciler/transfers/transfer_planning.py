@@ -35,7 +35,7 @@ def plan_delivery(
     ):
         moves += [item for item in record.assignments if item.version > target.version][:free_count]
     moves = [choose_form(collar, move, kept_moves + moves[:index]) for index, move in enumerate(moves)]
-    is_marked_due = bool(collar.status and not collar.has_reliable_clock and target.activate_at is not None)
+    is_marked_due = collar.is_protocol_2 and not collar.has_reliable_clock and target.activate_at is not None
     is_marked_due &= is_due(target.activate_at, collar.plan_time)
     is_plain = len(moves) == 1 and not moves[0].predecessors and not is_marked_due
     if not kept_moves and (is_plain or may_follow_lost_move(collar, target)):

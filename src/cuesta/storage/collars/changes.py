@@ -47,7 +47,7 @@ _SELECT_COLLARS = f"""
         CASE WHEN {AWAITS_REPORT} THEN (
             SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
         ) END AS order_lost_at,
-        herd_id, has_wrong_clock, containment, reported_version, uplink_order, gateway_id
+        herd_id, has_wrong_clock, has_valid_time, containment, reported_version, uplink_order, gateway_id
     FROM collars c {JOIN_CONTACTS} WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
 """
@@ -195,6 +195,7 @@ async def _build_records(
             may_be_ahead_of_backup=row["may_be_ahead_of_backup"],
             confirmed_fence=get_confirmed_fence(row),
             has_wrong_clock=row["has_wrong_clock"],
+            has_valid_time=row["has_valid_time"] is not False,
             reported_version=row["reported_version"] or 0,
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",
