@@ -96,6 +96,15 @@ def test_new_owner_measures_the_answer_to_its_first_uplink():
     assert driver.count_charged_frames() == 12
 
 
+def test_answer_that_precedes_a_new_owners_first_read_is_charged():
+    driver = Driver()
+    driver.downlinks.record_uplink(driver.build_uplink(driver.collar, spreading_factor=12), driver.now)
+    log = FrameLog(0, [], [driver.build_logged_frame("near", 51, uplink_counter=1)])
+    driver.read_counters(1, after_s=1, log=log)
+    driver.read_counters(1, log=log)
+    assert driver.count_charged_frames() == 1
+
+
 def test_join_accepts_that_the_log_lacks_are_charged_at_their_worst(driver):
     driver.read_counters(0)
     for _ in range(3):

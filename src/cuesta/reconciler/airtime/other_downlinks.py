@@ -27,6 +27,8 @@ READ_DELAY_S = 7.0  # With an RX1 delay of 5 s, RX2 opens 6 s after the uplink.
 MAX_DEVICE_COUNT = 200_000
 _MAC_FRAME_PAYLOAD_BYTES = 51  # More than 15 bytes of MAC commands are sent as a payload, on port 0.
 _UPLINKS_PER_HOUR = 12
+# Faster frames are short enough for the unleased part of the allowance, and too many for a log read each.
+_MIN_LOGGED_SPREADING_FACTOR = 10
 _MAX_INTERNED_TUPLE_COUNT = 4096
 
 
@@ -49,6 +51,7 @@ class _Device(Struct, gc=False):
     session_id: str = ""
     frame_counter: int = -1
     counters: DownlinkCounters | None = None  # These are the counters that were last read in this session.
+    needs_log: bool = False  # `counters` can include the answer to an unread uplink.
     first_unread_counter: int = 0  # The answers to uplinks with a lower frame counter are charged.
     reported_counters: tuple[int, ...] = ()  # These are the counters of the sent events since the last read.
     unread_uplinks: tuple[_UnreadUplink, ...] = ()
@@ -159,10 +162,17 @@ class OtherDownlinks:
         )
         device.first_unread_counter = end
         device.join_count = 0
+        needs_log = device.needs_log and bool(uplinks)
+        if previous is None:
+            spreading_factor = device.latest_uplink.window.data_rate.spreading_factor
+            has_frames = counters.network + counters.application > 0
+            device.needs_log = has_frames and spreading_factor >= _MIN_LOGGED_SPREADING_FACTOR
+        elif needs_log:
+            device.needs_log = False
         if previous is None or not device.unread_uplinks:  # `counters` can include a later uplink's answer.
             device.counters = counters
             device.reported_counters = ()
-        if frame_count > 0 or read.join_count:
+        if frame_count > 0 or read.join_count or needs_log:
             return read
         for uplink in uplinks:
             uplink.add_unread_airtime(-1)
