@@ -67,4 +67,7 @@ by calculation. Deferring would therefore save at most half of the reads at the 
 These charges were at first reported with the next periodic exchange, up to 60 s later. No lease covers them, and in one run at SF12 all nodes were killed within that time. The next owner
 took the gateway to 37.5 s of 36. They are now reported within half a second.
 
+Another run reached 36.4 s without a crash. A new owner's first read became its baseline, although it could already include the answer to that uplink. From SF10 on, the next read now also consults
+the frame log. Doing so at every data rate would open a stream for each collar after a takeover, so a faster frame can still go uncharged there, within the 4.5% that is never leased.
+
 With `interop` at SF10 on ChirpStack 4.20.2, stopped after 15 minutes, the four sub-bands that the backend counted as full had really carried 89%, 89%, 90% and 93% of their allowances.
