@@ -94,10 +94,84 @@ A million collars alternated three times on one machine, whose host withheld fro
 | Enqueue p99 then, ms | 29,987, 7,497, 4,655 | 210, 197, 79 |
 | Recovery after a node is killed | -, -, - | -, 8, 8 |
 
-## What is left
+## Second round: cost and recovery
 
-- Recovery is slow wherever the normal load takes over 80% of the cores. The work that remains after an overload is retried API requests,
-  deferred contacts, and after a takeover the reload and the inherited queues. Their shares were not measured. API requests have no credit and no
-  shedding, and that is the next thing to design.
-- A node's profile is flat. The reconciler has 23% of its main process, the connections about 11%, the event loop 11% and contacts 7%.
-- An ingress that is itself saturated serves in order of arrival, so receipts are lost with the rest. That began near 54,000 a second on six processes.
+`--timeline` shows each second's CPU time by kind of process. The machines' noise is larger than most single gains. Only the figure
+marked "within one run" is a controlled comparison. The others compare single runs, and include changes to the node and the store.
+
+### The ingress's cost
+
+| Change | Measured |
+|---|---|
+| One poll of all sockets per batch, and four processes instead of six | 3.1 to 2.7 cores at 18,000/s. At 1,100/s, with one process instead of two, 0.4 to 0.3. |
+| A cache of request heads, peeking at short reports, validating a gateway's id once, and no queue while there is credit | Together, and with Debian's optimized Python: 2.7 to 2.2 cores. The regular expressions had taken 2.3 of the 7.3 µs of parsing, and classifying 4.4 µs. |
+| Blocking between batches, so that responses share the wake-up | Within one run: 7% to 16% less at 1,100/s, and from 3% more to 10% less in the burst. |
+| Six processes again | Four saturated at about 50,000/s. Six use 2.4 cores at 18,000/s. |
+| A WebSocket client without tasks; refusing at once what would time out; cheaper new connections | Not measured by themselves. |
+
+The result is 130 µs an uplink, against an aim of 80. The wrong guess was that wake-ups dominated. After they were gone, the interpreter
+still had half of the time, at three times its cost in a loop with warm caches. In the burst, the kernel has 37%, and sending responses alone 27%.
+The marginal cost in `ramp-2` is about 65 µs a webhook. A smaller decoder for shed webhooks would gain an estimated 12%, and was not written.
+
+### What remains after a cause
+
+| Work | Observation | Policy |
+|---|---|---|
+| A standing queue | One just below the old 1 s timeout drains only with the spare capacity. | A backlog may last for 1.5 s. |
+| API requests | After the worst bursts, the workers used 0.7 to 0.9 cores for 6 to 15 s, against 0.1 normally. nginx used up to 0.5 during them, probably for TLS handshakes. | Below. |
+| Deferred contacts | The store used about 0.4 cores more for 4 s. | They now get a tenth of the time. |
+| Reloads after a killed node | Service is normal after 1 to 2 s. | No further limit. |
+| The sender's own backlog | After a paused ingress, it kept the ingress saturated for 5 s more. | None. |
+
+| Limit on API requests | Answered per second in four bursts | Afterwards |
+|---|---|---|
+| None | 1,510, 876, 969, 1,108 | Normal after 1 s. With the costlier ingress before it, one run refused 96 of 527 receipts. |
+| One read and one write whenever webhooks are shed | 4,543, 1,198, 1,857, 1,766 | Reads took up to 23 s. Three seeds of the search refused webhooks after 10 s. |
+| The same, only while receipts are late (chosen) | 1,048, 744, 6,010, 1,208 | The same three seeds were normal after 8 to 9 s. |
+
+A shed webhook is gone, but a refused API request returns. So refusing only moves the work to after the cause, and adds to it. `Retry-After`
+now grows with the number of refusals. That did not end the repetitions of a million collars on a starved host, where requests also time out in nginx.
+
+### Against release 0.2.0
+
+`394afd30` alternated with the release on three machines for each server. A dash means that the run ended before service was normal.
+
+| 60,000 collars | Server | 0.2.0 | `394afd30` |
+|---|---|---|---|
+| Burst, answered per second | TTS | 1,834, 2,543, 3,443 | 1,942, 3,628, 3,975 |
+| | ChirpStack | 2,512, 2,172, 280 | 1,095, 1,428, 745 |
+| Burst, receipts refused, % | TTS | 82, 76, 66 | 0, 0, 0 |
+| | ChirpStack | 77, 78, 97 | 0, 0, 0 |
+| Burst, recovery in s | TTS | 1, 1, 1 | 1, 1, 1 |
+| | ChirpStack | 1, 1, - | 1, 1, 1 |
+| Pause of 4 s | TTS | 12, 4, 9 | 1, 1, 1 |
+| | ChirpStack | 5, 3, 6 | 1, 1, 1 |
+| Pause of 8 s | TTS | -, 14, 14 | 1, 1, 1 |
+| | ChirpStack | 8, -, - | 2, 1, 1 |
+| Pause of 30 s | TTS | 9, -, 20 | 3, 3, 4 |
+| | ChirpStack | 6, 8, 20 | 3, 4, 4 |
+| Enqueue p99 from idle, ms | TTS | 74, 65, 85 | 14, 16, 65 |
+| | ChirpStack | 117, 101, 110 | 17, 19, 39 |
+| The same with a node down | TTS | 78, 62, 76 | 13, 15, 25 |
+| | ChirpStack | 96, 81, 73 | 24, 21, 28 |
+| Backlog, live receipts refused, % | TTS | 7, 8, 6 | 0, 0, 0 |
+
+Both recovered from a restart of the ingress in 1 s. A million collars alternated once: the release answered 1,254 to 3,601 of 18,000 a second, and
+`394afd30` all. On earlier commits of this round, an emergency release took over 2 s in several bursts, and one run of 50 in the search still refused webhooks after 15 s.
+
+### Corrections to the benchmarks
+
+- Every case now begins after each collar has reported, and so do the probes of delivery gaps. A collar's first downlink waits for its first contact,
+  so unheard probes showed each database failover as a gap of 11 to 13 s. On The Things Stack it is now at most 0.6 s.
+- The generator closed a connection 5 s after the request's scheduled time, so a late generator closed all of them. It now counts from the sending.
+  The request still fails 5 s after its scheduled time.
+- One `million-overload` run reported 220 wrong collars, which is the size of two herds. Its edits took over 90 s, after which the generator gave up
+  without knowing whether they were saved. That is the probable cause, but the violations were not printed. With 600 s of retries, a worse run had none.
+
+### What is left
+
+- API requests have one TLS connection each from nginx, and are repeated after its 6 s timeout. That loop is the main work in the slowest recoveries that were inspected.
+- A saturated ingress still serves in order of arrival. On a quiet host at 54,000/s, an earlier commit refused none of 3,920 receipts in 12 s, and another
+  none of 17,987 in 20 s. With 6 to 12 cores withheld, nearly all timed out.
+- On ChirpStack, 5 of 20 database failovers of `chaos` still had a delivery gap of 3 to 15 s. In the traced runs, all 85 withdrawn probe downlinks waited for a first contact that the node did not
+  know to be saved, although the collar had reported. That rule is newer than the one gap of 16 s that was seen earlier, which stays unexplained.
