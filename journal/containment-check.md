@@ -149,12 +149,13 @@ A review found the first three looser than they needed to be. Each of them now h
 | An undo back to an urgent edit | The model expected no handover | It expects one, as the manual says, so an unheard collar is excused as for any such move | Both |
 | A replayed downlink that gives a collar a version which a restore has lost | The backend had to know of it without an uplink | The collar counts as restored again, until it converges | Looser |
 | 503 `outcome_unknown` beside a concurrent urgent operation | It failed the sequence | The request is repeated once with its key, and that response is checked in full | Looser |
+| A herd's animal counts | They had to be right at once | After a mismatch they are read again 1.2 s later, as readiness is, because contacts are saved in batches | Looser |
 | Events | They were read when a check needed them | They are also read before a prune, which had deleted one unseen | Neither |
 | A transfer whose renamed ear tag is also in use | The test crashed | It expects `ear_tag_in_use` | Neither |
 
 ## Searches in virtual time
 
-About a million operations on successive commits found these defects of the backend. Each occurred in at most four of some 20,000 sequences, so
+About 1.7 million operations on successive commits found these defects, which are fixed. Each occurred in at most four of 32,000 sequences, so
 one search of 200,000 operations without a failure does not show that none is left.
 
 | Seed | Defect |
@@ -169,19 +170,31 @@ one search of 200,000 operations without a failure does not show that none is le
 | 7365038 | A collar that had made a cancelled move got no handover from its open transit fence |
 | 6375053 | One long escape had two events after prunes and replays |
 
+## Open failures
+
+No search of 200,000 operations has yet been free of failures. On ada267ea, 2 of 3,816 sequences failed in 208,476 operations. One of them read
+a herd's counts too early. On 1f856981, 2 of 4,224 failed in 231,561 operations. On its commit,
+`python -m tests.model run --first-seed SEED --sequence-count 1` repeats each. Whether the backend or the model is wrong is not known.
+
+| Seed | Commit | Failure |
+|---|---|---|
+| 9063032 | ada267ea | After several releases and merges, undoing the release does not restore a collar's pen |
+| 10060038 | 1f856981 | A collar that has reported an escape shows no containment |
+| 10443000 | 1f856981 | An unannounced unfenced walk has no event |
+
 ## Scenarios
 
 | Scenario | Seeds | Result |
 |---|---|---|
 | `redraw` | 1221 to 1225 | No unfenced time and no violation |
 | The same with 15% loss in bursts of 3, and the busiest node killed for 60 s | 1221 to 1225 | No unfenced time and no violation |
-| `operations`, three of the runs with 70% group firmware | 1211 to 1215 | No unannounced unfenced time and no violation |
+| `operations`, half of the runs with 70% group firmware | 1211 to 1215, 1221 to 1225 | No unannounced unfenced time and no violation |
 | `chaos` | 1212, 1222 | No violation |
 | `chaos` with groups | 1211, 1221 | No violation |
 
-`season` ran on ba4ff43 with seeds 1201, 1202, 1205 and 1206, two runs at a time on 8 cores.
+`season` ran with seeds 1201 to 1206, two runs at a time on 8 cores. All these runs precede 7eb58f24 and the later fixes.
 
 | | p99, s | Downlinks per confirmation |
 |---|---|---|
-| Release 0.2.0 | 1,187, 1,399, 1,215, 1,171 | 1.059, 1.060, 1.054, 1.059 |
-| Now | 1,184, 1,372, 1,213, 1,177 | 1.061, 1.049, 1.057, 1.058 |
+| Release 0.2.0 | 1,187, 1,399, 1,576, 1,419, 1,215, 1,171 | 1.059, 1.060, 1.067, 1.059, 1.054, 1.059 |
+| Now | 1,184, 1,372, 1,572, 1,412, 1,213, 1,177 | 1.061, 1.049, 1.059, 1.063, 1.057, 1.058 |
