@@ -30,6 +30,7 @@ from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.collars.incidents import fetch_incidents
 from cuesta.storage.collars.registration import retire_collar
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.retention import prune_history
 from cuesta.storage.maintenance.schema import NUMBERED_MIGRATION_IDS, apply_migrations
 from cuesta.storage.maintenance.upgrade import migrate
 from tests.support.fences import CENTER, create_paddock
@@ -180,6 +181,14 @@ async def test_a_new_session_ends_an_escape_by_its_duration_if_no_challenge_is_a
     await collar.send_reports(after_s=300)
     [escape] = await collar.list_incidents()
     assert (escape.ended_at, escape.is_uncertain) == (return_uplink.received_at, True)
+
+
+async def test_a_replay_remains_a_duplicate_after_a_prune_that_keeps_its_escape(collar):
+    old_uplinks = await collar.send_reports("escaped", count=20, after_s=300)
+    await prune_history(collar.ranch.database, retention_s=60, now=collar.ranch.now)
+    await collar.replay_uplinks(old_uplinks[1:4])
+    await collar.send_reports("escaped")
+    assert await collar.get_escape_state() == ("escaped", 0)  # The prune has deleted the only event.
 
 
 async def test_a_replayed_escape_counts_once(collar):
