@@ -70,6 +70,18 @@ async def test_animal_that_an_unannounced_move_unfences_raises_one_event_at_once
         assert await list_unfenced_events(herd) == [(collar.dev_eui, "not_entered")]
 
 
+async def test_unannounced_walk_raises_its_event_if_the_end_of_an_announced_one_was_not_reported(herd):
+    collar = herd.collars[0]
+    await herd.farmer.move("C")
+    await herd.farmer.move("B", day=1)
+    await herd.deliver()
+    assert await list_unfenced_events(herd) == []
+    herd.farmer.set_day(1)
+    for _ in range(2):
+        await herd.send_uplink(collar)
+    assert await list_unfenced_events(herd) == [(collar.dev_eui, "not_entered")]
+
+
 async def test_unfenced_animal_stays_counted_between_its_receipt_and_its_contact(herd):
     await herd.farmer.move("Far")
     await herd.deliver()

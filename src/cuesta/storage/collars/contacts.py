@@ -68,6 +68,11 @@ _UPSERT_CONTACTS = f"""
             position_at = greatest(excluded.position_at, stored.position_at),
             uplink_order = excluded.uplink_order,
             uplink_fingerprint = excluded.uplink_fingerprint,
+            -- Another version starts another walk, even if no saved report has ended the previous one.
+            checked_unfenced_since = CASE
+                WHEN excluded.reported_version > stored.reported_version THEN NULL
+                ELSE stored.checked_unfenced_since
+            END,
             battery_percent = coalesce(excluded.battery_percent, stored.battery_percent),
             reported_version = coalesce(excluded.reported_version, stored.reported_version),
             reported_stored_version = coalesce(
