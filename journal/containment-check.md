@@ -174,13 +174,20 @@ one search of 200,000 operations without a failure does not show that none is le
 
 No search of 200,000 operations has yet been free of failures. On ada267ea, 2 of 3,816 sequences failed in 208,476 operations. One of them read
 a herd's counts too early. On 1f856981, 2 of 4,224 failed in 231,561 operations. On its commit,
-`python -m tests.model run --first-seed SEED --sequence-count 1` repeats each. Whether the backend or the model is wrong is not known.
+`python -m tests.model run --first-seed SEED --sequence-count 1` repeats each.
 
-| Seed | Commit | Failure |
-|---|---|---|
-| 9063032 | ada267ea | After several releases and merges, undoing the release does not restore a collar's pen |
-| 10060038 | 1f856981 | A collar that has reported an escape shows no containment |
-| 10443000 | 1f856981 | An unannounced unfenced walk has no event |
+On a599a9cb, 12 of 4,176 sequences failed in 227,291 operations.
+
+| Seed | Commit | Failure | Apparent cause |
+|---|---|---|---|
+| 12061031, 12062005, 12082029, 12082031, 12090000, 12105032, 12123028, 12133023, 12135031 | a599a9cb | An animal outside a new fence is shown as escaped instead of not entered | An escape now ends only at a proven return, and a `not_entered` report never enters the log to prove one |
+| 12124002 | a599a9cb | A move into a joining fence has no handover | A collar that missed a step gets that step without a handover from its transit fence |
+| 12096028 | a599a9cb | An animal is contained on a road without a warning | Not traced |
+| 9063032 | ada267ea | Undoing two releases does not restore a pen | The second undo restores a herd move that ends the pen, although the collar joined that herd later |
+| 10060038 | 1f856981 | A collar that has reported an escape shows no containment | It passes since returns must be proven |
+
+Seeds 10443000 and 12105007 are fixed. No saved report had ended an announced walk, so the next walk counted as the same and had no event.
+Each new version is now checked again.
 
 ## Scenarios
 
