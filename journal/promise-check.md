@@ -8,106 +8,130 @@ therefore checked P1 to P7 and the manual for release 0.2.0, and P1 to P8 for re
 ## Release 0.3.0
 
 The check of 0.2.0 compared only versions, and missed the defects of containment. This one judges by where each animal can go
-and by what the farmer was told. Again a model that wrote none of the product did it, with a recorder and a checker that are not
-part of the project. The checker imports nothing from the project.
+and by what the farmer was told. A model that had written none of the product wrote a recorder and a checker, which are not
+part of the project. The checker imports nothing from it. That model then also wrote the fixes that are marked below.
 
 ### Method
 
-Three nodes, three database nodes and the ingress run with TLS on one machine of 8 cores, which two runs share. Each of 12 ranches
-has two herds, 14 collars and a grid of 8 paddocks, with three redrawn shapes and a possible road in each. The ranches have
-protocol 1, protocol 2 as released, groups with corrections, or mixtures. Animals follow their fence after 1 to 50 minutes, as far
-as their collars permit, and some escape and return. Collars leave coverage for up to 83 minutes, rejoin, reset their counters or have no valid time.
+Three nodes, three database nodes and the ingress run with TLS on one machine of 8 cores, which two to four runs share. A ranch has
+16 collars, two herds at first, and 9 paddocks with five shapes and a possible road and pond each. The ranches have protocol 1,
+protocol 2 as released, groups with corrections, or mixtures. Animals follow their fence within 50 minutes, as far as their collars
+permit, and some escape and return. Collars leave coverage for up to 100 minutes, reboot, rejoin, reset their counters, lose their
+storage or have no valid time. In US915, half of the ranches send only 11-byte reports. In EU868, two ranches share one gateway at SF12.
 
-The farmers move, redraw, schedule, cancel, replace plans, undo, pen, rejoin, regroup, release and record roads. Of the uplinks, 6% are lost,
-6% arrive up to 15 minutes late, 4% are repeated, and 4% are repeated with a new timestamp. Of the downlinks, 8% are lost. About every 25 s,
-a node, a database node or a machine is killed, paused, partitioned or wiped. Once in each run, 2,700 connections flood the
-ingress for 10 s, and all nodes are paused for 4 s of those.
-
-Most runs give the nodes a simulated clock, so that a ranch lives through about 20 hours. Four runs use unmodified nodes in real time, with 30 ranches.
+The farmers move, redraw, schedule, cancel, replace plans, undo, pen, rejoin, regroup, split, merge, release, make transit moves and
+record hazards. The radio loses 10% of the frames. Of the webhooks, 6% arrive up to 15 minutes late, 4% are repeated, and on two
+thirds of the ranches 4% are repeated with a new timestamp. About every 30 s, a node, a database node or a machine is killed, paused,
+partitioned or wiped, or the ingress or all nodes restart. Twice in a run, 3,000 connections flood the ingress while the nodes run for
+a fifth of the time. Some runs restore a backup, with `--replace` or into an empty database. Each ranch has four notification
+destinations, which refuse 10% of the messages, and one person loses their access.
 
 | Promise | Check |
 |---|---|
 | P1 | Every saved change, its warnings and its edit are read back. |
 | P2 | Versions rise, and each enforced fence was planned for the collar and is not early. |
-| P3 | A confirmed version was acknowledged, is at least that of any successful webhook, and never falls. No flag lacks a cause. |
+| P3 | A shown version was acknowledged, is at least that of any successful webhook, and never falls. No flag for a fault of the collar lacks a cause. `silent` and `not_receiving` are not judged. |
 | P4 | Each collar ends synced, and enforces the last fence of its plan. |
 | P5 | No answer is 500, each 429 and 503 has `Retry-After`, and no change exists that was not reported as saved. |
-| P6 | An operation has its stated effect on each collar's plan, an undo restores the plan, and the change set lists each difference. In a `ready` herd, every collar really enforces its due fence, or the herd counts a collar that may still switch. |
-| P7 | Behind ChirpStack, each sub-band stays within its allowance. |
-| P8, walks | An operation warned of each unfenced walk, or of a move that the collar missed before it. Otherwise there is an `animal_unfenced` event. A collar that can hand over does so from any joining fence that holds its animal. |
-| P8, hazards | If a collar permits a recorded road, an operation warned of it, and every read of the herd names that road and that collar. |
-| P8, escapes | Each accepted escape has one event. |
-| The manual | Positions, containments and the herds' four counts match the latest reports. Each proof has the fence that was really enforced and every escaped report, and no escape that covers a return. |
+| P6 | An operation has its stated effect on each collar's plan, and the change set lists each difference. In a `ready` herd, every collar has confirmed its due fence. It also enforces it, unless it may still switch or has an unreported storage loss. |
+| P7 | At each of the backend's frames in EU868, the sub-band is within its allowance. |
+| P8, walks | An operation warned of each unfenced walk, and of the highway on its way. After a missed move there is an event instead. A collar that can hand over does so from any joining fence that holds its animal. |
+| P8, hazards | If a collar permits a recorded hazard, an operation warned of it, and every read of the herd names that hazard and that collar. |
+| P8, escapes | Each accepted escape has an event, and has a second one only if the proof marks it as uncertain. |
+| The manual | Positions, containments and counts match the latest reports. Each proof has the enforced fences and the escaped reports, and no escape that covers a return. Each escape reaches the ranch's signed webhook, and no later event reaches a revoked or unassigned destination. |
 
-The recorder shares the reference collar, the queue servers, the simulated clock and `LocalCluster` with the project. It has no radio
-model, no small reports and no restores. In some runs two ranches use SF12, and their gateways reached 95% of the allowance. No group frame
-was sent in real time. The console, notifications and backups were not part of this check.
-
-### Findings
-
-| Finding | Fix |
-|---|---|
-| A collar with released firmware activated a dropped move. The handover into its replacement then named the fence of another stored move, which had never been active, so the animal was unfenced. | Fences that were active are preferred to those that only have a receipt. |
-| A collar stored a dropped move whose fence joined the due one. It did not get the step that it had missed, and its animal was unfenced without a warning. | A stored move that the due one replaces is no origin. |
-| The same happened after any cancellation or change of the plan, because a replaced or restated version ended the search for the route. | The search skips replaced versions, and starts at the move that was restated. |
-| Between a receipt and its contact, a straggler's hazard mark vanished. After a crash, that lasts until the next report. | The whole route counts as open until the contact is saved. |
-| The search used the position of the previous report, so an animal that had just left the due fence got no route. | A report is observed before it is answered. |
-| After a takeover, collars with protocol 2 got no handover. A node that had heard only short reports erased their stored capabilities. Only a run in real time showed it. | A short report keeps them, and the node adopts them from the record. |
-| If the end of a handover was not reported, the backend took the wrong fence for the open one, and the hazard mark vanished. | Every fence that the position does not rule out counts as open. |
-| Two escapes were one if the return between them arrived late: 11 of 161 collars had too few events in one run. | Escaped reports are stored whole, and a late return splits the escape. |
-| An escape stayed open if the return coincided with a counter reset. | A challenge shows that the report is live. |
-| After a restore into an empty database, a duplicate with a new timestamp made a herd `ready`. | The same challenge, or 9 minutes of reports. |
-| A wiped node of an encrypted local cluster never restarted, because its certificates were gone. | They are written before each start. |
-
-For the restore, three rules were considered. Two reports in a row are not enough, because two duplicates pass. Nine minutes of reports
-alone would delay every herd. A challenge that competes with fences would cost 60,000 downlinks just when farmers need them. The challenge therefore
-uses only idle airtime, and the 9 minutes bound the wait.
+The recorder shares the reference collar, the simulated radio and network servers, the simulated clock and `LocalCluster` with the
+project. After a restore, walks and hazards are not judged until the collar has a new fence. An Apprise destination is only required to name
+each escaped animal. Runs in real time use unmodified nodes and a report interval of 12 s, and sent no group frame. The console,
+transfers, replaced collars, wrong clocks and the WAL archive were not part of this check.
 
 ### Runs
 
 | Source | Runs | Uplinks | Operations | Faults | Escapes | Checks | Failed checks |
 |---|---|---|---|---|---|---|---|
-| 0c73c3c, in real time | 2 | 35,547 | 482 | 40 | 387 | 125,553 | 26 |
-| 8207a20 before its last rebase, with a simulated clock | 6 | 266,896 | 3,959 | 59 | 5,850 | 1,034,255 | 3 |
+| 839b3bf to 345a994, while defects were fixed | 53 | 1,212,640 | 26,487 | 659 | 30,704 | 28.8 M | See the findings |
+| **a599a9c**, with a simulated clock | 9 | 270,034 | 5,869 | 130 | 7,279 | 6,544,523 | 355 |
+| **a599a9c**, in real time | 3 | 23,018 | 585 | 29 | 225 | 460,362 | 15 |
 
-Half of the runs use each dialect. The last six hold 1,563 hours of a ranch, 16,598 moves of a contained animal and 8,695 received group fragments.
-No check of P1 to P3 or P5 to P7 failed in any run, except two for the flag `not_receiving`, whose collars had lost downlinks.
-
-| Failed checks in the table | Judgement |
-|---|---|
-| 22 herd counts | The cases that were traced counted an animal as held by its previous fence after its handover had ended. In real time the saved report was up to 27 s behind, and then caught up. Nodes may defer such reports under load, but that cause was not confirmed. |
-| 5 of P4 | All are in one ranch with a queue limit of 8. The collar that was examined had never been assigned a fence, so the check was wrong. |
-| 1 handover | The collar skipped a move, and so came from a joining fence. The operation had warned of an unfenced walk. |
-| 1 escape without an event of its own | It is the first item below. |
-
-Nine of the ten scripts that reproduce the defects of 0.2.0 report no violation on 0c73c3c. One of them now needs the fleet key for its restore. The tenth
-imports modules that no longer exist. All 45 other instances of those kinds of defect passed.
+The checker was frozen before the last 12 runs, of which 7 use ChirpStack and 3 have a restore. They hold 18,247 moves of a contained
+animal, 41,273 uplinks with a limit of 11 bytes, and 9,337 group fragments. A 13th run ended early, because the recorder took a truncated
+response for a whole one. No check of P1 to P6, of an operation's warnings or of notifications failed. In one run, all 176 collars with a fence were
+first heard during a database outage, and were synced 56 s after it.
 
 ### Open
 
-- Two escapes counted as one if the first one's webhook was late, and a takeover lost the return between them: twice in about 40 runs.
-  [The contact now holds that return](escapes-and-proofs.md#returns-before-a-late-escape), and [one that a crash loses](escapes-and-proofs.md#one-log) separates them too.
-- Two escapes counted as one if a return lasted only for the first reports after a counter reset, before any challenge was answered.
-  The backend cannot decide that case, so it now raises a second event and marks the first escape as uncertain.
-- If the network server's clock steps back and a collar rejoins, its uplinks look old until the restart is detected. An escape in that time
-  was backdated and counted as returned, so the animal was shown as contained. The model-based test found it with seed 392031.
-  Such an escape is now dated at its arrival. The cost is that an old escape from a forgotten session shows until the next inside report.
-- A collar that lost its storage after two unreported moves never got a fence (seed 411024). The backend kept sending the first
-  move as a missed step, whose version the collar ignores. A collar with a proven loss now gets the due fence directly.
-- One escape after a counter reset raised two events on 0c73c3c. It could not be reproduced, and its cause is unknown. Two possible
-  causes were found by reading and removed: a delayed report from before the reset ended the escape, and two owners could write it without a lock.
-- A late escape now ends at the first report after it. If the contact no longer holds that report, the proof marks the escape as uncertain.
-- Three stragglers or collars that skipped a move got no handover although a fence that held them joined the new one. Each operation had warned of an unfenced walk.
-  Those runs were not repeated. One cause was found by reading and fixed: a stored move that did not join the preceding fence named the first
-  predecessor of its set, instead of the collar's latest fence that joins. One ranking of fences now serves stored and due moves.
+| Failed checks on a599a9c | Cause |
+|---|---|
+| **1 of P7** | Behind ChirpStack at SF12, a sub-band had 37.3 s of its 36 s, after an overload and the wipe of a node. The server's own frames took 9.6 s of that, and at least 2.9 s were not charged. The cause is not traced. |
+| **1 escape without an event of its own** | A restore lost the return before it. A replay of the earlier escape had raised an event 80 s before, and the new escape was merged into that one. The animal was shown as escaped, and the proof has `is_uncertain`. |
+| **1 read without a hazard mark** | In a failover, a collar's confirmed receipts were refused, and the 11-byte report of a stored move was saved. That ruled out a fence that was still open. An operation had warned of the road. The mark returned within 5 minutes. This is not fixed. |
+| **1 proof with an escape that covers a return** | It lacks `is_uncertain`. The escaped report was repeated after the return. The cause is not traced. |
+| 2 missing handovers | Released firmware accepts one predecessor, and only an open fence joined the new one. The operation had warned of an unfenced walk. |
+| 364 reads with a returned animal shown as escaped | They concern 78 returns, for up to 29 minutes. The checker predates the rule that an escape ends only with a proven successor. Of those returns, 60 directly follow a longer loss or a rejoin, or come from a collar that had reset its counter. Four of the other 18 were traced, and each had a rejoin within the preceding hour. |
 
-### Wrong guesses and changes of the checker
+Earlier runs also showed these, once each. They were not fixed, and did not recur:
 
-- The first runs had almost no group frames, and ChirpStack's gateways stalled for hours. The recorder had let its timer server be collected.
-- The first fix for late returns compared them only within a session, and a second patch hid one symptom of that. A late return in the live
-  session now follows all earlier sessions.
-- The checker first required a warning that names the very move. It now also accepts one for a move that the collar missed before it, or a `danger` that
-  the collar may still switch. It also exempts the second and fourth open items, and a straggler's stored move that had a warning.
+- After a counter reset and an escape, a contained animal counted as unfenced for 10 minutes.
+- A late position was not shown, and a hazard mark was missing in two reads. Both probably coincided with a change of the ranch's owner.
+
+### Findings
+
+An asterisk marks a fix by the checker's author. Each of those has a test that fails without it.
+
+| Finding | Fix |
+|---|---|
+| An 11-byte report has no handover state, so the previous version's state was saved for the new one. About 40 collars in a run lost the mark of a road in an open fence. | The state is unknown until it is announced, and the route counts as open.\* |
+| A position in the active fence ruled out all but the oldest open fence, and a collar without a settled version had no route. | All fences that the collar has passed count as open.\* |
+| An unfenced animal left its herd's count between a receipt and its contact. | The latest saved report counts.\* |
+| Small reports repeated one failed checksum as new failures. The collar was flagged `key_mismatch`, and got no fence for 46 minutes. | A failure holds until a report shows the progress again.\* |
+| An outdated position selected the wrong predecessor. | Only a position from after the latest confirmation does.\* |
+| A new owner with an old record heard a small report, and saved the collar as protocol 1. | Only a report of protocol 1 erases the capabilities.\* |
+| A new owner stored moves on a collar without valid time, and sent it no due notice. That caused unannounced walks, a false `wrong_clock` and a failure of P4. | The record has `has_valid_time`.\* |
+| A restamped old report started an escape that absorbed the next real one. | An earlier version proves that a report is old. |
+| P7 was exceeded by up to 4% in four runs. A crash lost the charges for the server's own frames, and a new owner's first counter read could hide an answer. | Those charges are reported at once, and that answer is charged. One excess remains. |
+
+An earlier check, of 0c73c3c and 8207a20, had no radio, small reports, restores or notifications. It found 11 defects of handovers, hazard marks,
+the order of escapes and restores, which were fixed before this one. Most new findings come from small reports, which it had left out.
+
+### Changes of the checker
+
+All were made before it was frozen. These checks contradicted the manual:
+
+- A collar that missed a whole move out of coverage needs an event, not a warning.
+- `may_still_switch` announces the removal that follows a dropped first move.
+- A walk into a dropped move is listed under the due fence, and a warning still covers a scheduled move that is reissued.
+- A hazard of the due fence is not announced again after a dropped move.
+- A report that arrives after a later uplink need not be shown, and an exact repetition after a counter reset is a duplicate.
+- A late escape whose return a fault has lost lasts until the next inside report.
+- One undo reverts several releases in a row. An event with an outdated position was also matched to the wrong escape.
+
+In these cases the checker was relaxed and the manual was changed to state the behaviour:
+
+- A collar with small reports is treated as protocol 1, and has no handover, until it has announced its capabilities.
+- Its animal counts as unfenced only once a position has arrived.
+- A position that is relative to a fence which a restore has lost is not shown.
+- A return is written with the next batch if a second node took the escape.
+
+### Changed tests
+
+These are the changes from fa19fd0 to a599a9c. The radio model and the scenarios did not change.
+
+| Change | As strict? |
+|---|---|
+| P2 checks each activation, and only a correction may close an open fence. | Stricter |
+| P8 requires a warning for unheard collars beside protocol 1, counts only the warnings of due moves, and requires a handover after an undo. | Stricter |
+| The exemption after a removal needs an observed removal, and also accepts `may_still_switch`. | Stricter in the first respect, and looser in the second |
+| The model checks firmware marks, proofs and readiness after a restore, uncertain escapes and the errors of background tasks. | Stricter |
+| The model runs the node in its own process, in virtual time. | Its rules are the same, and it has more interleavings. It no longer covers the HTTP server or the worker processes. |
+| The model waits for a batch of contacts before a prune, and before it rejects a herd's counts. It repeats a request that an urgent one has preempted. | Slightly looser. The manual permits both. |
+| The downlink simulation no longer exempts frames that the server repeats. It stubs the first contact. | Stricter, but it does not test the wait for a first contact. |
+| The takeover test and the fault probes use collars that have been heard. | No. They no longer require delivery to a new collar without the database, which the product has given up. The run above covers its convergence. |
+| The admission test tolerates a longer first backlog, and three tests are new. | It follows the new policy. |
+| Planted defects, a locked table and two expected versions follow the code. Two planted sequences are new. | Yes |
+| The load generator repeats shed warm-up reports, and pending collars report again after the placement. | The measured load is the same, but its figures exclude first contacts. |
+| It times a connection from its request's transmission. | Yes. A response after 5 s from the scheduled time still fails. |
+| It repeats an edit for 600 s instead of 90 s. | Looser: an edit that takes longer than 90 s is now slow, and not failed. |
+| The contacts of `long_plan` and `herd_reads` have a handover state. | Yes for full reports. They do not measure the costlier case of an unknown state. |
 
 ## Release 0.2.0
 
