@@ -9,7 +9,8 @@ import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from io import BufferedReader, BufferedWriter
+from io import BufferedIOBase, BufferedReader, BufferedWriter
+from typing import IO, Any
 
 from bech32 import bech32_encode, convertbits
 from pyrage.x25519 import Identity
@@ -43,3 +44,21 @@ def open_pipe(consume: Callable[[BufferedReader], object]) -> Iterator[BufferedW
                 yield writer
         finally:
             consumer.result()  # Its error replaces the broken pipe that it has caused.
+
+
+@contextmanager
+def check_writes(output: IO[bytes]) -> Iterator[BufferedIOBase]:
+    """Wrap `output` for pyrage, which ignores a failure of its last write, and raise that failure."""
+    errors: list[Exception] = []
+
+    class CheckedWriter(BufferedIOBase):
+        def write(self, data: Any) -> int:
+            try:
+                return output.write(data)
+            except Exception as error:
+                errors.append(error)
+                raise
+
+    yield CheckedWriter()
+    if errors:
+        raise errors[0]

@@ -24,7 +24,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 from pyrage.x25519 import Identity
 from zstandard import ZstdCompressor, ZstdDecompressor, ZstdError
 
-from cuesta.deploy.encryption import open_pipe
+from cuesta.deploy.encryption import check_writes, open_pipe
 from cuesta.deploy.errors import ClusterError
 
 COMPRESSED_SUFFIX = ".zst"
@@ -103,7 +103,8 @@ class Bucket:
             body = self._client.get_object(Bucket=self._name, Key=self._prefix + name)["Body"]
             if name.endswith(ENCRYPTED_SUFFIX):
                 identity = Identity.from_str(self.archive.recovery_key)
-                pyrage.decrypt_io(cast(BufferedIOBase, body), cast(BufferedIOBase, decompressor), [identity])
+                with check_writes(decompressor) as plaintext:
+                    pyrage.decrypt_io(cast(BufferedIOBase, body), plaintext, [identity])
             else:
                 copyfileobj(body, decompressor)
 
@@ -119,8 +120,9 @@ class Bucket:
         with (
             self._translate_errors("write", name),
             open_pipe(lambda pipe: self._client.upload_fileobj(pipe, self._name, key, Config=config)) as pipe,
+            check_writes(pipe) as output,
         ):
-            pyrage.encrypt_io(source, pipe, [recipient])
+            pyrage.encrypt_io(source, output, [recipient])
 
     def _encrypt_object(self, name: str) -> None:
         # A failed download leaves a truncated upload, which must not get the name that a restore prefers.
