@@ -1,6 +1,7 @@
 import asyncio
 import io
 import os
+import resource
 import stat
 import zipfile
 from contextlib import suppress
@@ -24,9 +25,11 @@ from cuesta.storage.errors import (
     BackupError,
     StoreUnavailableError,
 )
-from cuesta.storage.maintenance.backup import restore_backup, write_backup
+from cuesta.storage.maintenance.backup import finish_archive_restore, restore_backup, write_backup
+from cuesta.storage.maintenance.backup_files import create_backup_file
 from cuesta.storage.maintenance.keys import register_keys
 from tests.support.storage import (
+    BULL_1,
     CONSENT,
     COW_1,
     FENCE_A,
@@ -98,6 +101,37 @@ async def test_no_version_is_reused_however_often_a_backup_is_restored(
         new_versions = [(await each.save("cows", FENCE_C)).version for each in (restored, recreated)]
         assert min(new_versions) > max(issued_versions)
         issued_versions += new_versions
+
+
+@pytest.mark.parametrize("uses_archive", [False, True])
+async def test_second_restore_continues_above_the_versions_of_its_backup(
+    open_database, create_database, ranch, tmp_path, uses_archive
+):
+    await finish_archive_restore(ranch.database)
+    moves = [await ranch.save("cows", FENCE_A, activate_at=START + hour * HOUR) for hour in range(1, 31)]
+    if uses_archive:
+        await finish_archive_restore(ranch.database)
+    else:
+        await write_backup(ranch.database, tmp_path / "backup.zip", FLEET_KEY)
+        ranch = RanchDriver(open_database(create_database()), ranch.id)
+        await restore_backup(ranch.database, tmp_path / "backup.zip", replace=False, fleet_key=FLEET_KEY)
+    edit = await ranch.save("bulls", FENCE_B)
+    assert edit.version > moves[-1].version
+    assert await ranch.list_pending(BULL_1) == [(edit.version, FENCE_B)]
+
+
+def test_backup_fails_if_only_its_last_encrypted_block_is_refused(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2**16 + 1024, limits[1]))
+    try:
+        with (
+            pytest.raises(BackupError, match="cannot write the backup"),
+            create_backup_file(tmp_path / "backup.zip", derive_backup_recipient(FLEET_KEY)) as archive,
+        ):
+            archive.writestr("table.tsv", os.urandom(2**16 + 6500))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert list(tmp_path.iterdir()) == []
 
 
 async def test_collar_with_a_lost_version_is_flagged_and_keeps_its_fence(database, ranch, backup_path):

@@ -11,7 +11,6 @@ from zipfile import BadZipFile, ZipFile
 import asyncpg
 import msgspec
 
-from cuesta.domain.schedules import VERSION_BURST
 from cuesta.storage.collars.incidents import record_lost_period
 from cuesta.storage.connection.database import Connection, Database
 from cuesta.storage.errors import BackupError
@@ -69,8 +68,9 @@ async def restore_backup(
                 issued_version = await _lock_replaced_tables(connection, replace)
                 replaced_state = await ReplacedState.fetch(connection)
                 await _create_schema(connection, manifest)
-                await _replace_tables(connection, archive, manifest, issued_version)
+                await _replace_tables(connection, archive)
                 await apply_migrations(connection, list_migration_ids())
+                await _advance_counters(connection, manifest.taken_at, issued_version)
                 await replaced_state.apply_to_restored_data(connection, fleet_key)
                 await record_lost_period(connection, manifest.taken_at.timestamp())
     except (
@@ -162,9 +162,7 @@ async def _lock_table(connection: Connection, table: str) -> None:
         await connection.execute("ROLLBACK TO locking; RELEASE locking")
 
 
-async def _replace_tables(
-    connection: Connection, archive: ZipFile, manifest: Manifest, issued_version: int
-) -> None:
+async def _replace_tables(connection: Connection, archive: ZipFile) -> None:
     references = await _list_tables(connection)
     tables = list(TopologicalSorter(references).static_order())
     for table in reversed(tables):
@@ -172,32 +170,27 @@ async def _replace_tables(
     for table in tables:
         with archive.open(f"{table}.tsv") as member:
             await connection.copy_to_table(table, source=cast(BinaryIO, member))
-    await _advance_counters(connection, manifest.taken_at, issued_version)
     await connection.execute(f"ANALYZE {', '.join(tables)}")
 
 
 async def _advance_counters(connection: Connection, taken_at: datetime, issued_version: int) -> None:
     """Raise versions to their ceiling, and other counters to the time in microseconds, which outruns them.
 
-    The versions that collars reported are forgotten, because each can have received a later one.
+    After an earlier restore, both the backup and the replaced database (`issued_version`) can be above the
+    ceiling. The versions that collars reported are forgotten, because each can have received a later one.
     """
-    [(version_floor, now)] = await connection.fetch(
+    now = await connection.fetchval(
         f"""
-        UPDATE installation SET version_floor = {VERSION_CEILING},
-            counter_floor = date_part('epoch', clock_timestamp()) * 1e6
-        RETURNING version_floor, clock_timestamp()
-        """
+        UPDATE installation SET counter_floor = date_part('epoch', clock_timestamp()) * 1e6,
+            version_floor = greatest({VERSION_CEILING}, $1, (SELECT max(last_version) FROM ranches))
+        RETURNING clock_timestamp()
+        """,
+        issued_version,
     )
     if now < taken_at:
         raise BackupError(
             f"the database's clock ({now}) is behind the backup's ({taken_at}); correct it first"
         )
-    if issued_version > version_floor + VERSION_BURST:
-        raise BackupError(
-            f"the database has issued version {issued_version}, above the ceiling of {version_floor}; "
-            "the backup belongs to another installation"
-        )
-    await connection.execute("UPDATE installation SET version_floor = $1", max(version_floor, issued_version))
     await connection.execute(
         """
         UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;
