@@ -28,6 +28,7 @@ def _check_convergence(world, ranch, name):
     flash = device.firmware.flash
     versions = device.list_versions()
     awaits_farmer = max(versions) > world.backup_versions.get(name, inf) and world.has_restored_fence(collar)
+    awaits_farmer |= name in world.ahead_names
     if awaits_farmer and "unknown_version" in collar["flags"] and not collar["has_due_fence"]:
         return  # After a restore, such a collar keeps what it holds until a farmer chooses a fence.
     shown = {key: collar[key] for key in ("status", "flags", *VERSION_FIELDS)}

@@ -21,7 +21,7 @@ class Faults:
         self._database_url = world.node.database_url
         self._fleet_key = world.node.fleet_key
         self._backup_path = world.node.directory / "backup.zip"
-        self._backup = self._backup_versions = None
+        self._backup = self._backup_versions = self._backup_ahead_names = None
 
     async def advance_time(self, step):
         self.world.advance_time(step.duration_s)
@@ -170,6 +170,7 @@ class Faults:
             (ranch.model, ranch.snapshots, deepcopy(ranch.judge), list(ranch.escapes))
             for ranch in self.world.ranches
         ]
+        self._backup_ahead_names = set(self.world.ahead_names)
         self._backup_versions = dict.fromkeys(self.world.devices, 0)
         for ranch in self.world.ranches:
             await check_ranch(self.world, ranch)
@@ -199,4 +200,9 @@ class Faults:
         world.restored_s = world.now_s
         world.advance_time(1)
         world.backup_versions = dict(self._backup_versions)
-        world.warned_names = set()
+        world.warned_names, world.replanned_names = set(), set()
+        world.ahead_names = self._backup_ahead_names | {
+            name
+            for name, each in world.devices.items()
+            if max(each.list_versions()) > world.backup_versions[name]
+        }

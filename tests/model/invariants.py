@@ -29,6 +29,7 @@ async def check_ranch(world, ranch):
         if collar["last_contact_at"]:
             ranch.judge.record_contact(name)
         _check_lost_version(world, ranch, name, previous_collars.get(name))
+        _check_unchosen_versions(world, ranch, name)
         await _check_plan(world, ranch, name)
         _check_collar(world, model, name, collar)
         for field in VERSION_FIELDS:
@@ -59,6 +60,27 @@ def _check_lost_version(world, ranch, name, previous):
     is_unchanged = move == previous_move and all(each.time_s > model.now_s for each in later_moves)
     if is_unchanged and world.devices[name].faults.isdisjoint({"storage_lost", "wrong_clock"}):
         require_equal("due_version after a restore", name, collar["due_version"], previous["due_version"])
+
+
+def _check_unchosen_versions(world, ranch, name):
+    """The firmware that holds a lost version gets no later one, unless a farmer was told."""
+    model, device = ranch.model, world.devices[name]
+    collar = model.collars[name]
+    if (
+        name in world.announced_names
+        or (name in world.warned_names and ranch.collars[name]["is_penned"])
+        or model.get_due_move(collar, model.now_s).sequence >= ranch.restored_change_count
+    ):
+        world.ahead_names.discard(name)
+    if any(move.sequence >= ranch.restored_change_count for move in model.list_future_moves(collar)):
+        world.replanned_names.add(name)
+    is_untold = name in world.ahead_names - world.warned_names - world.replanned_names
+    if (
+        is_untold
+        and "storage_lost" not in device.faults
+        and max(device.list_versions()) > world.version_floor
+    ):
+        raise MismatchError("lost version was replaced", f"{name} holds {device.list_versions()}")
 
 
 def _check_progress(world, ranch, herd):

@@ -72,6 +72,8 @@ class World:
         self.backup_versions = {}  # This holds each collar's `desired_version` in the restored backup.
         self.warned_names = set()  # A `restores_fences` warning has listed these names since the restore.
         self.announced_names = set()  # `changes.fences` has listed these names in the present step.
+        self.ahead_names = set()  # These hold a lost version, and no farmer has chosen their fence since.
+        self.replanned_names = set()  # These have had a move from after the restore in their plan.
         self.version_floor = -1  # Versions from after the latest restore are above this value.
         self.devices = {}
         for index, name in enumerate(COLLAR_NAMES):

@@ -1,5 +1,7 @@
 """Plans under pruning and restores."""
 
+import time
+
 from cuesta.storage.edits.rollouts import list_ranches_to_check
 from cuesta.storage.maintenance.backup import restore_backup, write_backup
 from cuesta.storage.maintenance.retention import prune_history
@@ -35,7 +37,7 @@ async def test_a_move_that_a_restore_lost_is_flagged_until_it_is_replaced(farmer
     await restore_backup(farmer.ranch.database, tmp_path / "backup.zip", replace=True, fleet_key=FLEET_KEY)
     await farmer.deliver()
 
-    await farmer.move("D", day=9)
+    assert "restores_fences" in [each["code"] for each in (await farmer.move("D", day=9))["warnings"]]
     collar = await farmer.get(f"/collars/{collars[0]}")
     assert (collar["status"], collar["flags"]) == ("pending", ["unknown_version"])
     await farmer.deliver()
@@ -75,6 +77,32 @@ async def test_a_restored_herd_is_ready_only_after_its_collars_have_reported(far
     assert await get_readiness() == ("waiting", 2, 0)
     await farmer.deliver()
     assert await get_readiness() == ("ready", 3, 1)
+
+
+async def restore_present_state(farmer, directory):
+    await write_backup(farmer.ranch.database, directory / "backup.zip", FLEET_KEY)
+    await restore_backup(farmer.ranch.database, directory / "backup.zip", replace=True, fleet_key=FLEET_KEY)
+
+
+async def test_a_collar_is_awaited_until_it_has_reported_its_stored_version_too(farmer, collars, tmp_path):
+    await restore_present_state(farmer, tmp_path)
+    await farmer.deliver(silent=collars[:1])
+    for fields, expected_readiness in [
+        ({"reported_stored_version": None}, "waiting"),
+        ({"stored_reported_at": time.time() - 600}, "waiting"),
+        ({"stored_reported_at": time.time()}, "ready"),
+    ]:
+        await farmer.ranch.report_contact(collars[0], reported_version=farmer.first_edit["version"], **fields)
+        assert (await farmer.get_herd())["readiness"] == expected_readiness
+
+
+async def test_a_collar_that_never_reports_stops_blocking_its_herd(farmer, collars, tmp_path):
+    move = await farmer.move("B", day=5)
+    await restore_present_state(farmer, tmp_path)
+    await farmer.deliver(silent=collars[:1])
+    await farmer.cancel(move, refusal="unknown_version")
+    farmer.set_day(1)
+    await farmer.cancel(move)
 
 
 async def test_a_herd_edit_warns_that_it_sends_a_restored_pen_again(farmer, collars, tmp_path):

@@ -8,7 +8,7 @@ from cuesta.storage.collars.contacts import write_contacts
 from cuesta.storage.maintenance.backup import finish_archive_restore
 from cuesta.storage.notifications import destinations
 from cuesta.storage.people.tokens import NewToken, find_tokens, save_token
-from tests.support.storage import COW_1, FENCE_A, START, build_contact
+from tests.support.storage import BULLS, COW_1, COWS, FENCE_A, START, build_contact
 
 NAMES = "dismissed", "employed"
 
@@ -17,6 +17,11 @@ async def run_guide(database_url, *answers):
     arguments = ["after-restore", "--database-url", database_url]
     text = "".join(f"{answer}\n" for answer in answers)
     return await asyncio.to_thread(CliRunner().invoke, build_app("after-restore"), arguments, input=text)
+
+
+async def report_no_fences(database):
+    versions = {"reported_version": 0, "reported_stored_version": 0}
+    await write_contacts(database, [build_contact(dev_eui, START, **versions) for dev_eui in COWS + BULLS])
 
 
 async def list_active_names(database):
@@ -30,6 +35,7 @@ async def test_one_command_leads_through_every_step_after_a_restore(database, da
         change = destinations.DestinationChange(ranch.id, name, "administrator")
         await destinations.put_destination(database, change, destinations.Address(name, "", None), {}, True)
     await finish_archive_restore(database)
+    await report_no_fences(database)
 
     result = await run_guide(database_url, "", "", "")
     assert "These steps remain: airtime, tokens, notifications." in result.output
@@ -49,6 +55,7 @@ async def test_one_command_leads_through_every_step_after_a_restore(database, da
 
 async def test_airtime_step_is_complete_once_a_recent_loss_is_stated(database, database_url, ranch):
     await finish_archive_restore(database)
+    await report_no_fences(database)
     result = await run_guide(database_url, (datetime.now(UTC) - timedelta(minutes=5)).isoformat())
     assert "delivers no fence until" in result.output
     assert result.exit_code == 0
@@ -60,7 +67,7 @@ async def test_herd_is_listed_until_its_collars_have_reported(database, database
     await write_contacts(database, [build_contact(COW_1, START)])
     await finish_archive_restore(database)
     result = await run_guide(database_url, "")
-    assert ["north", "cows", "0", "1"] in [line.split() for line in result.output.splitlines()]
+    assert ["north", "cows", "0", "3"] in [line.split() for line in result.output.splitlines()]
     assert "These steps remain: airtime, fences." in result.output
 
     async with database.write() as connection:

@@ -48,7 +48,7 @@ class CollarFacts(NamedTuple):
     lacks_valid_time: bool = False
     # This is true if the collar reports a version below its confirmed version.
     reports_older_version: bool = False
-    awaits_report: bool = False  # The collar has not reported its active version since a restore.
+    awaits_report: bool = False  # The collar has not reported all that it holds since a restore.
     is_contradicted: bool = False  # A report that is newer than its receipt names another active version.
     has_lost_stored_move: bool = False  # A report that is newer than the receipt lacks `stored_version`.
 

@@ -51,6 +51,8 @@ class CollarRecord(Struct, frozen=True, gc=False):
     # The time of a restore that lost the order of uplinks; 0 if a report is known to be from after it.
     order_lost_at: float = 0.0
     has_valid_time: bool = True  # This is from the collar's latest contact.
+    # The assignments up to this version repeat a restored backup's plan, and must not replace a lost version.
+    restored_version: int = 0
 
     @property
     def last_version(self) -> int:
@@ -163,3 +165,4 @@ class Contact(Struct, frozen=True, gc=False):
     inside_reports: tuple[ContainmentReport, ...] = ()
     ranch_id: str = ""  # This is the ranch that handled the uplink. The server sets it before a write.
     uplink_fingerprint: bytes | None = None  # This part of `uplink_order` identifies the latest uplink.
+    stored_reported_at: float | None = None  # The collar had `reported_stored_version` at this time or later.

@@ -19,6 +19,7 @@ class Observation(Struct, gc=False):
     handover: HandoverState | None = None
     version: int | None = None  # This is the active version, to which `containment` belongs.
     version_reported_at: float | None = None
+    stored_reported_at: float = 0.0  # A small report has either the active version or the stored one.
     containment: Containment | None = None
     # These are the arrival time and the frame counter of the first report that this node has accepted.
     first_arrived_at: float = 0.0
@@ -53,6 +54,8 @@ class Observation(Struct, gc=False):
             self.handover = report.status.handover
         elif report.active and report.active.receipt.version != self.version:
             self.handover = None  # A small report does not say which fences the activation has left open.
+        if report.stored:
+            self.stored_reported_at = reported_at
         if active := report.active:
             if is_plausible:
                 self.containment = active.containment

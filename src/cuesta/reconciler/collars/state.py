@@ -329,6 +329,7 @@ class CollarState(Struct, gc=False):
             containment_reports=observation.unsaved_reports,
             inside_reports=self.order.possible_returns,
             reported_stored_version=self.stored.version if self.stored else None,
+            stored_reported_at=observation.stored_reported_at if self.stored else None,
             gateway_id=reception.gateway_id if reception else None,
             rssi_dbm=reception.rssi_dbm if reception else None,
             received_fragment_count=progress.bitmap.bit_count(),

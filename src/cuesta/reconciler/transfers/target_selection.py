@@ -3,7 +3,7 @@
 from cuesta.domain.schedules import is_due
 from cuesta.protocol.fence import NO_FENCE, Assignment
 from cuesta.protocol.report import TransferState
-from cuesta.reconciler.collars.challenges import build_storage_challenge
+from cuesta.reconciler.collars.challenges import build_storage_challenge, may_precede_restore
 from cuesta.reconciler.collars.state import CollarState
 from cuesta.reconciler.transfers.handover_forms import find_missed_step
 from cuesta.reconciler.transfers.lost_moves import may_follow_lost_move
@@ -39,6 +39,8 @@ def select_target(collar: CollarState) -> Assignment | None:
             may_store = False
         else:
             upcoming.append(assignment)
+    if record.restored_version and _is_withheld(collar, [due] if due else upcoming):
+        due, upcoming = None, []
     if due and due.version > newest_version:
         return find_missed_step(collar, due) or due
     if collar.may_have_lost_storage():
@@ -48,6 +50,19 @@ def select_target(collar: CollarState) -> Assignment | None:
     if due and _needs_due_notice(collar, due):
         return DueNotice(due.version, NO_FENCE, due.activate_at, due.urgent, due.assigned_at)
     return _select_upcoming(collar, upcoming) if may_store else None
+
+
+def _is_withheld(collar: CollarState, assignments: list[Assignment]) -> bool:
+    """A restored plan is sent only to a collar that has a receipt for its active and its stored version."""
+    record = collar.record
+    if not assignments or assignments[0].version > record.restored_version:
+        return False
+    return (
+        not (collar.active and collar.stored)
+        or collar.active_version > record.confirmed_version
+        or collar.newest_version > max(record.confirmed_version, record.stored_version)
+        or may_precede_restore(collar, collar.uplink_at)
+    )
 
 
 def _needs_due_notice(collar: CollarState, due: Assignment) -> bool:

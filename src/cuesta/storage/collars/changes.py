@@ -20,7 +20,13 @@ from cuesta.protocol.fence import Assignment, Fence
 from cuesta.protocol.group_records import RanchGroups
 from cuesta.protocol.records import CollarRecord
 from cuesta.protocol.report import Containment
-from cuesta.storage.collars.collar_states import AWAITS_REPORT, JOIN_CONTACTS, CollarPlan, fetch_collar_plans
+from cuesta.storage.collars.collar_states import (
+    AWAITS_REPORT,
+    JOIN_CONTACTS,
+    UNKNOWN_VERSION,
+    CollarPlan,
+    fetch_collar_plans,
+)
 from cuesta.storage.collars.keys import resolve_key
 from cuesta.storage.connection.batches import iterate_batches
 from cuesta.storage.connection.database import BULK_TIMEOUT_S, TIMEOUT_S, Connection, Database
@@ -47,6 +53,8 @@ _SELECT_COLLARS = f"""
         CASE WHEN {AWAITS_REPORT} THEN (
             SELECT counter_floor / 1e6::float8 FROM installation WHERE NOT has_uplink_orders
         ) END AS order_lost_at,
+        CASE WHEN restored_version > 0 AND ({AWAITS_REPORT} OR {UNKNOWN_VERSION} > 0)
+            THEN restored_version ELSE 0 END AS restored_version,
         herd_id, has_wrong_clock, has_valid_time, containment, reported_version, uplink_order, gateway_id
     FROM collars c {JOIN_CONTACTS} WHERE ranch_id = $1 AND revision > $2 AND dev_eui > $3
     ORDER BY dev_eui LIMIT {_PAGE_SIZE}
@@ -200,6 +208,7 @@ async def _build_records(
             is_escaped=row["containment"] == Containment.ESCAPED,
             uplink_order=row["uplink_order"] or b"",
             order_lost_at=row["order_lost_at"] or 0.0,
+            restored_version=row["restored_version"],
             gateway_id=row["gateway_id"] and intern(row["gateway_id"]),
         )
         async for batch in iterate_batches(selected)

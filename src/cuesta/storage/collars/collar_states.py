@@ -20,21 +20,26 @@ JOIN_CONTACTS = """
     LEFT JOIN LATERAL (SELECT * FROM contacts WHERE dev_eui = c.dev_eui OFFSET 0) AS contacts USING (dev_eui)
 """
 
-# `counter_floor` is the time of the latest restore, in microseconds.
-AWAITS_REPORT = """(
-    confirmed_version BETWEEN 1 AND (SELECT version_floor FROM installation)
-    AND (reported_version IS NULL OR reported_at < (SELECT counter_floor / 1e6 FROM installation)) IS TRUE
+RESTORED_AT = "(SELECT counter_floor / 1e6::float8 FROM installation)"  # This is 0 without a restore.
+# This is true until a collar of the backup has reported both its active and its stored version.
+AWAITS_REPORT = f"""(
+    confirmed_version <= (SELECT version_floor FROM installation)
+    AND (confirmed_version > 0 OR registered_at < {RESTORED_AT})
+    AND (reported_version IS NULL OR reported_stored_version IS NULL
+        OR least(reported_at, stored_reported_at) < {RESTORED_AT}) IS TRUE
 )"""
+UNKNOWN_VERSION = """CASE
+    WHEN coalesce(reported_version, 0) > confirmed_version
+        AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version)) THEN reported_version
+    WHEN coalesce(reported_stored_version, 0) > greatest(confirmed_version, stored_version)
+        AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version))
+        THEN reported_stored_version
+    ELSE 0
+END"""
 # The fields of `CollarFacts`, from `collars c LEFT JOIN contacts`. $2 is the present time.
 FACT_COLUMNS = f"""
-    desired_version, confirmed_version, stored_version, CASE
-        WHEN coalesce(reported_version, 0) > confirmed_version
-            AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_version)) THEN reported_version
-        WHEN coalesce(reported_stored_version, 0) > greatest(confirmed_version, stored_version)
-            AND NOT EXISTS (SELECT FROM find_assignment(c.dev_eui, reported_stored_version))
-            THEN reported_stored_version
-        ELSE 0
-    END AS unknown_version, (SELECT version_floor FROM installation),
+    desired_version, confirmed_version, stored_version, {UNKNOWN_VERSION} AS unknown_version,
+    (SELECT version_floor FROM installation),
     seen_at IS NOT NULL OR greatest(confirmed_version, stored_version) > 0 AS is_heard,
     coalesce(seen_at, registered_at) < $2::float8 - {SILENCE_S} AS is_silent, condition,
     lost_version IS NOT DISTINCT FROM confirmed_version AS has_lost_storage, has_wrong_clock,

@@ -20,7 +20,7 @@ from cuesta.storage.ranches.event_log import NewEvent, append_events
 _COPIED_COLUMNS = """
     dev_eui, seen_at, reported_at, position_at, battery_percent, reported_version, reported_stored_version,
     gateway_id, rssi_dbm, received_fragment_count, fragment_count, condition, has_valid_time, handover,
-    late_activation_s
+    late_activation_s, stored_reported_at
 """
 # A contact has capabilities of 0 if a report has shown protocol 1, and none if its node does not know them.
 _IS_PROTOCOL_1 = "stored.dev_eui IN (SELECT dev_eui FROM batch WHERE capabilities = 0)"
@@ -38,7 +38,7 @@ _UPSERT_CONTACTS = f"""
             battery_percent int2, reported_version int4, reported_stored_version int4, gateway_id text,
             rssi_dbm float8, received_fragment_count int2, fragment_count int2, condition text,
             uplink_order text, capabilities int4, has_valid_time bool, handover int2, position_at float8,
-            late_activation_s int4, reported_at float8, uplink_fingerprint text
+            late_activation_s int4, reported_at float8, stored_reported_at float8, uplink_fingerprint text
         )
     ), written AS (
         INSERT INTO contacts AS stored (
@@ -78,6 +78,7 @@ _UPSERT_CONTACTS = f"""
             reported_stored_version = coalesce(
                 excluded.reported_stored_version, stored.reported_stored_version
             ),
+            stored_reported_at = greatest(excluded.stored_reported_at, stored.stored_reported_at),
             gateway_id = excluded.gateway_id,
             rssi_dbm = excluded.rssi_dbm,
             received_fragment_count = excluded.received_fragment_count,

@@ -194,7 +194,7 @@ async def _advance_counters(connection: Connection, taken_at: datetime, issued_v
     await connection.execute(
         """
         UPDATE ranches SET last_version = version_floor, revision = counter_floor + 1 FROM installation;
-        UPDATE contacts SET reported_version = NULL;
+        UPDATE contacts SET reported_version = NULL, reported_stored_version = NULL;
         UPDATE event_counters SET last_sequence = counter_floor FROM installation
         """
     )

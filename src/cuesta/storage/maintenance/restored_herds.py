@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from cuesta.domain.status import SILENCE_S
+from cuesta.storage.collars.collar_states import RESTORED_AT
 from cuesta.storage.connection.database import Database
 from cuesta.storage.connection.nodes import read_database_time
 from cuesta.storage.plans.herd_states import fetch_herds
@@ -18,7 +19,7 @@ class UnsettledHerd(NamedTuple):
 
 async def is_restore_recent(database: Database) -> bool:
     """Return whether a working collar may still be about to report for the first time since the restore."""
-    [(restored_at,)] = await database.fetch("SELECT counter_floor / 1e6::float8 FROM installation")
+    [(restored_at,)] = await database.fetch(f"SELECT {RESTORED_AT}")
     return bool(await read_database_time(database) < restored_at + SILENCE_S)
 
 

@@ -28,7 +28,7 @@ def list_draft_findings(edits: Sequence[Edit]) -> Iterator[Finding]:
 
 
 def list_loss_findings(
-    change_set: ChangeSet, herd_id: str | None, edits: Mapping[str, Edit], reverted_dev_euis: list[str]
+    change_set: ChangeSet, herd_id: str | None, edits: Mapping[str, Edit]
 ) -> Iterator[Finding]:
     """Repeat the losses in `change_set` for clients that read only an edit's warnings."""
     for move in change_set.dropped_moves:
@@ -37,7 +37,6 @@ def list_loss_findings(
     for risk, dev_euis in [
         (Risk("replaces_individual_fences", "note"), change_set.unpenned_dev_euis),
         (Risk("keeps_individual_fences", "note"), change_set.penned_dev_euis),
-        (Risk("restores_fences", "caution"), reverted_dev_euis),
     ]:
         if dev_euis:
             yield Finding(risk, herd_id, None, frozenset(dev_euis))

@@ -1,9 +1,20 @@
-"""Keeps a restored fence from replacing, unannounced, the later one that a collar holds."""
+"""Keeps a restored plan from replacing, unannounced, the later one that a collar may hold.
 
-from cuesta.domain.change_sets import ChangeSet
+A collar ignores the backup's own versions if it holds a later one, but not their reissues. Every reissue that
+no farmer was told of therefore raises `collars.restored_version`, and the owner sends the versions up to that
+one only to a collar whose reports show no lost version (journal/collars-after-a-restore.md).
+"""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from cuesta.domain.change_sets import ChangeKind, ChangeSet
 from cuesta.domain.issuing import Issue
-from cuesta.domain.state import PlanState
-from cuesta.storage.collars.collar_states import select_collars
+from cuesta.domain.state import Cohort, PlanState
+from cuesta.domain.status import SILENCE_S, CollarFacts
+from cuesta.risk.warnings import Finding, Risk
+from cuesta.storage.collars.collar_states import FACT_COLUMNS, JOIN_CONTACTS, RESTORED_AT
+from cuesta.storage.collars.rows import lock_collars
 from cuesta.storage.errors import ConflictError
 from cuesta.storage.ranches.transactions import LockedRanch
 
@@ -17,21 +28,95 @@ class RestoredFenceError(ConflictError):
         super().__init__(message, "unknown_version", count=len(dev_euis))
 
 
-async def list_reverted_collars(
-    ranch: LockedRanch, before: PlanState, issue: Issue, change_set: ChangeSet
-) -> list[str]:
-    """Return the collars that `issue` returns to the backup's fence, although `change_set` omits them."""
-    floor = ranch.version_floor
-    if not floor:
-        return []
-    restored = {key for each in before.cohorts if each.schedule.versions[0] <= floor for key in each.dev_euis}
-    issued = {
-        key for each in issue.cohorts if each.schedule.versions[0] > floor for key in each.changed_dev_euis
-    }
-    unannounced = (restored & issued).difference(*(each.dev_euis for each in change_set.fences))
-    collars = await select_collars(ranch, "dev_eui = ANY ($3)", unannounced) if unannounced else []
-    return sorted(
-        each.dev_eui
-        for each in collars
-        if each.facts.is_ahead_of_backup or (each.facts.awaits_report and not each.facts.is_silent)
+class _UncertainCollar(NamedTuple):
+    """A collar that has reported a lost version, or has yet to report all that it holds."""
+
+    restored_version: int  # No farmer has chosen the versions up to this one since the restore.
+    blocks_operations: bool  # This is false for a collar that may never report.
+
+
+async def protect_lost_versions(
+    ranch: LockedRanch,
+    before: PlanState,
+    after: PlanState,
+    issue: Issue,
+    kind: ChangeKind | None = None,
+    change_set: ChangeSet | None = None,
+) -> list[Finding]:
+    """Withhold each unannounced reissue of `issue`, or raise RestoredFenceError.
+
+    `kind` and `change_set` are those of a farmer's operation. Return its warnings about the collars that get
+    the backup's fence or moves.
+    """
+    versions = {key: each.schedule.versions for each in issue.cohorts for key in each.changed_dev_euis}
+    fences = change_set.fences if change_set else []
+    collars = await _fetch_uncertain_collars(
+        ranch, set(versions).difference(*(each.dev_euis for each in fences))
     )
+    if not collars:
+        return []
+    is_immediate_edit = kind in ("edit", "transit") and bool(fences)
+    blocking = []
+    warned = defaultdict(list)
+    withheld: dict[str, int] = {}
+    for cohort in after.cohorts:
+        origin, herd_id = before.get_origin(cohort), after.get_herd_of(cohort).herd_id
+        moves = _list_pending_moves(after, cohort)
+        has_new_moves = moves != _list_pending_moves(before, origin)
+        has_restored_moves = any(0 < key <= ranch.version_floor for _, key in moves)
+        for dev_eui in cohort.dev_euis & collars.keys():
+            restored_version, blocks_operations = collars[dev_eui]
+            old_versions, new_versions = origin.schedule.versions, versions[dev_eui]
+            if old_versions[0] > restored_version:
+                continue
+            is_due_reissued = new_versions[0] != old_versions[0]
+            is_unchosen = old_versions[-1] <= restored_version
+            if is_due_reissued and is_immediate_edit:
+                warned[herd_id].append(dev_eui)
+                continue
+            # A collar without a `cohort_id` is entering service, and had no way to report.
+            if is_due_reissued and kind and blocks_operations and cohort.cohort_id:
+                blocking.append(dev_eui)
+            if is_unchosen and has_new_moves and has_restored_moves:
+                warned[herd_id].append(dev_eui)
+            withheld[dev_eui] = new_versions[-1 if is_unchosen and not has_new_moves else 0]
+    if blocking:
+        raise RestoredFenceError(sorted(blocking))
+    if withheld:
+        await lock_collars(ranch.connection, list(versions))
+        await ranch.connection.executemany(
+            """UPDATE collars SET restored_version = $2 FROM installation
+            WHERE dev_eui = $1 AND ($2 > version_floor OR $2 < restored_version)""",
+            withheld.items(),
+        )
+    return [
+        Finding(Risk("restores_fences", "caution"), herd_id, None, frozenset(dev_euis))
+        for herd_id, dev_euis in warned.items()
+    ]
+
+
+def _list_pending_moves(state: PlanState, cohort: Cohort) -> list[tuple[float, int]]:
+    """Return each move's time and key. Keys come from the ranch's version counter."""
+    return [(step.starts_at, step.move.key) for step in state.list_steps(cohort)[1:]]
+
+
+async def _fetch_uncertain_collars(ranch: LockedRanch, dev_euis: set[str]) -> dict[str, _UncertainCollar]:
+    if not (ranch.version_floor and dev_euis):
+        return {}
+    rows = await ranch.connection.fetch(
+        f"""
+        SELECT dev_eui, greatest(restored_version, $3), $2 < {RESTORED_AT} + {SILENCE_S}, {FACT_COLUMNS}
+        FROM collars c {JOIN_CONTACTS} WHERE dev_eui = ANY ($1) AND confirmed_version <= $3
+        """,
+        dev_euis,
+        ranch.now,
+        ranch.version_floor,
+    )
+    collars = {}
+    for dev_eui, restored_version, is_restore_recent, *values in rows:
+        facts = CollarFacts(*values)
+        if facts.is_ahead_of_backup or facts.awaits_report:
+            collars[dev_eui] = _UncertainCollar(
+                restored_version, is_restore_recent or facts.is_ahead_of_backup
+            )
+    return collars

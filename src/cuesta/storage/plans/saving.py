@@ -32,7 +32,7 @@ from cuesta.storage.plans.handovers import fetch_affected_holdings, prepare_issu
 from cuesta.storage.plans.herd_names import check_new_herd_ids
 from cuesta.storage.plans.loading import load_plans
 from cuesta.storage.plans.queue import check_queue
-from cuesta.storage.plans.restored_fences import RestoredFenceError, list_reverted_collars
+from cuesta.storage.plans.restored_fences import protect_lost_versions
 from cuesta.storage.plans.retired_collars import update_retired_collars
 from cuesta.storage.plans.risks import assess_operation
 from cuesta.storage.plans.submissions import Outcome, Submission, record_outcome
@@ -63,10 +63,7 @@ async def save_change(
         raise await build_conflict(ranch, change_set.herd_keys, "plan_changed", message)
     await copy_edits(ranch, after)
     issue = await prepare_issue(ranch, before, after)
-    reverted_dev_euis = await list_reverted_collars(ranch, before, issue, change_set)
-    is_edit = kind in ("edit", "transit")
-    if reverted_dev_euis and not (is_edit and change_set.fences):
-        raise RestoredFenceError(reverted_dev_euis)
+    restore_findings = await protect_lost_versions(ranch, before, after, issue, kind, change_set)
     edit_ids = change_set.list_edit_ids()
     known_edits = await fetch_edits(ranch, edit_ids | {edit.source_edit_id for edit in issue.edits})
     edits = _build_edits(after, issue, submission.author, known_edits)
@@ -81,10 +78,11 @@ async def save_change(
     findings = [
         *await assess_operation(ranch, before, after, edits, holdings),
         *list_draft_findings(edits),
+        *restore_findings,
     ]
     findings += await update_retired_collars(ranch, kind, before, after, edits)
-    if is_edit:
-        findings += list_loss_findings(change_set, edits[0].herd_id, known_edits, reverted_dev_euis)
+    if kind in ("edit", "transit"):
+        findings += list_loss_findings(change_set, edits[0].herd_id, known_edits)
     edits = attach_warnings(edits, findings, is_plan=kind == "plan")
 
     previous_fences = await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=not is_urgent)
@@ -112,6 +110,7 @@ async def save_reissue(
 ) -> None:
     """Save a state that differs from `before` only in the versions that collars need."""
     issue = await prepare_issue(ranch, before, after)
+    await protect_lost_versions(ranch, before, after, issue)
     edits = _build_edits(after, issue, SYSTEM_AUTHOR, {})
     holdings = await fetch_affected_holdings(ranch, issue)
     await _write_issue(ranch, before, issue, edits, holdings, is_rate_limited=is_rate_limited)
